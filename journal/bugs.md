@@ -215,3 +215,6 @@
 | A stand-in copied up to a whole chunk of old entries at once and outside the throttle, since a gap counted as recent if its end was, and a piece was a whole file. No answer was wrong, but in a young cluster the stand-ins then had a lane's whole past. So `members remove --gone` rightly accepted the loss of its first three holders | the outside check: promise 82 in the trial `gone`, seed 21 | a stand-in's fetch says when recent history begins, and the source cuts the piece at that block; `HistoryTest` |
 | For the same reason, a replay found entries that should have been on dead nodes only, and rightly gave its finals | the outside check: promise 95 in the trial `replay`, seed 21 | the same |
 | A relay that was back from a long cut waited 2 s for its own stale copy of a lane, and then had all three holders send it the same backlog | `FeedRoutingTest.aRelayThatWasCutOffDoesNotReadWhatItsOwnersNoLongerNeed`, with 2.07 times the calm reading against its limit of 2 | a relay that is that far behind asks the holders in turn, and reads 1.84 times as much. The test is unchanged |
+| After a power cut, a damaged entry that no chunk had yet cost the rest of the journal, for all lanes. With such damage on two or three holders, a lane waited for an operator, or went on without its last saved event | a review of [the chunks](chunks.md#a-damaged-entry-that-no-chunk-has-yet), with stories that the old code passes | only the damaged bytes are fetched, and the rest is taken back; `UnreadableLogsTest` |
+| That fix at first stalled a lane whose damaged entry had reached no other holder | the simulation with many more disk faults, in 3 of 800 seeds, before it was merged | the entry is given up once all other holders lack it; `UnreadableLogsTest` |
+| While a follower could sync its journal but not write its chunks, as when descriptors run out, other nodes' entries piled up in its memory without limit | the same review | the journal waits for the chunks; `JournalTest` |

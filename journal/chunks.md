@@ -67,9 +67,23 @@ We found these while designing, and each has a planted bug or a test.
 - **A former holder's last entries** may be the only copy of committed ones. The old copier could take them from its journal, judging them by their
   terms. Only chunks are copied now, so the former holder asks for the terms itself (`TailCheck`).
 
+## A damaged entry that no chunk has yet
+
+The old journal fetched a damaged entry from another node. At first the new one treated it like a damaged header, and set the rest of the
+segment aside, since a running hash can't be carried across a hole. A review then cut the power of three holders and damaged another entry on each.
+The lane waited for an operator. Worse, when the last receipt's entry was damaged on one holder, an earlier entry on the second, and the third had neither,
+the lane went on without that event and every node said that it was whole: no record said yet that the entry was committed. The old code passed all five stories.
+
+| option | for and against |
+|---|---|
+| **End that lane's log before the hole, and take the rest back from the set-aside copy once the bytes have been fetched** | The log and the chunks never have a hole, and nothing changes on the way of a receipt. It outlasts restarts, since the copy stays |
+| Keep a placeholder in the log, as the old journal did | Every reader must know of it, and an entry that nobody has would stop all checkpoints |
+| Put the running hash in every record | Each entry would be hashed twice, once on the way of its receipt |
+
+While it waits, the holder backs no log that ends before its old one. Our first version held to that for good, and 3 of 800 seeds with many disk faults
+stalled: the damaged entry had reached no other holder, and the others backed no log shorter than this one. So it now gives the entry up when all have said that they lack it.
+
 ## What became weaker
 
-A damaged entry in the old journal was fetched from another node and mended in place. Now that is so once a chunk has the entry, which
-for events is within 5 s. Before that, the damage counts as a damaged header always did: the rest of the segment is set aside, and the disk is an older one.
-A running hash can't be carried across a hole. Putting the hash in every record would allow that, but each entry would be hashed twice, once on the way of its receipt.
+A start that finds such an entry needs room for a copy of the segment, and a cluster of one refuses to start.
 Damage to the first few hundred bytes of a segment makes a copy blank, where it used to make it old.

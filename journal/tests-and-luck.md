@@ -262,3 +262,38 @@ That run also showed a bug: the meter took both of its readings at once, and rep
 
 Such figures are now null (`UsageMeterTest`), and a slow warm-up reading no longer delays the first real one. The test now prints the report if the figure is null. Its timing is unchanged,
 so it still fails on a machine where the parts need more than about 8 s to connect.
+
+## A review of the tests that changed with chunks and segments
+
+Someone who wrote none of them read every change to the tests of storage, the audit's tests, the simulator's checks and disks, and the plants, from
+the rename to [chunks](chunks.md) and [segments](segments.md). They also counted what the seeds reach, and attacked the code ([two bugs](bugs.md)).
+
+**The seeds reached the new files' usual life, but hardly its failures.** Damage chose among all files alike, and the journal had become one file among hundreds.
+A power cut struck one of the next six changes, which are nearly always the journal's appends. Now a third of the damage goes to the journal,
+and each power cut or failed sync strikes a second time, at a checkpoint or at a history file.
+
+| in seeds 1 to 800 | before | now |
+|---|---|---|
+| checkpoints, chunks closed, lanes' files freed by a former holder | 531,337; 174,639; 5,181 | NOW1 |
+| damaged bytes in the journal, and in history files | 24; 440 | NOW2 |
+| segments set aside | 7 | NOW3 |
+| power cuts in a checkpoint's syncs, or while a history file is closed, skipped, adopted or deleted | 1 | NOW4 |
+
+A throwaway variant drew two thirds of its faults from those of disks, let a write to a full disk succeed in part, refused writes at random, and watched for files that are
+used after they are closed, or left open. In 800 seeds it cut the power 2,300 times and set 346 segments aside. It found nothing but a stall in the review's own first fix.
+
+| Change | As strict? | What was done |
+|---|---|---|
+| The tests of a damaged entry in the journal now wait 10 s, or damage a chunk | **No.** No test had an entry that only journals have, and that had stopped working | Six stories in `UnreadableLogsTest`, of which the old code was run on five, and passes them |
+| The plant `rejoins-at-the-wrong-entry` is deleted | PLANT |
+| The check that a former holder frees its files looked for `*.entries` | **No.** It could not fail | The outside check's author found it too, and mended it |
+| `ReadDuringTruncationTest` is deleted | Yes. Entries that can be replaced are now read only from memory, at once | |
+| `EntryRangesTest`, and the tests of summaries, seals and packed segments | Yes. Their code is gone, and `RangesTest`, `CatalogTest` and `JournalTest` damage what replaces it | |
+| `SyncedJournal` reads a lane back as a start would | Yes. It compares every byte, on a copy of the synced files | |
+| A former holder's last entries no longer hold up `keep` | Yes. Nothing pins a segment, and the new test requires that all of the lane is freed | |
+| `OwnerStorageTest` lets reads fail only once history is open | Yes, for the owner. A start that can't read halts, and the seeds do that to whole nodes | |
+| `OwnerStorageTest` calls `removeBefore` again after a restart | Weaker, within the guarantees: only whole segments' removal is saved, and history may outlive `keep` | |
+| `MovedHistoryTest` requires a finding for each deleted chunk; no excuse for broken links | Stricter | |
+
+**What the simulated disk does not do.** Creating, renaming and deleting are durable at once. The real disk syncs the folder before it returns, but a process that is killed in between,
+and a power cut after the next one has started, can't be simulated. A rename syncs only its new folder. If the old name comes back, a start deletes it as a left-over.
