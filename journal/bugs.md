@@ -217,4 +217,5 @@
 | A relay that was back from a long cut waited 2 s for its own stale copy of a lane, and then had all three holders send it the same backlog | `FeedRoutingTest.aRelayThatWasCutOffDoesNotReadWhatItsOwnersNoLongerNeed`, with 2.07 times the calm reading against its limit of 2 | a relay that is that far behind asks the holders in turn, and reads 1.84 times as much. The test is unchanged |
 | After a power cut, a damaged entry that no chunk had yet cost the rest of the journal, for all lanes. With such damage on two or three holders, a lane waited for an operator, or went on without its last saved event | a review of [the chunks](chunks.md#a-damaged-entry-that-no-chunk-has-yet), with stories that the old code passes | only the damaged bytes are fetched, and the rest is taken back; `UnreadableLogsTest` |
 | That fix at first stalled a lane whose damaged entry had reached no other holder | the simulation with many more disk faults, in 3 of 800 seeds, before it was merged | the entry is given up once all other holders lack it; `UnreadableLogsTest` |
+| And it stalled if the power failed again before the start had written the other lanes' entries anew | 1 of 240 random stories with several damaged entries on every node, before it was merged | every lane takes its entries back from the set-aside copy; `UnreadableLogsTest` |
 | While a follower could sync its journal but not write its chunks, as when descriptors run out, other nodes' entries piled up in its memory without limit | the same review | the journal waits for the chunks; `JournalTest` |

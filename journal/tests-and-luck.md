@@ -266,7 +266,7 @@ so it still fails on a machine where the parts need more than about 8 s to conne
 ## A review of the tests that changed with chunks and segments
 
 Someone who wrote none of them read every change to the tests of storage, the audit's tests, the simulator's checks and disks, and the plants, from
-the rename to [chunks](chunks.md) and [segments](segments.md). They also counted what the seeds reach, and attacked the code ([two bugs](bugs.md)).
+the rename to [chunks](chunks.md) and [segments](segments.md). They also counted what the seeds reach, and attacked the code ([what that found](bugs.md)).
 
 **The seeds reached the new files' usual life, but hardly its failures.** Damage chose among all files alike, and the journal had become one file among hundreds.
 A power cut struck one of the next six changes, which are nearly always the journal's appends. Now a third of the damage goes to the journal,
@@ -274,19 +274,19 @@ and each power cut or failed sync strikes a second time, at a checkpoint or at a
 
 | in seeds 1 to 800 | before | now |
 |---|---|---|
-| checkpoints, chunks closed, lanes' files freed by a former holder | 531,337; 174,639; 5,181 | NOW1 |
-| damaged bytes in the journal, and in history files | 24; 440 | NOW2 |
-| segments set aside | 7 | NOW3 |
-| power cuts in a checkpoint's syncs, or while a history file is closed, skipped, adopted or deleted | 1 | NOW4 |
+| checkpoints, chunks closed, lanes' files freed by a former holder | 531,337; 174,639; 5,181 | 536,457; 175,958; 5,209 |
+| damaged bytes in the journal, and in history files | 24; 440 | 233; 266 |
+| segments set aside | 7 | 41 |
+| power cuts in a checkpoint's syncs, or while a history file is closed, skipped, adopted or deleted | 1 | 12 |
 
 A throwaway variant drew two thirds of its faults from those of disks, let a write to a full disk succeed in part, refused writes at random, and watched for files that are
 used after they are closed, or left open. In 800 seeds it cut the power 2,300 times and set 346 segments aside. It found nothing but a stall in the review's own first fix.
 
 | Change | As strict? | What was done |
 |---|---|---|
-| The tests of a damaged entry in the journal now wait 10 s, or damage a chunk | **No.** No test had an entry that only journals have, and that had stopped working | Six stories in `UnreadableLogsTest`, of which the old code was run on five, and passes them |
-| The plant `rejoins-at-the-wrong-entry` is deleted | PLANT |
-| The check that a former holder frees its files looked for `*.entries` | **No.** It could not fail | The outside check's author found it too, and mended it |
+| The tests of a damaged entry in the journal now wait 10 s, or damage a chunk | **No.** No test had an entry that only journals have, and that had stopped working | Six cases in `UnreadableLogsTest`. The old code was run on the first version of five, and passes them |
+| The plant `rejoins-at-the-wrong-entry` is deleted | Yes. We planted it again, and its story no longer finds it, since `keep` no longer takes a log's last entries. The line that it took out is still there, and no test needs it | |
+| The check that a former holder frees its files looked for `*.entries` | **No.** It could not fail | The outside check's author found it first, and took it on |
 | `ReadDuringTruncationTest` is deleted | Yes. Entries that can be replaced are now read only from memory, at once | |
 | `EntryRangesTest`, and the tests of summaries, seals and packed segments | Yes. Their code is gone, and `RangesTest`, `CatalogTest` and `JournalTest` damage what replaces it | |
 | `SyncedJournal` reads a lane back as a start would | Yes. It compares every byte, on a copy of the synced files | |

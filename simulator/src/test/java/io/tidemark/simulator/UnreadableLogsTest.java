@@ -146,6 +146,9 @@ class UnreadableLogsTest {
     damageEntryOf(1, "second");
     damageEntryOf(2, "third");
 
+    // The power fails again before they have written anew what came after the damage.
+    world.machines().forEach(SimulatedMachine::start);
+    world.machines().forEach(SimulatedMachine::crash);
     // A holder that starts alone can fetch nothing, and must still know what to do next time.
     world.machine(1).start();
     world.runFor(SECOND);

@@ -88,7 +88,7 @@ public final class QuarantinedSegments {
     return entries;
   }
 
-  /** For each file, the lanes that have a damaged entry in it. */
+  /** For each file, what the lanes had after its first damaged entry. */
   static List<Map<Integer, SetAsideTail>> tails(Disk disk) throws IOException {
     List<Map<Integer, SetAsideTail>> tails = new ArrayList<>();
     for (String path : paths(disk)) {

@@ -14,7 +14,7 @@ import java.util.TreeMap;
  * as long as no entry is damaged on all that have it.
  */
 final class SetAsideTail {
-  /** By number, from the one before the first damaged entry, which may be a skip. */
+  /** By number, from the last one before the damage, which may be a skip. */
   private final NavigableMap<Long, JournalRecord> records;
 
   /** For each holder, the end of this node's log when that holder last lacked the next entry. */
@@ -24,7 +24,10 @@ final class SetAsideTail {
     this.records = records;
   }
 
-  /** The tails of those lanes that have a damaged entry among a segment's records. */
+  /**
+   * What each lane had after the first damaged entry among a segment's records. A start writes that
+   * again for the other lanes, but the power may fail before it has.
+   */
   static Map<Integer, SetAsideTail> byLane(List<JournalRecord> segment) {
     Map<Integer, TreeMap<Long, JournalRecord>> logs = new HashMap<>();
     for (JournalRecord record : segment) {
@@ -38,11 +41,17 @@ final class SetAsideTail {
         default -> {}
       }
     }
+    long damagedFrom =
+        segment.stream()
+            .filter(JournalRecord::isDamaged)
+            .mapToLong(record -> record.header().offset())
+            .min()
+            .orElse(Long.MAX_VALUE);
     Map<Integer, SetAsideTail> tails = new HashMap<>();
     logs.forEach(
         (lane, log) ->
             log.values().stream()
-                .filter(JournalRecord::isDamaged)
+                .filter(record -> record.header().offset() >= damagedFrom)
                 .findFirst()
                 .map(first -> new TreeMap<>(log.tailMap(first.header().number() - 1, true)))
                 .ifPresent(records -> tails.put(lane, new SetAsideTail(records))));
