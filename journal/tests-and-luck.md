@@ -291,8 +291,9 @@ used after they are closed, or left open. In 800 seeds it cut the power 2,300 ti
 | `EntryRangesTest`, and the tests of summaries, seals and packed segments | Yes. Their code is gone, and `RangesTest`, `CatalogTest` and `JournalTest` damage what replaces it | |
 | `SyncedJournal` reads a lane back as a start would | Yes. It compares every byte, on a copy of the synced files | |
 | A former holder's last entries no longer hold up `keep` | Yes. Nothing pins a segment, and the new test requires that all of the lane is freed | |
-| `OwnerStorageTest` lets reads fail only once history is open | Yes, for the owner. A start that can't read halts, and the seeds do that to whole nodes | |
+| `OwnerStorageTest` lets reads fail only once history is open | **No.** A failed read of an archive's open file, mark or coverage now ends a start, where it used to delay only that partition. A passing error costs a restart, but a bad sector keeps the node down | **Not fixed.** It is among [the limits](../docs/history.md#limits) |
 | `OwnerStorageTest` calls `removeBefore` again after a restart | Weaker, within the guarantees: only whole segments' removal is saved, and history may outlive `keep` | |
+| `IncompleteFoldersTest` runs 130 s longer; `GoneDisksTest` drops replies, with small chunks; `StandInOwnersTest`; `ArchiveAgeTest` | Yes. They set up the same loss in whole files, and require the same. The torn mark is now tried at every byte | |
 | `MovedHistoryTest` requires a finding for each deleted chunk; no excuse for broken links | Stricter | |
 
 **What the simulated disk does not do.** Creating, renaming and deleting are durable at once. The real disk syncs the folder before it returns, but a process that is killed in between,
