@@ -4,6 +4,7 @@ import io.tidemark.history.HistoryRecord;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.Arrays;
 
 /**
  * An entry, with its number and the term in which it was appended. In a chunk it is the record at
@@ -23,15 +24,15 @@ public record StoredEntry(long number, long term, LaneEntry entry) {
         LaneEntry.header(
             record.frontierMicros(), record.reachMicros(), writtenAfterMicros, in.remaining());
     out.raw(in.array(), in.position(), in.remaining());
-    return new StoredEntry(record.position() + 1, term, new LaneEntry(out.toBytes()));
+    return new StoredEntry(record.position() + 1, term, new LaneEntry(out.array()));
   }
 
   public HistoryRecord toRecord() {
     WireWriter head = new WireWriter(20);
     head.varint(term).zigzag(entry.writtenAfterMicros() - entry.frontier());
-    byte[] body = new byte[head.size() + sectionBytes()];
+    int headStart = LaneEntry.HEADER_BYTES - head.size();
+    byte[] body = Arrays.copyOfRange(entry.bytes(), headStart, sizeBytes());
     System.arraycopy(head.array(), 0, body, 0, head.size());
-    System.arraycopy(entry.bytes(), LaneEntry.HEADER_BYTES, body, head.size(), sectionBytes());
     return new HistoryRecord(number - 1, entry.frontier(), entry.reachMicros(), body);
   }
 
