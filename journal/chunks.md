@@ -38,6 +38,30 @@ CPU is 16% higher, and the slowest times are several times as long. (The first r
 So the highest rate has probably fallen, though we did not search for it. Smaller entries would shrink both writes. If that is not enough,
 the third option below is the next step.
 
+## Where that CPU goes
+
+We profiled the six nodes at 2,000,000 a second with JFR's CPU-time sampler, which sees native calls but not the collector. The machine
+was so busy that neither version kept up, so only the shares mean anything. We did not profile the higher rate, and its 16% is not explained.
+
+| share of samples | before (e2f38a3) | after, two runs |
+|---|---|---|
+| writing chunks | none | 2.9% and 2.5% |
+| of that, SHA-256 | | 1.2% and 1.0% |
+| of that, copying entries into records and blocks | | 0.3% in both, and 7% of all bytes allocated |
+| writing archives | 2.4% | 2.2% in both |
+| writing the journal | 3.9% | 3.3% and 2.9% |
+| scrubbing | 0.4% | 0.5% and 0.6% |
+| the policy's ticks and its chores | | 0.3% in both |
+
+So the 3% is mostly the hash and the write itself, and archives cost no more than they did. The largest waste was older than chunks.
+
+| change | outcome |
+|---|---|
+| [Zeros ahead](journal-format.md#zeros-ahead) go by the mean size of about 16 batches, and not by the last one | Kept. A third of a busy journal's batches have under 100 bytes, and one that grew the file wrote up to 1 MB of zeros, which large batches then overwrote. In 9,517 batches with 1,780 MB, recorded at 1,500,000 a second on that busy machine, the old rule writes 514 MB of zeros and the new one 38. Twice as many syncs grow the file. A script that replayed some of those writes, four times each way, took 9% less CPU, and the same time within the noise. We have not timed a cluster with it |
+| An entry that is read from a chunk is copied once less, and one that is written needs no cleared array | Kept, but too small to time |
+| Pooling the blocks' buffers, or computing a page's checksum once | Not built. Each would add code for about 0.1% |
+| Deleting an old segment 4 MB at a time | Not built. We had guessed that freeing 64 MB at once holds up the syncs. In a script, the slowest sync within 120 ms took 10 ms with a deletion and 9 without (medians of 15) |
+
 ## Options
 
 We built the first of each group, and set the others aside by argument.

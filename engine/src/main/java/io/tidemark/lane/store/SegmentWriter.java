@@ -10,6 +10,7 @@ import java.util.List;
 final class SegmentWriter {
 
   private static final int SMALL_BATCH_BYTES = 48 << 10;
+  private static final int BATCHES_IN_MEAN = 16;
   private static final int MARK_BYTES = 4 << 10;
   private static final byte[] ZEROS = new byte[1 << 20];
 
@@ -21,6 +22,7 @@ final class SegmentWriter {
   private boolean markIsSynced;
   private long segment;
   private long size;
+  private long meanBatchBytes;
 
   SegmentWriter(Disk disk, int bufferBytes) {
     this.bufferBytes = bufferBytes;
@@ -48,9 +50,10 @@ final class SegmentWriter {
         buffer.clear();
       }
     }
+    meanBatchBytes += (last.end() - first.offset() - meanBatchBytes) / BATCHES_IN_MEAN;
     if (last.end() > size) {
       size = last.end();
-      if (last.end() - first.offset() < SMALL_BATCH_BYTES) {
+      if (meanBatchBytes < SMALL_BATCH_BYTES) {
         writeAhead();
       }
     }
@@ -64,7 +67,8 @@ final class SegmentWriter {
 
   /**
    * A sync that grows the file must also commit the file system's own journal. Zeros written ahead
-   * spare the next small batches that. For large ones, writing twice would cost more.
+   * spare the next small batches that. For large ones, writing twice would cost more. A busy
+   * journal has small batches too, so the choice goes by their recent mean.
    */
   private void writeAhead() throws IOException {
     int length = (int) Math.min(ZEROS.length, size / 4);
