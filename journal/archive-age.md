@@ -1,5 +1,7 @@
 # Reads that don't slow down with age
 
+**Superseded in part.** The files described here have become series of history: [segments.md](segments.md).
+
 **Problem.** Every job on an archive listed its whole folder, which gains two files a minute.
 
 **Options.** A list of segments in memory would still be read at each start, and grow. A catalog file would have to
@@ -20,5 +22,3 @@ folders, one at each level. The top one gains 16 names a year.
 
 **Not done.** A start still reads a short outline of each of the journal's segments, and keeps two headers for each
 of its lanes there. A look-up without `sent` searches back through all history.
-
-**Superseded in part.** The files described here have become series of history: [segments.md](segments.md).

@@ -26,7 +26,7 @@ of how far they have synced (`SyncedMark`), and both are damage.
 
 ## Two ways to pass that should have failed
 
-With every `finals/` deleted, the audit compared nothing and passed: it only held a node to the range that the node
+With every archive deleted, the audit compared nothing and passed: it only held a node to the range that the node
 claimed. And a `device` altered alike on all holders changed no total, so nothing differed.
 
 - **Missing finals.** Each window with results must now be shown by some folder, or have been removed by `keep`.

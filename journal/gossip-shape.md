@@ -46,7 +46,7 @@ shown: each already misses at least two of the bars at 400.
 | time to final at 4,000 within 15% of that at 400 | 0.8% more |
 | at 400: 1,500 messages, 100 peers, 100 KB | 1,127, 79 and 41 |
 
-Messages hardly grow from 100 to 400 nodes because `FeedPacing.tick` slows to its limit of 60 ms, and 431
+Messages hardly grow from 100 to 400 nodes because the feeds' tick (since replaced by [steps](frontier-steps.md)) slows to its limit of 60 ms, and 431
 of them are the lanes' own. The tick does not delay finals: a window's end is sent at once.
 
 **What missed.** The busiest of 400 nodes first had 104 peers. Gossip peers were drawn freely, so

@@ -1,5 +1,7 @@
 # Names, and where tests live
 
+Some of the classes named here were later merged or removed: see [an event's way](an-events-way.md), [one history](one-history.md) and [forwarding](forwarding.md).
+
 ## The problem
 
 A review from outside found that the code spoke a private language. `Once` removed duplicates, `Desk` kept open queries, and

@@ -1,5 +1,7 @@
 # What an owner stores, and what it does when memory is short
 
+**Superseded in part.** The files described here have become series of history: [segments.md](segments.md).
+
 **Problem.** Any past window, pair or event can be asked for, a repeat must be checked against real bytes,
 and a restart must not take longer as history grows. Reading the lanes for these would touch every node.
 
@@ -13,7 +15,7 @@ characters and a key of 3 took 22.9 bytes each, before [ids were packed](bytes-p
   damage. Those two figures are a guess, and were not tuned against the lanes' syncs.
 - Damage is never mended in place. The query gets `Unavailable`, the archive is cut there, and the owner is
   fed again. The price: damage far back takes that owner away until it has recomputed all since.
-- A `ArchiveScrubber` reads each archive once after a start and then every ten minutes at most. Without it, damage
+- An `ArchiveScrubber` reads each archive once after a start and then every ten minutes at most. Without it, damage
   that nobody happened to read stayed for good.
 - The audit first excused any fault in the unsynced part as a torn tail, and so passed a deleted file. More
   syncs would only have made that blind spot shorter. Now it excuses nothing: a killed process leaves no seal
@@ -32,5 +34,3 @@ in a long stall under load, provisional results for the windows between the two 
 
 **Later.** Damage older than two horizons no longer cuts the archive. It is a gap, and only that gap is
 replaced. [stand-in-owners.md](stand-in-owners.md) says how.
-
-**Superseded in part.** The files described here have become series of history: [segments.md](segments.md).

@@ -1,5 +1,7 @@
 # Data that can't be read, and data that is called removed
 
+The journal's many segments, and the archives' own survey of removals, have since been replaced by [chunks](chunks.md) and [one history](one-history.md).
+
 An outside review found two ways to lose history with no alarm. Its figures are not our own: on folders of an older build, a
 final of 1200 became 0, and with `keep = 0`, a 410 spread from one stand-in to every owner. `audit` passed both times.
 
