@@ -240,7 +240,7 @@ Someone who wrote none of them read the changes to existing tests, fixtures, pla
 
 **One check had gone blind.** `SimulatedCluster.historyFaults` looked for files named `*.entries` on former holders. No such file has existed since lanes became chunks, so no seed
 checked that a former holder frees its disk. It now looks for any chunk of a lane that the node does not hold. That is stricter than before, when only copied files had to go.
-Seeds that accept a loss are left out, since a node that missed the forced change [keeps its files](../docs/history.md#limits).
+Seeds that accept a loss are left out, since a node that missed the forced change [keeps its files](../docs/history.md#limits). If lanes are never freed, 7 of the first 20 seeds now fail.
 
 | Change | As strict? | How we know |
 |---|---|---|
@@ -253,6 +253,7 @@ Seeds that accept a loss are left out, since a node that missed the forced chang
 | `HolderChangesTest.aNodeThatAnswersSteadilyIsTakenBackEvenIfGossipDoesNotReachIt` is deleted with its rule | Yes | `DetoursTest.aNodeThatReturnsBehindBrokenLinksGetsItsSeatsBack` requires the same outcome of whole nodes |
 | The client is on Netty | Yes | No test of it lost an expectation. An exception from a frame still reaches the logger that the fuzzer watches, and now an `Error` does too |
 | `FuzzCoverageTest` leaves out the topic `LINK` | Yes | It never reaches a node, and has a fuzzer of its own |
+| `SlowStartTest`, `RedundancyTest` and `DiskTrouble` read another record of a node's lanes; a machine that never started can be told to shut down; power cuts and failed syncs strike a second time, at rarer steps | Yes, and the last is stricter | The expectations are unchanged, and the first strike still comes at once |
 | `BreakdownTest` had never been seen to fail | It can | Without the two rules about order, the two tests that are written for them fail |
 | `ChangingMembersTest.aPowerCutDuringAChangeDoesNotMakeNewOwnersReplayAllHistory` had its bound raised from 111 to 262 KB before it was first committed | The bound is sound | It is a quarter of all history, 259 KB. The replay computes 81 KB now, and 990 KB if the saved progress is ignored. It would miss a replay that grew threefold, which is not what it is for |
 
