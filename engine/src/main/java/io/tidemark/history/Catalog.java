@@ -1,5 +1,7 @@
 package io.tidemark.history;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.history.ActiveFile.Published;
 import io.tidemark.history.FileTree.ClosedFile;
 import io.tidemark.host.Disk;
@@ -84,7 +86,7 @@ public final class Catalog implements Appender {
 
   /** Positions at which damage has been found, and that the coverage does not show as gaps yet. */
   public Ranges damaged() {
-    return damaged.get();
+    return requireNonNull(damaged.get());
   }
 
   /** What the open file covers, if anything. */
@@ -373,7 +375,7 @@ public final class Catalog implements Appender {
 
   /** Deletes some files that are no longer needed, and saves the coverage. */
   synchronized void tidy() throws IOException {
-    for (String path : leftovers) {
+    for (String path : List.copyOf(leftovers)) {
       disk.delete(path);
       leftovers.remove(path);
     }

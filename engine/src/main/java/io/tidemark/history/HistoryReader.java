@@ -151,7 +151,7 @@ public final class HistoryReader implements Closeable {
     try {
       return decoder.apply(open(position).file().read(location));
     } catch (MalformedException e) {
-      throw catalog.damage(entry(position).span().range(), e.getMessage());
+      throw catalog.damage(entry(position).span().range(), String.valueOf(e.getMessage()));
     }
   }
 

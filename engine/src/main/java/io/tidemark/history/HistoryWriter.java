@@ -140,8 +140,8 @@ public final class HistoryWriter implements Appender {
 
   private boolean hasAttachments(long position, int count) {
     return count == 0
-        || count <= attachments.size()
-            && attachments.get(0).header().span().start().position() == position;
+        || (count <= attachments.size()
+            && attachments.get(0).header().span().start().position() == position);
   }
 
   /**
@@ -158,7 +158,7 @@ public final class HistoryWriter implements Appender {
       BlockHeader header = block.checked().header();
       boolean follows =
           header.isAttachment()
-              || header.span().start().equals(end) && block.decode().isConsistent();
+              || (header.span().start().equals(end) && block.decode().isConsistent());
       if (!follows || header.attachmentsBefore() != attached || !header.isOf(series)) {
         throw new MalformedException("A block does not follow the one before it.");
       }

@@ -9,8 +9,8 @@ import java.util.function.Consumer;
  * Entries are numbered from 1, and committed ones are the same on every holder for ever.
  *
  * <p>The home node leads whenever it is well. Otherwise another holder does, only to keep the
- * frontier moving. A leader appends at least every {@link #Timing.HEARTBEAT_MICROS}, so silence
- * means trouble.
+ * frontier moving. A leader appends at least every {@link
+ * io.tidemark.host.Timing#HEARTBEAT_MICROS}, so silence means trouble.
  */
 public interface Lane {
 
@@ -103,6 +103,8 @@ public interface Lane {
   void seek(long timeMicros, Consumer<Start> done);
 
   /**
+   * Where reading can start.
+   *
    * @param after a committed number, perhaps a little earlier than need be; 0 for the beginning
    * @param frontier the frontier of that entry
    * @param reachMicros the reach of that entry. It is {@code time} or more only if {@code keep} has

@@ -1,5 +1,7 @@
 package io.tidemark.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.History;
@@ -80,7 +82,7 @@ final class GapFiller {
     long now = host.loop().nowMicros();
     if (!isWaitedFor(partition)) {
       demands.put(partition, new Demand(window, now, now));
-    } else if (demands.get(partition).window() == window) {
+    } else if (requireNonNull(demands.get(partition)).window() == window) {
       demands.put(partition, new Demand(window, demands.get(partition).sinceMicros(), now));
     }
   }
@@ -128,7 +130,7 @@ final class GapFiller {
   private void giveUpExpiredWindows(int partition, long lacksEventsBeforeMicros) {
     long expiredBefore = Math.min(lacksEventsBeforeMicros, settings.keptFrom(clock.passedMicros()));
     if (wanted(partition).firstFrom(Micros.BEGINNING) < expiredBefore) {
-      shards.get(partition).tell(shard -> shard.removeBefore(expiredBefore));
+      requireNonNull(shards.get(partition)).tell(shard -> shard.removeBefore(expiredBefore));
     }
   }
 
@@ -139,7 +141,7 @@ final class GapFiller {
   }
 
   private boolean isKeptWaiting(int partition, Recomputation recomputation) {
-    Demand demand = demands.get(partition);
+    Demand demand = requireNonNull(demands.get(partition));
     return host.loop().nowMicros() - demand.sinceMicros() > settings.paced(READER_TIMEOUT_MICROS)
         && demandedGap(partition).isPresent()
         && !recomputation.isAboutToFill(partition, demand.window());
@@ -202,7 +204,7 @@ final class GapFiller {
   private Ranges wanted(int partition) {
     SeriesId id = SeriesId.archive(partition);
     if (!shards.containsKey(partition)
-        || !history.mustHaveAll(id) && !demands.containsKey(partition)) {
+        || (!history.mustHaveAll(id) && !demands.containsKey(partition))) {
       return Ranges.NONE;
     }
     long oldest = shards.get(partition).report().oldestMicros();

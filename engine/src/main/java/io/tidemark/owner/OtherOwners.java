@@ -1,5 +1,7 @@
 package io.tidemark.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
@@ -100,7 +102,11 @@ final class OtherOwners {
         .boxed()
         .sorted(
             Comparator.<Integer, Boolean>comparing(
-                    node -> heard.get(partition).get(node).standing().frontier() < level)
+                    node ->
+                        requireNonNull(requireNonNull(heard.get(partition)).get(node))
+                                .standing()
+                                .frontier()
+                            < level)
                 .thenComparing(failureDetector::isStarting)
                 .thenComparingLong(
                     node -> host.layout().cluster().roundTripMicros(host.self(), node)))

@@ -225,7 +225,7 @@ final class PartitionGroup extends ShardGroup {
   }
 
   boolean caughtUp() {
-    return feedsCaughtUp() || preview != null && preview.feedsCaughtUp();
+    return feedsCaughtUp() || (preview != null && preview.feedsCaughtUp());
   }
 
   /** Whether it keeps the node from being ready. */

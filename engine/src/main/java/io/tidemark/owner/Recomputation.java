@@ -1,5 +1,7 @@
 package io.tidemark.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.history.Range;
 import io.tidemark.history.Throttle;
 import io.tidemark.host.Host;
@@ -48,7 +50,7 @@ final class Recomputation extends ShardGroup {
         this.gaps.keySet().stream().map(contexts::apply).toList(),
         handle -> {
           Range gap = gaps.get(handle.partition());
-          handle.tell(shard -> shard.openForGap(gap, budgetBytes));
+          handle.tell(shard -> shard.openForGap(requireNonNull(gap), budgetBytes));
         });
   }
 
@@ -59,14 +61,14 @@ final class Recomputation extends ShardGroup {
   /** The end of the windows whose events have been removed from the lanes, or {@code BEGINNING}. */
   long lacksEventsBefore(int partition) {
     long exactFrom = shard(partition).report().exactFromMicros();
-    return exactFrom > gaps.get(partition).from() ? exactFrom : Micros.BEGINNING;
+    return exactFrom > requireNonNull(gaps.get(partition)).from() ? exactFrom : Micros.BEGINNING;
   }
 
   /** The windows of the partition's gap that it will still write. */
   Range unfinished(int partition) {
     Shard.ShardStatus status = shard(partition).report();
     long next = Math.max(status.storedBeforeMicros(), status.exactFromMicros());
-    return gaps.get(partition).within(new Range(next, Micros.NEVER));
+    return requireNonNull(gaps.get(partition)).within(new Range(next, Micros.NEVER));
   }
 
   /** Whether a new recomputation would not come to the window any sooner. */

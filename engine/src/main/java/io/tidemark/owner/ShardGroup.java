@@ -175,7 +175,7 @@ abstract class ShardGroup implements FeedSink {
     long early = passedOnAtMicros + GATHER_MICROS - host.loop().nowMicros();
     // What is gathered just before a window ends would be computed while its finals wait.
     if (stepped
-        || settings.endsWindow(fedMicros, fedMicros + GATHER_MICROS) && shards.size() > 1
+        || (settings.endsWindow(fedMicros, fedMicros + GATHER_MICROS) && shards.size() > 1)
         || early <= 0) {
       passOn();
     } else {

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * <p>This class takes the messages, and applies the rules for membership and terms that hold in
  * every role. Its {@link LaneRole} does the rest.
  */
+@SuppressWarnings("ReferenceEquality") // An unchanged membership is the same object.
 final class FencedLane implements Lane {
   private static final Logger LOG = LoggerFactory.getLogger(FencedLane.class);
 
@@ -288,7 +289,7 @@ final class FencedLane implements Lane {
     return !leads()
         && (!takesPart()
             || !reporter.hasHandedOver()
-            || !holders.ownsTerm() && log.termAt(log.committed()) == log.term());
+            || (!holders.ownsTerm() && log.termAt(log.committed()) == log.term()));
   }
 
   void tick() {

@@ -59,7 +59,7 @@ final class ForcedChange {
     if (!holders.isVoter()) {
       return nodes.containsAll(configuration().voters()) && isForcer(nodes);
     }
-    IntPredicate gone = node -> holders.isGone(node) || nodes.contains(node) && !isRunning(node);
+    IntPredicate gone = node -> holders.isGone(node) || (nodes.contains(node) && !isRunning(node));
     return needsForce(gone, holders::isLost);
   }
 
@@ -123,7 +123,7 @@ final class ForcedChange {
     IntPredicate gone =
         node -> !answers(poll, node) && (accepted.named().contains(node) || holders.isGone(node));
     boolean heardAll = unheard(accepted).isEmpty();
-    if (!needsForce(gone, blank) || heardAll && !accepted.covered().containsAll(lost)) {
+    if (!needsForce(gone, blank) || (heardAll && !accepted.covered().containsAll(lost))) {
       lapse();
       return Optional.empty();
     }

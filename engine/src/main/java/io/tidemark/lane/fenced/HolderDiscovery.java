@@ -54,7 +54,7 @@ final class HolderDiscovery {
   private void foundIfNew(LaneHello.Copy own) {
     // A joining node's lane has saved no event, so nothing of it can be in unreadable data.
     boolean joining = host.layout().state(holders.lane) == MemberState.JOINING;
-    boolean mayBeNew = joining || holders.mayBeUninitialized() && !mayBeInUnreadableData(own);
+    boolean mayBeNew = joining || (holders.mayBeUninitialized() && !mayBeInUnreadableData(own));
     if (holders.self == holders.lane
         && !holders.configuration().exists()
         && mayBeNew

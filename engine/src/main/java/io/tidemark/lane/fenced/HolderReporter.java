@@ -108,9 +108,9 @@ final class HolderReporter {
   /** A node that is no voter gets reports only while it sends messages itself. */
   private boolean getsReports(LanePeer peer) {
     return holders.configuration().hasVoter(peer.node)
-        || peer.sinceHeardMicros() < Timing.REFRESH_MICROS
+        || (peer.sinceHeardMicros() < Timing.REFRESH_MICROS
             && (holders.isVoter()
                 || lane.leads()
-                || peer.node == holders.ownerOf(replica.log.term()));
+                || peer.node == holders.ownerOf(replica.log.term())));
   }
 }

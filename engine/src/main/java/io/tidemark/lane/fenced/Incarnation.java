@@ -58,7 +58,7 @@ record Incarnation(int number, int nonce) {
   }
 
   boolean supersedes(Incarnation other) {
-    return number > other.number || number == other.number && rank() > other.rank();
+    return number > other.number || (number == other.number && rank() > other.rank());
   }
 
   private int rank() {

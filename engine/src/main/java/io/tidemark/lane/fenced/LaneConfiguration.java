@@ -127,8 +127,8 @@ record LaneConfiguration(
    */
   boolean mayHaveLostEntries(IntPredicate lost, int lane) {
     return isMajority(holders, lost)
-        || isMajority(next, lost)
-            && (!hasVoter(Terms.ownerOf(term, lane)) || lost.test(Terms.ownerOf(term, lane)));
+        || (isMajority(next, lost)
+            && (!hasVoter(Terms.ownerOf(term, lane)) || lost.test(Terms.ownerOf(term, lane))));
   }
 
   /** The highest value that a quorum has reached. */

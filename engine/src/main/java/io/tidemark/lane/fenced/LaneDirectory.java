@@ -1,5 +1,7 @@
 package io.tidemark.lane.fenced;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
@@ -31,6 +33,7 @@ import java.util.stream.IntStream;
  * it was a learner could otherwise become a voter later, with a disk that the cluster has written
  * off.
  */
+@SuppressWarnings("ReferenceEquality") // An unchanged membership is the same object.
 final class LaneDirectory {
   private static final StateFile<SortedMap<Integer, LaneMembership>> FILE =
       new StateFile<>("members/lanes", LaneDirectory::read, LaneDirectory::write);
@@ -131,7 +134,7 @@ final class LaneDirectory {
 
   /** An answer may name new voters, who are asked at once. The rest wait for their lane's turn. */
   private void review(int lane, boolean laneHasItsTurn) {
-    Poll poll = pollsByLane.get(lane);
+    Poll poll = requireNonNull(pollsByLane.get(lane));
     LaneMembership before = get(lane);
     LaneMembership now = withEarlierProcessesFenced(lane, before.merge(poll.membership()));
     if (now != before) {

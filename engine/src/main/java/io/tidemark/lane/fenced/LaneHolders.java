@@ -1,5 +1,7 @@
 package io.tidemark.lane.fenced;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
@@ -20,6 +22,7 @@ import java.util.function.IntPredicate;
  * <p>A holder votes by fencing its log at a term. The term's owner leads once a quorum has done so,
  * if its log covers all of theirs.
  */
+@SuppressWarnings("ReferenceEquality") // An unchanged membership is the same object.
 final class LaneHolders {
   final int lane;
   final int self;
@@ -259,7 +262,7 @@ final class LaneHolders {
     return !configuration().isQuorum(leaderless::containsKey)
         ? Optional.empty()
         : leaderless.keySet().stream()
-            .filter(node -> leaderless.get(node).end().equals(best))
+            .filter(node -> requireNonNull(leaderless.get(node)).end().equals(best))
             .min(Comparator.comparing(this::feedsRelays));
   }
 
@@ -268,7 +271,7 @@ final class LaneHolders {
   }
 
   private boolean isInitialized(LanePeer peer) {
-    return isGone(peer.node) || peer.hasReported() && !peer.current().is(HolderReport.BLANK);
+    return isGone(peer.node) || (peer.hasReported() && !peer.current().is(HolderReport.BLANK));
   }
 
   private void refreshPeers() {

@@ -1,5 +1,7 @@
 package io.tidemark.lane.fenced;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Milestone;
@@ -131,7 +133,7 @@ final class LaneLeader extends LaneRole {
   }
 
   void tick() {
-    if (isFailing() || lane.reporter.hints(HolderReport.NO_TRUSTED_TIME) && couldHandOver()) {
+    if (isFailing() || (lane.reporter.hints(HolderReport.NO_TRUSTED_TIME) && couldHandOver())) {
       LOG.warn("Lane {} can't go on from here. This node stops leading it.", lane.name());
       // Its log is the longest, so it would be chosen again.
       stepDown(timeouts.contactTimeoutMicros());
@@ -224,7 +226,10 @@ final class LaneLeader extends LaneRole {
   /** Whether a follower votes or could, and has all but the newest entries. */
   boolean keepsUp(int node) {
     FollowerReplicator replicator = replicators.get(node);
-    HolderReport report = replicator == null ? HolderReport.NONE : replicator.peer.current();
+    if (replicator == null) {
+      return false;
+    }
+    HolderReport report = replicator.peer.current();
     // When every disk is slow, that follower's is no worse than this one.
     return report.is(HolderReport.VOTES)
         && !report.is(HolderReport.BLANK)
@@ -281,7 +286,7 @@ final class LaneLeader extends LaneRole {
     if (!couldLead(preferred)) {
       preferredWellSinceMicros = clock.nowMicros();
     }
-    if (lane.reporter.hints(HolderReport.STOPPING) && !windowEndIsNear || !holders.isVoter()) {
+    if ((lane.reporter.hints(HolderReport.STOPPING) && !windowEndIsNear) || !holders.isVoter()) {
       return holders.configuration().voters().stream()
           .filter(node -> couldLead(node) && couldLeadAtOnce(node))
           .min(
@@ -312,7 +317,7 @@ final class LaneLeader extends LaneRole {
   }
 
   private boolean couldLeadAtOnce(int node) {
-    return replicators.get(node).hasSentAll()
+    return requireNonNull(replicators.get(node)).hasSentAll()
         && holders.peer(node).inTouch(timeouts.homeLagMicros());
   }
 
@@ -337,7 +342,9 @@ final class LaneLeader extends LaneRole {
   }
 
   private long syncedOn(int node) {
-    return node == holders.self ? replica.saved().matched() : replicators.get(node).synced();
+    return node == holders.self
+        ? replica.saved().matched()
+        : requireNonNull(replicators.get(node)).synced();
   }
 
   private long installedOn(int node) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** This node's copy of a lane: what it holds, and how much of that is on its disk. */
+@SuppressWarnings("ReferenceEquality") // An unchanged membership is the same object.
 final class LaneReplica {
   /** Terms have one owner each, so the log's vote is free to record whether the copy is blank. */
   static final int BLANK = -1;
@@ -99,7 +100,7 @@ final class LaneReplica {
    */
   void dropWhatWasLost(LaneConfiguration newer, int self) {
     int missed = newer.loss().count() - membership.configuration().loss().count();
-    if (missed > 1 || missed == 1 && !(newer.isForced() && newer.hasVoter(self))) {
+    if (missed > 1 || (missed == 1 && !(newer.isForced() && newer.hasVoter(self)))) {
       long kept = missed == 1 ? newer.loss().keptEntries() : 0;
       log.truncateAfter(Math.max(kept, log.removed()));
       matched = log.committed();

@@ -39,7 +39,7 @@ final class ReplacementCheck {
    * enough that they have all saved its claim there.
    */
   boolean mayOvertake(Incarnation rival) {
-    return !rival.isFenced() && (!atHome.admitted() || rival.number() <= onOwnDisk.number())
+    return (!rival.isFenced() && (!atHome.admitted() || rival.number() <= onOwnDisk.number()))
         || passesAfterSeeing(rival);
   }
 
@@ -63,8 +63,8 @@ final class ReplacementCheck {
     IntPredicate knows = node -> asked.hasAnswer(node) && asked.answer(node).admitted();
     IntPredicate answered =
         atHome.admitted() ? asked::hasAnswer : node -> hasSavedClaim(asked, node);
-    if (atHome.admitted() && home.configuration().isQuorum(knows.or(node -> node == home.self))
-        || home.maySendReports() && home.hasHeardAll(answered)) {
+    if ((atHome.admitted() && home.configuration().isQuorum(knows.or(node -> node == home.self)))
+        || (home.maySendReports() && home.hasHeardAll(answered))) {
       closePoll();
       return true;
     }

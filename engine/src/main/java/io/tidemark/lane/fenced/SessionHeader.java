@@ -11,6 +11,7 @@ import io.tidemark.wire.WireWriter;
  * @param echo the latest stamp that the sender has had from the receiver
  * @param membership the sender's, as saved; or {@code NONE} if the receiver is known to have it
  */
+@SuppressWarnings("ReferenceEquality") // An unchanged membership is the same object.
 record SessionHeader(
     Incarnation sender, long stamp, Incarnation receiver, long echo, LaneMembership membership) {
 

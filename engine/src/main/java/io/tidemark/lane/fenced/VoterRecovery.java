@@ -75,7 +75,7 @@ final class VoterRecovery {
   /** Whether every node that must be asked has said what it knows of the membership. */
   boolean hasDiscovered() {
     return phase != Phase.DISCOVERING
-        || holders.configuration().exists() && hasHeard(holders::hasInformed);
+        || (holders.configuration().exists() && hasHeard(holders::hasInformed));
   }
 
   /** For a voter or a learner, when the copy, the membership or a peer's report has changed. */
@@ -96,7 +96,7 @@ final class VoterRecovery {
     if (phase == Phase.CLAIMING
         && holders.maySendReports()
         && hasHeard(LanePeer::hasReported)
-        && (claim == Claim.AS_VOTER && holders.isVoter()
+        && ((claim == Claim.AS_VOTER && holders.isVoter())
             || passes(check -> check.mayLearn(holders.own())))) {
       takeWitnesses();
       phase = Phase.CATCHING_UP;

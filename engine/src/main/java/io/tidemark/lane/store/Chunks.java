@@ -72,13 +72,13 @@ final class Chunks {
    * between 0 and 1, and ends a chunk if that is less than the entry's share of a chunk's size.
    */
   private static boolean endsChunk(long frontierBefore, StoredEntry entry, long chunkBytes) {
-    double point = (entry.number() * GOLDEN_FRACTION >>> 11) / (double) (1L << 53);
+    double point = ((entry.number() * GOLDEN_FRACTION) >>> 11) / (double) (1L << 53);
     long periodStart = Math.floorDiv(frontierBefore, PERIOD_MICROS) * PERIOD_MICROS;
     long period = entry.entry().reachMicros() >= periodStart ? PERIOD_MICROS : IDLE_PERIOD_MICROS;
     return point * chunkBytes < entry.sizeBytes()
-        || frontierBefore != Micros.BEGINNING
+        || (frontierBefore != Micros.BEGINNING
             && Math.floorDiv(entry.entry().frontier(), period)
-                > Math.floorDiv(frontierBefore, period);
+                > Math.floorDiv(frontierBefore, period));
   }
 
   /** The entries from {@code after + 1} on, until they pass {@code maxBytes} or one is missing. */

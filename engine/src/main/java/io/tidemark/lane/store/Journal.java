@@ -1,5 +1,7 @@
 package io.tidemark.lane.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.history.Catalog;
 import io.tidemark.history.History;
 import io.tidemark.history.NodeConditions;
@@ -154,7 +156,7 @@ public final class Journal {
   /** The lanes of which this node has saved anything, in ascending order. */
   public int[] lanes() {
     return logs.keySet().stream()
-        .filter(lane -> logs.get(lane).isWritten())
+        .filter(lane -> requireNonNull(logs.get(lane)).isWritten())
         .mapToInt(lane -> lane)
         .toArray();
   }

@@ -6,6 +6,7 @@ import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Disk;
 import java.io.IOException;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 
@@ -42,7 +43,7 @@ public final class JournalReader {
                     new UnusableFolderException(
                         "The file lanes/cluster is missing or damaged. Is this a node's data folder?"));
     while (true) {
-      TreeSet<Long> segments = JournalSegment.list(disk);
+      NavigableSet<Long> segments = JournalSegment.list(disk);
       JournalReplay replay = JournalReplay.read(disk, JournalSegment.SecondCopy.NONE);
       // A running node may have deleted a segment before it could be read, which is no damage.
       if (!replay.damaged() || JournalSegment.list(disk).containsAll(segments)) {

@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import java.util.NavigableSet;
 import io.tidemark.host.Disk;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
@@ -27,7 +28,7 @@ record JournalReplay(
   /** It blocks, and changes nothing. */
   static JournalReplay read(Disk disk, JournalSegment.SecondCopy secondCopy) throws IOException {
     SyncedMark synced = SyncedMark.read(disk);
-    TreeSet<Long> segments = JournalSegment.list(disk);
+    NavigableSet<Long> segments = JournalSegment.list(disk);
     for (long number : segments.descendingSet()) {
       JournalSegment.Scan scan;
       List<JournalRecord> later;

@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** One file of the journal: headers and bodies, back to back. Its calls block. */
 final class JournalSegment implements Closeable {
@@ -63,7 +65,7 @@ final class JournalSegment implements Closeable {
   }
 
   /** The numbers of the segments in a data folder. */
-  static TreeSet<Long> list(Disk disk) throws IOException {
+  static NavigableSet<Long> list(Disk disk) throws IOException {
     TreeSet<Long> numbers = new TreeSet<>();
     for (String name : disk.list(FOLDER)) {
       Matcher match = NAME.matcher(name);
@@ -193,7 +195,7 @@ final class JournalSegment implements Closeable {
   }
 
   /** Null if there is none. */
-  private RecordHeader headerAt(long offset) throws IOException {
+  private @Nullable RecordHeader headerAt(long offset) throws IOException {
     byte[] bytes = new byte[RecordHeader.BYTES];
     try {
       file.read(offset, bytes, 0, bytes.length);

@@ -9,6 +9,7 @@ import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -140,7 +141,7 @@ final class LaneState {
     return termEnds(lastCommittedByTerm, upTo);
   }
 
-  private static List<TermEnd> termEnds(TreeMap<Long, Long> lastByTerm, long upTo) {
+  private static List<TermEnd> termEnds(NavigableMap<Long, Long> lastByTerm, long upTo) {
     List<TermEnd> ends = new ArrayList<>();
     long reached = 0;
     for (Map.Entry<Long, Long> end : lastByTerm.entrySet()) {

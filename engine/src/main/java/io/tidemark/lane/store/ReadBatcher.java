@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker that runs small reads together, as a group commit does with syncs. Each stream has one
@@ -22,7 +23,7 @@ final class ReadBatcher implements Worker {
   private final Worker worker;
 
   /** The last job in the worker's queue, or null if that is no batch. */
-  private Batch last;
+  private @Nullable Batch last;
 
   ReadBatcher(Worker worker) {
     this.worker = worker;
@@ -59,7 +60,7 @@ final class ReadBatcher implements Worker {
     private boolean begun;
 
     synchronized boolean add(long moreBytes, Job<Runnable> read) {
-      if (begun || !reads.isEmpty() && bytes + moreBytes > MAX_BYTES) {
+      if (begun || (!reads.isEmpty() && bytes + moreBytes > MAX_BYTES)) {
         return false;
       }
       bytes += moreBytes;

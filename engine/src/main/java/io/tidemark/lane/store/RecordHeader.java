@@ -6,6 +6,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What stands before each record's body in a segment. The header's checksum covers its place as
@@ -54,7 +55,7 @@ record RecordHeader(
   private static final Type[] TYPES = Type.values();
 
   /** The header that belongs at that place, or null if these bytes are none. */
-  static RecordHeader parse(byte[] bytes, int at, long segment, long offset) {
+  static @Nullable RecordHeader parse(byte[] bytes, int at, long segment, long offset) {
     if (bytes.length - at < BYTES || bytes[at] != VERSION) {
       return null;
     }

@@ -71,7 +71,9 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
       }
     } catch (DiskUnavailableException e) {
       // Only settings that may change have changed, such as keep, which a full disk is waiting for.
-      saved.orElseThrow(() -> e);
+      if (saved.isEmpty()) {
+        throw e;
+      }
     }
   }
 

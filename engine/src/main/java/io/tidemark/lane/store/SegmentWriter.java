@@ -1,10 +1,13 @@
 package io.tidemark.lane.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes and syncs batches at the journal's end. It belongs to the writing worker. */
 final class SegmentWriter {
@@ -17,8 +20,8 @@ final class SegmentWriter {
   private final Disk disk;
   private final int bufferBytes;
   private final WireWriter buffer = new WireWriter();
-  private Disk.File file;
-  private Disk.File markFile;
+  private Disk.@Nullable File file;
+  private Disk.@Nullable File markFile;
   private boolean markIsSynced;
   private long segment;
   private long size;
@@ -42,10 +45,11 @@ final class SegmentWriter {
         previous.close();
       }
     }
+    Disk.File file = requireNonNull(this.file);
     buffer.clear();
     for (JournalRecord record : batch) {
       record.writeTo(buffer);
-      if (buffer.size() >= bufferBytes || record.header() == last) {
+      if (buffer.size() >= bufferBytes || record.header().end() == last.end()) {
         file.writeOnce(record.header().end() - buffer.size(), buffer.array(), 0, buffer.size());
         buffer.clear();
       }
@@ -73,7 +77,7 @@ final class SegmentWriter {
   private void writeAhead() throws IOException {
     int length = (int) Math.min(ZEROS.length, size / 4);
     try {
-      file.write(size, ZEROS, 0, length);
+      requireNonNull(file).write(size, ZEROS, 0, length);
       size += length;
     } catch (DiskUnavailableException noRoom) {
       // The zeros only save time, so the batch does not wait for them.

@@ -31,15 +31,15 @@ public final class CopyFlags {
   }
 
   public void set(int copy, int mark) {
-    words[copy >> 5] |= 1L << 2 * copy + mark;
+    words[copy >> 5] |= 1L << (2 * copy + mark);
   }
 
   public void clear(int copy, int mark) {
-    words[copy >> 5] &= ~(1L << 2 * copy + mark);
+    words[copy >> 5] &= ~(1L << (2 * copy + mark));
   }
 
   public boolean has(int copy, int mark) {
-    return (words[copy >> 5] >>> 2 * copy + mark & 1) != 0;
+    return (words[copy >> 5] >>> (2 * copy + mark) & 1) != 0;
   }
 
   public boolean counts(int copy) {

@@ -1,5 +1,7 @@
 package io.tidemark.owner.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
@@ -13,6 +15,7 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Up to {@link #MAX_EVENTS} copies in the order they came: their bytes as they are archived, and
@@ -43,14 +46,14 @@ public final class EventPage {
   private final int[] bodies;
 
   /** Null in a page for writing, which copies its columns from others. */
-  private final TableHash hash;
+  private final @Nullable TableHash hash;
 
   private final byte[] flags;
   private final EventWriter writer;
   private byte[] bytes;
   private int count;
 
-  private EventPage(int capacity, int capacityBytes, TableHash hash) {
+  private EventPage(int capacity, int capacityBytes, @Nullable TableHash hash) {
     this.hash = hash;
     earliest = new long[capacity];
     latest = new long[capacity];
@@ -85,7 +88,8 @@ public final class EventPage {
 
   /** Only in a page for reading. */
   public long tableIdentity(int i) {
-    return hash.of(bytes, bodies[i], idOffset(i) + idLength(i) - bodies[i]) + saltOf(flags[i]);
+    return requireNonNull(hash).of(bytes, bodies[i], idOffset(i) + idLength(i) - bodies[i])
+        + saltOf(flags[i]);
   }
 
   private static long saltOf(int flags) {
@@ -144,7 +148,7 @@ public final class EventPage {
     earliest[at] = event.earliest();
     latest[at] = event.latest();
     identities[at] = identity(event);
-    keyHashes[at] = (int) hash.of(bytes, event.keyOffset(), event.keyLength());
+    keyHashes[at] = (int) requireNonNull(hash).of(bytes, event.keyOffset(), event.keyLength());
     bodies[at] = event.bodyOffset();
     flags[at] = (byte) (event.flags() & EventFlags.OF_BODY);
   }

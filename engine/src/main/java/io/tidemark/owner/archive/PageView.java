@@ -1,5 +1,7 @@
 package io.tidemark.owner.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -44,7 +46,7 @@ public record PageView(
     out.varint(count).zigzag(earliest - window).zigzag(latest - window);
     out.zigzag(lastEarliest - window).zigzag(narrowestMicros);
     marks.write(count, out);
-    out.int32(location.checksum());
+    out.int32(requireNonNull(location).checksum());
   }
 
   static PageView read(long window, int index, WireReader in) {

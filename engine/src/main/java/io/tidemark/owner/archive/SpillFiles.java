@@ -1,5 +1,7 @@
 package io.tidemark.owner.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.wire.Checksums;
@@ -72,7 +74,7 @@ public final class SpillFiles {
         }
         offset = files.get(start).sizeBytes();
       }
-      EventPage page = view.page();
+      EventPage page = requireNonNull(view.page());
       int checksum = Checksums.of(page.bytes(), 0, page.size());
       locations.add(
           new PageLocation.Spilled(
@@ -85,7 +87,7 @@ public final class SpillFiles {
 
   private void flush(WireWriter gathered, long start, long offset) throws IOException {
     if (gathered.size() > 0) {
-      files.get(start).writeOnce(offset, gathered.array(), 0, gathered.size());
+      requireNonNull(files.get(start)).writeOnce(offset, gathered.array(), 0, gathered.size());
       gathered.clear();
     }
   }

@@ -75,7 +75,7 @@ public final class Deduplicator {
   /** Takes a stretch until its page is full or an id may be known. Returns where it stopped. */
   private int takeSome(int from, int end) {
     PageSlot slot = state.pageFor(batch.events.earliest[from]);
-    int to = Math.min(end, from + slot.page.room());
+    int to = Math.min(end, from + slot.room());
     int known =
         state.ids.addWhileNew(batch.tableIdentities, from, to, slot.locator(slot.count), matches);
     if (known > from) {
@@ -253,7 +253,7 @@ public final class Deduplicator {
     Event[] events = new Event[pendingChecks.size()];
     EventPage page = null;
     for (int i = 0; i < events.length; i++) {
-      if (i == 0 || pendingChecks.get(i).slot() != pendingChecks.get(i - 1).slot()) {
+      if (page == null || pendingChecks.get(i).slot() != pendingChecks.get(i - 1).slot()) {
         page = archive.load(views.get(i));
       }
       int index = pendingChecks.get(i).index();

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the copies that may have an identity, in one 64-bit slot for each: a fingerprint and a
@@ -125,7 +126,7 @@ public final class IdTable {
     rebuild(table, place.order(ByteOrder.nativeOrder()).asLongBuffer());
   }
 
-  private void rebuild(int table, LongBuffer offered) {
+  private void rebuild(int table, @Nullable LongBuffer offered) {
     int count = collectSurvivors(table);
     double growth = offered == null && slots.isOnHeap(table) ? expectedGrowth() : 1;
     int wanted = 8 + (int) (count * growth * (1.8 + 0.4 * table / TABLES));
@@ -185,11 +186,11 @@ public final class IdTable {
   }
 
   private static long slot(long identity, int locator) {
-    return fingerprint(identity) << 32 | locator & 0xFFFFFFFFL;
+    return fingerprint(identity) << 32 | (locator & 0xFFFFFFFFL);
   }
 
   private int home(int table, long fingerprint) {
-    return (int) (fingerprint * slots.size(table) >>> 32);
+    return (int) ((fingerprint * slots.size(table)) >>> 32);
   }
 
   private int after(int table, int at) {

@@ -5,10 +5,11 @@ import io.tidemark.owner.archive.PageView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers a shard's pages, finds them by locator, and uses their memory again. */
 public final class PagePool {
-  private static final int MAX_LIVE = 1 << 31 - EventPage.INDEX_BITS;
+  private static final int MAX_LIVE = 1 << (31 - EventPage.INDEX_BITS);
   private static final int SMALLEST = 16;
 
   private final List<PageSlot> live = new ArrayList<>();
@@ -21,7 +22,8 @@ public final class PagePool {
     EventPage page = spare.poll();
     if (page == null) {
       page =
-          EventPage.forWriting(Math.min(EventPage.MAX_EVENTS, SMALLEST << 2 * Math.min(filled, 4)));
+          EventPage.forWriting(
+              Math.min(EventPage.MAX_EVENTS, SMALLEST << (2 * Math.min(filled, 4))));
     }
     memoryBytes += page.memoryBytes();
     return register(new PageSlot(firstNumber + live.size(), window, page));
@@ -44,7 +46,7 @@ public final class PagePool {
 
   /** The page of a locator that has not expired. */
   public PageSlot find(int locator) {
-    return live.get(locator - firstLocator() >>> EventPage.INDEX_BITS);
+    return live.get((locator - firstLocator()) >>> EventPage.INDEX_BITS);
   }
 
   int firstLocator() {
@@ -53,11 +55,11 @@ public final class PagePool {
 
   /** 1 if a locator is of a page that has not expired, else 0. */
   int liveBit(int locator) {
-    return (locator - firstLocator() >>> EventPage.INDEX_BITS) - live.size() >>> 31;
+    return (((locator - firstLocator()) >>> EventPage.INDEX_BITS) - live.size()) >>> 31;
   }
 
   /** Takes a page out of memory. Jobs may still be reading it, so it can't be used again yet. */
-  EventPage evict(PageSlot slot) {
+  @Nullable EventPage evict(PageSlot slot) {
     EventPage page = slot.page;
     slot.page = null;
     memoryBytes -= slot.memoryBytes;

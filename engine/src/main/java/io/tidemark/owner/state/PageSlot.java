@@ -1,19 +1,22 @@
 package io.tidemark.owner.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DecodedBatch;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageLocation;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
+import org.jspecify.annotations.Nullable;
 
 /** A numbered page in a shard's care: in memory, on the disk, or both. Used on the shard's loop. */
 public final class PageSlot {
   final int number;
   public final long window;
   public final CopyFlags marks;
-  EventPage page;
-  PageLocation location;
+  @Nullable EventPage page;
+  @Nullable PageLocation location;
   int count;
 
   /** What the page takes while it is in memory. Summing these reads no page. */
@@ -48,6 +51,11 @@ public final class PageSlot {
     return count;
   }
 
+  /** How many more events fit. The page must be in memory. */
+  int room() {
+    return requireNonNull(page).room();
+  }
+
   /** Names one copy in 32 bits. Locators wrap around, long after they have expired. */
   int locator(int index) {
     return number << EventPage.INDEX_BITS | index;
@@ -59,7 +67,7 @@ public final class PageSlot {
 
   /** Appends a stretch, or a part of one. */
   void append(DecodedBatch batch, int from, int to) {
-    page.append(batch, from, to);
+    requireNonNull(page).append(batch, from, to);
     count += to - from;
     long start = batch.events.earliest[from];
     long end = batch.events.latest[from];

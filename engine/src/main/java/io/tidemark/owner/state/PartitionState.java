@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A partition's recent windows and copies, and how far they have come. The marks are in order:
@@ -72,7 +73,7 @@ public final class PartitionState {
 
   private WindowState recent = new WindowState(0, 0);
   private WindowState lessRecent = recent;
-  private WindowTotals spareTotals;
+  private @Nullable WindowTotals spareTotals;
 
   public PartitionState(Settings settings, int partition, TableHash hash) {
     this.hash = hash;
@@ -194,7 +195,7 @@ public final class PartitionState {
    */
   public boolean hasAllThatDecides(long startMicros) {
     WindowState window = windows.get(startMicros);
-    return window != null && window.finals != null
+    return (window != null && window.finals != null)
         || frontier > startMicros + settings.windowMicros() + influence.neighboursMicros();
   }
 
@@ -228,7 +229,7 @@ public final class PartitionState {
   /** The page in which a copy with this {@code earliest} belongs next. */
   PageSlot pageFor(long earliest) {
     WindowState window = openAt(earliest);
-    if (window.filling == null || window.filling.page.room() == 0) {
+    if (window.filling == null || window.filling.room() == 0) {
       window.filling = pages.open(window.startMicros, window.pages.size());
       window.pages.add(window.filling);
     }
@@ -272,7 +273,7 @@ public final class PartitionState {
   }
 
   void finish(WindowState window, ResultBlock finals) {
-    spareTotals = window.totals.isOversized() ? null : window.totals;
+    spareTotals = window.totals().isOversized() ? null : window.totals;
     window.totals = null;
     window.finals = finals;
     finalBeforeMicros = window.endMicros;

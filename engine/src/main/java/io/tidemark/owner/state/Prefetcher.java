@@ -14,7 +14,7 @@ final class Prefetcher {
   private final int[] keys = new int[BATCH];
 
   /** Kept only so that the compiler keeps the reads. */
-  private long sum;
+  long sum;
 
   Prefetcher(PartitionState state) {
     this.state = state;

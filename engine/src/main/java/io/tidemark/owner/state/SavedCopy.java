@@ -10,8 +10,8 @@ import java.util.Objects;
 public record SavedCopy(Event event, PageSlot slot, int index) {
   /** The contract's order among the copies of one event. */
   static final Comparator<Event> ORDER =
-      Comparator.<Event>comparingLong(event -> event.stamp().earliest())
-          .thenComparingLong(event -> event.stamp().latest())
+      Comparator.<Event>comparingLong(event -> event.savedStamp().earliest())
+          .thenComparingLong(event -> event.savedStamp().latest())
           .thenComparingLong(Event::amount)
           .thenComparing(event -> Objects.requireNonNullElse(event.device(), ""));
 
@@ -30,7 +30,7 @@ public record SavedCopy(Event event, PageSlot slot, int index) {
   }
 
   long earliest() {
-    return event.stamp().earliest();
+    return event.savedStamp().earliest();
   }
 
   int locator() {

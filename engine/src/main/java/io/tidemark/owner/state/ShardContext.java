@@ -1,5 +1,7 @@
 package io.tidemark.owner.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Catalog;
 import io.tidemark.host.Host;
@@ -37,7 +39,7 @@ public final class ShardContext {
   }
 
   Worker worker(ShardJobs.Line line) {
-    return workers.get(line);
+    return requireNonNull(workers.get(line));
   }
 
   Archive openArchive() {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's work away from its loop. Each kind has its own line, so that none waits for another.
@@ -29,7 +30,7 @@ public final class ShardJobs {
   }
 
   public interface Reading<T> {
-    T from(Archive archive) throws IOException;
+    @Nullable T from(Archive archive) throws IOException;
   }
 
   /** A change to the disk that has no result. */

@@ -26,6 +26,8 @@ public final class ShardRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(ShardRecovery.class);
 
   /**
+   * What a shard starts from.
+   *
    * @param author whose windows the state goes on from, or a new one
    * @param syncedBeforeMicros all earlier windows are durable here, or on the node that has them
    */

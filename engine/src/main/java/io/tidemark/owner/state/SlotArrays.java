@@ -1,7 +1,10 @@
 package io.tidemark.owner.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbered arrays of 64-bit slots, each on the heap or on the disk. There is no object for each,
@@ -12,7 +15,7 @@ final class SlotArrays {
 
   private final long[][] onHeap;
   private final int[] sizes;
-  private LongBuffer[] onDisk;
+  private LongBuffer @Nullable [] onDisk;
   private long total;
   private long totalOnHeap;
 
@@ -28,7 +31,7 @@ final class SlotArrays {
 
   long get(int array, int at) {
     long[] slots = onHeap[array];
-    return slots != null ? slots[at] : onDisk[array].get(at);
+    return slots != null ? slots[at] : mapped(array).get(at);
   }
 
   void set(int array, int at, long slot) {
@@ -36,8 +39,12 @@ final class SlotArrays {
     if (slots != null) {
       slots[at] = slot;
     } else {
-      onDisk[array].put(at, slot);
+      mapped(array).put(at, slot);
     }
+  }
+
+  private LongBuffer mapped(int array) {
+    return requireNonNull(onDisk)[array];
   }
 
   int size(int array) {
@@ -52,7 +59,7 @@ final class SlotArrays {
     if (isOnHeap(array)) {
       Arrays.fill(onHeap[array], 0);
     } else {
-      onDisk[array].put(0, new long[sizes[array]]);
+      mapped(array).put(0, new long[sizes[array]]);
     }
   }
 
@@ -71,7 +78,7 @@ final class SlotArrays {
     onDisk[array] = zeroed;
   }
 
-  private void replace(int array, long[] heap, int size) {
+  private void replace(int array, long @Nullable [] heap, int size) {
     total += size - sizes[array];
     totalOnHeap += (heap != null ? size : 0) - (isOnHeap(array) ? sizes[array] : 0);
     onHeap[array] = heap;

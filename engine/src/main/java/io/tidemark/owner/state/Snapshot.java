@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All copies of events that a shard has at one moment: in its archive, and in the windows that are
@@ -213,7 +214,8 @@ public final class Snapshot {
    * The first window from {@code timeMicros} on that may have copies; its start is {@code NEVER} if
    * there is none. Null if that window, or one that is passed on the way, was not fed in full.
    */
-  private WindowPages firstFrom(Archive archive, long timeMicros) throws DamagedException {
+  private @Nullable WindowPages firstFrom(Archive archive, long timeMicros)
+      throws DamagedException {
     long next = timeMicros;
     while (next < archivedBeforeMicros) {
       StoredWindow stored = archive.firstFrom(next);

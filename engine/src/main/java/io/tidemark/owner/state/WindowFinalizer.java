@@ -1,5 +1,7 @@
 package io.tidemark.owner.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.PageScope;
@@ -86,7 +88,7 @@ public final class WindowFinalizer {
       return;
     }
     WindowState window = next.getValue();
-    WindowTotals totals = window.totals;
+    WindowTotals totals = window.totals();
     long within = state.settings.withinMicros();
     PageScope scope =
         state.scope(
@@ -121,7 +123,7 @@ public final class WindowFinalizer {
       WindowState window = next.getValue();
       window.filling = null;
       window.pages.removeIf(slot -> slot.count == 0 && state.pages.evict(slot) != null);
-      store(window.finals, window.pages);
+      store(requireNonNull(window.finals), window.pages);
     } else if (state.finalBeforeMicros - state.storedBeforeMicros
             >= state.influence.storePeriodMicros()
         || isStillToStore(state.exactFromMicros)

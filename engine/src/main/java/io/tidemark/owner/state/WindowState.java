@@ -1,5 +1,7 @@
 package io.tidemark.owner.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.owner.archive.DecodedBatch;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.result.ResultBlock;
@@ -8,6 +10,7 @@ import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a shard holds of one window: its totals, and the copies whose {@code earliest} is in it. */
 public final class WindowState {
@@ -16,16 +19,16 @@ public final class WindowState {
   public final List<PageSlot> pages = new ArrayList<>(2);
 
   /** Null once the window is final. */
-  WindowTotals totals;
+  @Nullable WindowTotals totals;
 
   /** Set once the window is final, and dropped again a little after it has been stored. */
-  ResultBlock finals;
+  @Nullable ResultBlock finals;
 
   /** The checksum of the finals, if this process computed them. It outlasts them in memory. */
   long digest;
 
   /** The page that is being filled, if any. */
-  PageSlot filling;
+  @Nullable PageSlot filling;
 
   /** The span of the authorizations that are filed here. */
   long firstEarliest = Micros.NEVER;
@@ -40,7 +43,7 @@ public final class WindowState {
     this.endMicros = endMicros;
   }
 
-  public ResultBlock finals() {
+  public @Nullable ResultBlock finals() {
     return finals;
   }
 
@@ -49,7 +52,7 @@ public final class WindowState {
   }
 
   public WindowTotals totals() {
-    return totals;
+    return requireNonNull(totals, "The window is final.");
   }
 
   public long version() {
@@ -61,6 +64,7 @@ public final class WindowState {
     EventPage events = batch.events;
     long earliest = events.earliest[from];
     long latest = events.latest[from];
+    WindowTotals totals = totals();
     int signals = 0;
     for (int i = from; i < to; i++) {
       int row =
@@ -76,6 +80,7 @@ public final class WindowState {
     }
   }
 
+  @SuppressWarnings("ShortCircuitBoolean") // && would be a branch, which follows no pattern.
   boolean isTouchedBy(long earliest, long latest) {
     return earliest < endMicros & latest >= startMicros;
   }
