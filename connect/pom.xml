@@ -76,6 +76,8 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
+              <!-- Maven takes these for compile dependencies, though only the tests' server has them. -->
+              <excludeArtifactIds>netty-transport-classes-epoll,netty-transport-native-epoll</excludeArtifactIds>
               <outputDirectory>${project.build.directory}/plugin/tidemark</outputDirectory>
             </configuration>
           </execution>
