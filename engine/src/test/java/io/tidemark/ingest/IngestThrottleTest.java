@@ -53,7 +53,8 @@ class IngestThrottleTest {
   void aTrickleIsTakenHoweverBusyTheClusterIs() {
     congested = true;
     for (int second = 0; second < 20; second++) {
-      assertThat(throttle.admits(50_000) && throttle.admits(50_000)).isTrue();
+      assertThat(throttle.admits(50_000)).isTrue();
+      assertThat(throttle.admits(50_000)).isTrue();
       world.runFor(SECOND);
     }
   }

@@ -127,7 +127,7 @@ class CodecsTest {
           byte[] bytes = out.toBytes();
           bytes[position] = (byte) damage;
           try {
-            read.apply(new WireReader(bytes));
+            assertThat((Object) read.apply(new WireReader(bytes))).isNotNull();
           } catch (MalformedException expected) {
             assertThat(expected).hasMessageEndingWith(".");
           }
