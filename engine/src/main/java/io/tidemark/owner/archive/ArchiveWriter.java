@@ -98,7 +98,7 @@ public final class ArchiveWriter {
     long end = finals.window() + influence.window();
     Range exact = new Range(fromMicros, end).within(new Range(exactFromMicros, sink.untilMicros()));
     boolean isArchived = exact.contains(finals.window());
-    boolean isEmpty = !isArchived || finals.bytes().length == 0 && pages.isEmpty();
+    boolean isEmpty = !isArchived || (finals.bytes().length == 0 && pages.isEmpty());
     try {
       if (end >= exactFromMicros) {
         sink.skipTo(Math.min(Math.max(fromMicros, exactFromMicros), sink.untilMicros()));
@@ -158,9 +158,9 @@ public final class ArchiveWriter {
     long end = finals.window() + influence.window();
     Appender segment = sink.segment();
     if (!segment.attach(finals.window(), first, slice)
-        || isLast
+        || (isLast
             && !segment.append(
-                new StoredWindow(finals, end, author, attached).toRecord(), pages.size(), end)) {
+                new StoredWindow(finals, end, author, attached).toRecord(), pages.size(), end))) {
       // The segment was closed meanwhile, because of damage or keep, without the earlier slices.
       attached.clear();
       return false;
@@ -178,7 +178,7 @@ public final class ArchiveWriter {
     boolean passesBorder =
         Math.floorDiv(stored.from(), segmentMicros) != Math.floorDiv(stored.until(), segmentMicros);
     return stored.until() == sink.untilMicros()
-        || sink.bytes() > 0 && passesBorder
+        || (sink.bytes() > 0 && passesBorder)
         || sink.bytes() >= tuning.get(SizeLimit.ARCHIVE_SEGMENT_BYTES);
   }
 
