@@ -174,9 +174,16 @@
   </build>
 
   <profiles>
-    <!-- Error Prone, NullAway and warnings as errors. journal/static-analysis.md has the reasons. -->
+    <!-- Error Prone, NullAway and warnings as errors, unless -Dquick. See journal/static-analysis.md. -->
     <profile>
       <id>analysis</id>
+      <activation>
+        <!-- Error Prone uses the compiler's internals, so a JDK that it does not know builds without it. -->
+        <jdk>[17,26)</jdk>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
       <properties>
         <errorprone.options>
           <!-- Ordinals are this project's wire codes and array indexes. -->

@@ -78,4 +78,6 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [base-times.md](base-times.md) | From what do periods and timeouts follow, and where is `pace` applied? |
 | [lane-roles.md](lane-roles.md) | How was a lane split into roles, and how do we know that it behaves as before? |
 | [small-twins.md](small-twins.md) | Which smaller jobs were done twice, and which look alike but differ? |
+| [static-analysis.md](static-analysis.md) | What does the build check besides tests, what did that find, and what do the tests cover? |
+| [client-on-netty.md](client-on-netty.md) | Should the Java client have its own selector loop, or use Netty? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? |

@@ -219,3 +219,5 @@
 | That fix at first stalled a lane whose damaged entry had reached no other holder | the simulation with many more disk faults, in 3 of 800 seeds, before it was merged | the entry is given up once all other holders lack it; `UnreadableLogsTest` |
 | And it stalled if the power failed again before the start had written the other lanes' entries anew | 1 of 240 random stories with several damaged entries on every node, before it was merged | every lane takes its entries back from the set-aside copy; `UnreadableLogsTest` |
 | While a follower could sync its journal but not write its chunks, as when descriptors run out, other nodes' entries piled up in its memory without limit | the same review | the journal waits for the chunks; `JournalTest` |
+| A failure to run `chronyc` that had no message would have ended the polling of chrony for good, and silently | [NullAway](static-analysis.md), by reading; never seen | the exception's name stands in for its message |
+| The simulator crashed in 200 of 20,160 seeds when a client asked a machine that had never started | a sweep of seeds, after [a null was replaced by an exception](static-analysis.md) | `SimulatedMachine.findHost` |
