@@ -41,12 +41,12 @@ final class ProvisionalPreview extends ShardGroup {
       return false;
     }
     return answer instanceof Answer.NotFound
-        || answer instanceof Answer.OneResult key && key.result().stage() == Stage.PROVISIONAL
-        || query instanceof Query.Window
+        || (answer instanceof Answer.OneResult key && key.result().stage() == Stage.PROVISIONAL)
+        || (query instanceof Query.Window
             && answer instanceof Answer.Blocks blocks
-            && blocks.blocks().get(0).stage() == Stage.PROVISIONAL
-        || answer instanceof Answer.PairPage page && !page.isFinal()
-        || answer instanceof Answer.Events list && list.events().isEmpty();
+            && blocks.blocks().get(0).stage() == Stage.PROVISIONAL)
+        || (answer instanceof Answer.PairPage page && !page.isFinal())
+        || (answer instanceof Answer.Events list && list.events().isEmpty());
   }
 
   @Override
