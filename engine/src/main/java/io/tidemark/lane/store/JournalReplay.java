@@ -1,13 +1,12 @@
 package io.tidemark.lane.store;
 
-import java.util.NavigableSet;
 import io.tidemark.host.Disk;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
