@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes join and leave under load. Each story ends by holding every answer against the logs. */
+@Tag("slow")
 class ChangingMembersTest {
   private static final long SECOND = Micros.SECOND;
 
@@ -244,7 +245,6 @@ class ChangingMembersTest {
    * Half of the partitions get three new owners, none of which has an archive or can ask for one.
    */
   @Test
-  @Tag("slow")
   void aPowerCutDuringAChangeDoesNotMakeNewOwnersReplayAllHistory() {
     boot(6);
     world.runFor(200 * SECOND);

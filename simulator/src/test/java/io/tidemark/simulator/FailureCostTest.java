@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
  * What a lost region makes the cluster read and send must grow with what its nodes held, and not
  * with the cluster. Each node holds the same at any size, so two sizes are compared by lost node.
  */
+@Tag("slow")
 class FailureCostTest {
   private static final int EVENTS_PER_NODE_SECOND = 5_000;
 
@@ -28,7 +29,6 @@ class FailureCostTest {
   }
 
   @Test
-  @Tag("slow")
   void andSoItDoesWithManyRowsAndColumns() {
     compare(24, 72, Map.of("horizon", "10s"), 14);
   }

@@ -30,9 +30,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What whole nodes make of an operator's word that disks are lost. All times are simulated. */
+@Tag("slow")
 class GoneDisksTest {
   private static final String KEY = "m";
 

@@ -37,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Whole nodes under load that take on a partition, or fall far behind. They must catch up from
  * another owner's snapshot, without any relay reading the lanes again. Every answer is checked.
  */
+@Tag("slow")
 class SnapshotTest {
   private static final long SECOND = Micros.SECOND;
   private static final int PARTITION = 0;
@@ -139,7 +140,6 @@ class SnapshotTest {
   /** Whole nodes decide for themselves when to drop their feeds, so the test need not. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
-  @Tag("slow")
   void theEndOfALongCutDoesNotDoubleWhatIsReadFromTheLanes(int node) {
     boot(6, Map.of("horizon", "30s", "away_after", "5s"), 10 * Micros.MILLI);
     world.runFor(8 * SECOND);
@@ -359,7 +359,6 @@ class SnapshotTest {
   }
 
   @Test
-  @Tag("slow")
   void anEmptiedNodeIsReadyAsSoonWithAnHourOfHistoryAsWithTwoMinutes() {
     long shortHistory = microsUntilEmptiedNodeIsReady(120 * SECOND);
     long longHistory = microsUntilEmptiedNodeIsReady(3_600 * SECOND);

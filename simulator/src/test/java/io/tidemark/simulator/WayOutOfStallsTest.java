@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * From every stall, an operator can get out with the machines that are left and new, empty ones.
  * Each story first shows that waiting alone does not end its stall. All times are simulated.
  */
+@Tag("slow")
 class WayOutOfStallsTest {
   private static final long TIMEOUT_MICROS = 60 * SECOND;
 
@@ -142,7 +143,6 @@ class WayOutOfStallsTest {
   }
 
   /** Seeds 238 and 411 lose all holders of a lane, of which the others knew only the founding. */
-  @Tag("slow")
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 238, 411})
   void anyNodesGoAtAnyPaceAndSomeAreReplaced(long seed) {
