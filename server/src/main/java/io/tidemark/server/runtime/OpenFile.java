@@ -1,12 +1,12 @@
 package io.tidemark.server.runtime;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.tidemark.host.Disk;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Deque;
@@ -93,13 +93,21 @@ final class OpenFile implements Disk.File {
       try {
         direct =
             BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0
-                ? FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)
+                ? FileChannel.open(path, StandardOpenOption.WRITE, directOption())
                 : channel;
-      } catch (IOException | UnsupportedOperationException notOnThisFileSystem) {
+      } catch (IOException
+          | UnsupportedOperationException
+          | ReflectiveOperationException notOnThisFileSystem) {
         direct = channel;
       }
     }
     return direct;
+  }
+
+  /** Found by name, since JDK 25's compiler has a warning for it that can't be suppressed. */
+  private static OpenOption directOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
   }
 
   private void writeBlocks(long position, byte[] from, int offset, int length) throws IOException {
