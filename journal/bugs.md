@@ -221,3 +221,4 @@
 | While a follower could sync its journal but not write its chunks, as when descriptors run out, other nodes' entries piled up in its memory without limit | the same review | the journal waits for the chunks; `JournalTest` |
 | A failure to run `chronyc` that had no message would have ended the polling of chrony for good, and silently | [NullAway](static-analysis.md), by reading; never seen | the exception's name stands in for its message |
 | The simulator crashed in 200 of 20,160 seeds when a client asked a machine that had never started | a sweep of seeds, after [a null was replaced by an exception](static-analysis.md) | `SimulatedMachine.findHost` |
+| A failed read of an archive's open file, mark or coverage ended the node's start, although an archive can be copied or computed again. Two tests had been changed so that reads failed only later | a review of [the changed tests](tests-and-luck.md) | the archive is loaded later, and until then is neither changed nor reported, and its partition waits in a group of its own; `OwnerStorageTest`, `HistoryTest`, `DiskTroubleTest` |

@@ -292,10 +292,32 @@ used after they are closed, or left open. In 800 seeds it cut the power 2,300 ti
 | `EntryRangesTest`, and the tests of summaries, seals and packed segments | Yes. Their code is gone, and `RangesTest`, `CatalogTest` and `JournalTest` damage what replaces it | |
 | `SyncedJournal` reads a lane back as a start would | Yes. It compares every byte, on a copy of the synced files | |
 | A former holder's last entries no longer hold up `keep` | Yes. Nothing pins a segment, and the new test requires that all of the lane is freed | |
-| `OwnerStorageTest` lets reads fail only once history is open | **No.** A failed read of an archive's open file, mark or coverage now ends a start, where it used to delay only that partition. A passing error costs a restart, but a bad sector keeps the node down | **Not fixed.** It is among [the limits](../docs/history.md#limits) |
+| `OwnerStorageTest` lets reads fail only once history is open | **No.** A failed read of an archive's open file, mark or coverage now ends a start, where it used to delay only that partition. A passing error costs a restart, but a bad sector keeps the node down | Fixed: such an archive is [loaded later](../docs/archives.md#a-start), and in both tests reads fail from before the start |
 | `OwnerStorageTest` calls `removeBefore` again after a restart | Weaker, within the guarantees: only whole segments' removal is saved, and history may outlive `keep` | |
 | `IncompleteFoldersTest` runs 130 s longer; `GoneDisksTest` drops replies, with small chunks; `StandInOwnersTest`; `ArchiveAgeTest` | Yes. They set up the same loss in whole files, and require the same. The torn mark is now tried at every byte | |
 | `MovedHistoryTest` requires a finding for each deleted chunk; no excuse for broken links | Stricter | |
 
 **What the simulated disk does not do.** Creating, renaming and deleting are durable at once. The real disk syncs the folder before it returns, but a process that is killed in between,
 and a power cut after the next one has started, can't be simulated. A rename syncs only its new folder. If the old name comes back, a start deletes it as a left-over.
+
+## A second reading of the aimed disk faults, and of the fix for damaged entries
+
+The reader wrote none of these changes. This was a reading of the code, with no new runs aimed at it.
+
+| Change | As strict? |
+|---|---|
+| `DiskTrouble.aim`, `Nemesis`, `SimulatedDisk.onceTouched` | Stricter. The old power cut or failed sync still strikes, with the same choice of moment, and a second one is added. No allowance is wider, and the repair calls off both |
+| `DiskDamage` aims a third of its damage at the journal | Every check is as it was. But the damage is moved and not added, so history files get less of it: 266 bytes for 440 in the sweep above. A seed with these faults now tells another story |
+| `UnreadableLogsTest` | Yes. The old cases still run for 3 s and require the same. The new ones require the exact sum, except that of an entry that no other holder had: it has no receipt, so the test requires only that the nodes become whole |
+
+**The fix (`SetAsideTail`, `TailCheck`, `VoterRecovery.floor`) is safe, as far as reading shows.**
+
+- An entry is taken back only after an entry with the number and term that it first followed. So the log is always a prefix of some leader's, even if a
+  later start takes back an entry that had been truncated. Fetched bytes must have the length and the CRC32C in the sound header.
+- The floor is only ever raised. It falls back to what it was before the fix when a leader has replaced the log's end, when an operator forces the lane, or when
+  every other holder has said that it lacks the entry. A holder that is waiting for a damaged entry of its own does not say that.
+- Records after the damage can't commit beyond the end of the shortened log, since `LaneState.commit` stops there.
+
+Two limits remain. A holder whose disk was emptied also says that it lacks the entry. If the only other copy is the damaged one, and no record says yet that
+the entry was committed, the lane goes on without it and without an operator. That takes the loss of both copies. And if an entry is damaged on two holders and the third
+never had it, both wait for an operator, which is right, since it may have had a receipt.

@@ -44,6 +44,7 @@ public final class Catalog implements Appender {
   private final Set<String> leftovers = new ConcurrentSkipListSet<>();
 
   private volatile Coverage coverage;
+  private volatile boolean isLoaded = true;
   private volatile boolean isCoverageSaved = true;
   private volatile boolean mayHaveRemovedFiles;
 
@@ -71,8 +72,27 @@ public final class Catalog implements Appender {
   /** Writes nothing, so it works on a full disk, and for a reader beside a running node. */
   public static Catalog open(Disk disk, SeriesId id) throws IOException {
     Catalog catalog = new Catalog(disk, id);
-    catalog.load();
+    catalog.load(Micros.NEVER);
     return catalog;
+  }
+
+  /** For a series of which the disk may have something. It is of no use before {@link #load}. */
+  static Catalog unloaded(Disk disk, SeriesId id) {
+    Catalog catalog = new Catalog(disk, id);
+    catalog.isLoaded = false;
+    return catalog;
+  }
+
+  /** Until it is, the coverage means nothing, and no file may be read, changed or deleted. */
+  public boolean isLoaded() {
+    return isLoaded;
+  }
+
+  /** Fails as the disk did, so that a job which begins with this is repeated until it is loaded. */
+  public void requireLoaded() {
+    if (!isLoaded) {
+      throw new DiskUnavailableException(new IOException(id.folder() + " has not been read yet."));
+    }
   }
 
   public SeriesId id() {
@@ -342,11 +362,19 @@ public final class Catalog implements Appender {
     }
   }
 
-  /** Makes a gap of what was removed, as far as its files are gone. */
-  synchronized void restoreRemoved() throws IOException {
-    change(coverage.restoredFrom(id.kind().origin()));
-    openSpan().ifPresent(open -> change(coverage.with(open)));
-    findFiles();
+  /**
+   * If a removal has reached that time, makes a gap of what was removed, as far as its files are
+   * gone. It belongs before the first use. If it fails, the catalog must be loaded again.
+   */
+  synchronized void restoreRemoved(long keptFromMicros) throws IOException {
+    isLoaded = false;
+    Boundary removed = coverage.removed();
+    if (!removed.equals(id.kind().origin()) && !removed.isBefore(keptFromMicros)) {
+      change(coverage.restoredFrom(id.kind().origin()));
+      openSpan().ifPresent(open -> change(coverage.with(open)));
+      findFiles();
+    }
+    isLoaded = true;
   }
 
   /**
@@ -406,14 +434,14 @@ public final class Catalog implements Appender {
 
   /**
    * The open file is read before the closed ones are listed. If a running node closes it in
-   * between, it is seen twice, and not missed.
+   * between, it is seen twice, and not missed. It ends with {@link #restoreRemoved}.
    */
-  private synchronized void load() throws IOException {
+  synchronized void load(long keptFromMicros) throws IOException {
     Optional<Span> open = active.recover();
     disk.list(id.folder()).stream()
         .filter(ClosedFiles::isDraft)
         .forEach(name -> leftovers.add(id.folder() + "/" + name));
-    coverage = coverageFile().read(disk).orElse(coverage);
+    coverage = coverageFile().read(disk).orElse(Coverage.empty(id.kind()));
     findFiles();
     if (open.isPresent() && open.get().end().position() > coverage.end().position()) {
       coverage = coverage.with(active.publish());
@@ -424,6 +452,7 @@ public final class Catalog implements Appender {
       active.drop();
     }
     mayHaveRemovedFiles = !coverage.removed().equals(id.kind().origin());
+    restoreRemoved(keptFromMicros);
   }
 
   /** Adds the closed files that lie where the coverage has nothing. */

@@ -6,6 +6,7 @@ import io.tidemark.history.Message.Inventory;
 import io.tidemark.history.Message.LaneStart;
 import io.tidemark.history.Message.Survey;
 import io.tidemark.host.Counter;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Network;
 import io.tidemark.host.SizeLimit;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * All of a node's history. It keeps each series as complete as the node's duty demands, and gives
@@ -26,8 +29,13 @@ import java.util.TreeMap;
  *
  * <p>The node opens it, the users of each kind of series {@link #register} their rules, and the
  * node then calls {@link #start}.
+ *
+ * <p>Archives can be copied or computed again, so one that can't be read does not end a start. It
+ * is loaded later. Until then nothing is done to it, and other nodes get no answer about it.
  */
 public final class History {
+  private static final Logger LOG = LoggerFactory.getLogger(History.class);
+
   /** Requests beyond these are dropped, and their senders ask another node. */
   private static final int MAX_OPEN_FETCHES = 64;
 
@@ -44,6 +52,12 @@ public final class History {
   private NodeConditions conditions = new NodeConditions(node -> false, node -> false, () -> false);
   private int openFetches;
 
+  /** Whether every series on the disk has a catalog. */
+  private boolean isListed;
+
+  /** As {@link #restoreRemoved} has found it, for the catalogs that are loaded after that. */
+  private long keptFromMicros = Micros.NEVER;
+
   private History(Host host) {
     this.host = host;
     reader = host.worker("history-reads", host.loop());
@@ -58,13 +72,68 @@ public final class History {
     context = new Context(host, () -> conditions, writer, throttle);
   }
 
-  /** Opens every catalog on the disk. It blocks. */
+  /** Loads every catalog that the disk lets it read just now. It blocks. */
   public static History open(Host host) throws IOException {
     History history = new History(host);
-    for (SeriesId id : Catalog.list(host.disk())) {
-      history.catalogs.put(id, Catalog.open(host.disk(), id));
+    try {
+      history.addCatalogs(Catalog.list(host.disk()));
+    } catch (DiskUnavailableException e) {
+      warnUnreadable(SeriesId.ROOT, e);
+    }
+    for (Catalog catalog : history.catalogs.values()) {
+      try {
+        catalog.load(Micros.NEVER);
+      } catch (DiskUnavailableException e) {
+        warnUnreadable(catalog.id().folder(), e);
+      }
     }
     return history;
+  }
+
+  /**
+   * Loads the lanes that {@link #open} could not, or fails. A journal needs them all. It blocks.
+   */
+  public void requireLanes() throws IOException {
+    if (!isListed) {
+      addCatalogs(Catalog.list(host.disk()));
+    }
+    for (Catalog catalog : catalogs.values()) {
+      if (catalog.id().kind() == SeriesKind.LANE && !catalog.isLoaded()) {
+        catalog.load(keptFromMicros);
+      }
+    }
+  }
+
+  private void addCatalogs(List<SeriesId> onDisk) {
+    onDisk.forEach(id -> catalogs.putIfAbsent(id, Catalog.unloaded(host.disk(), id)));
+    isListed = true;
+  }
+
+  private static void warnUnreadable(String folder, DiskUnavailableException e) {
+    LOG.warn("{} can't be read just now, and is tried again: {}", folder, e.getMessage());
+  }
+
+  /** Tries what is left again and again, in jobs of which none waits for another's success. */
+  private void loadRest() {
+    List<Catalog> rest = catalogs.values().stream().filter(one -> !one.isLoaded()).toList();
+    if (isListed && rest.isEmpty()) {
+      return;
+    }
+    if (!isListed) {
+      reader.attempt(() -> Catalog.list(host.disk()), this::addCatalogs, failure -> {});
+    }
+    long keptFrom = keptFromMicros;
+    for (Catalog catalog : rest) {
+      reader.attempt(
+          () -> {
+            catalog.load(keptFrom);
+            return catalog.id().folder();
+          },
+          folder -> LOG.info("{} has now been read.", folder),
+          failure -> {});
+    }
+    // Jobs run in order, so no catalog is loaded twice.
+    reader.submit(() -> rest, tried -> host.loop().schedule(Worker.RETRY_MICROS, this::loadRest));
   }
 
   /**
@@ -75,16 +144,21 @@ public final class History {
    * @param agedBeforeMicros later history has not been stored for {@code keep} of running time
    */
   public void restoreRemoved(long agedBeforeMicros) throws IOException {
+    List<Catalog> loaded = catalogs.values().stream().filter(Catalog::isLoaded).toList();
     long presentMicros =
-        catalogs.values().stream()
+        loaded.stream()
             .mapToLong(catalog -> catalog.coverage().end().latestMicros())
             .max()
             .orElse(Micros.BEGINNING);
-    long keptFrom = Math.min(agedBeforeMicros, host.layout().settings().keptFrom(presentMicros));
-    for (Catalog catalog : catalogs.values()) {
-      Boundary removed = catalog.coverage().removed();
-      if (!removed.equals(catalog.id().kind().origin()) && !removed.isBefore(keptFrom)) {
-        catalog.restoreRemoved();
+    keptFromMicros = Math.min(agedBeforeMicros, host.layout().settings().keptFrom(presentMicros));
+    for (Catalog catalog : loaded) {
+      try {
+        catalog.restoreRemoved(keptFromMicros);
+      } catch (DiskUnavailableException e) {
+        if (catalog.id().kind() == SeriesKind.LANE) {
+          throw e;
+        }
+        warnUnreadable(catalog.id().folder(), e);
       }
     }
   }
@@ -98,11 +172,23 @@ public final class History {
     conditions = conditionsOfNode;
     host.loop().every(context.paced(Timing.HEARTBEAT_MICROS), this::tick);
     new Scrubber(host, reader, catalogs.values()).beginPass();
+    loadRest();
   }
 
-  /** It is empty at first if the disk has nothing of the series, and the same object ever after. */
+  /**
+   * It is empty at first if the disk has nothing of the series, and the same object ever after. The
+   * first job that uses an archive's must call {@link Catalog#requireLoaded}.
+   */
   public Catalog catalog(SeriesId id) {
-    return catalogs.computeIfAbsent(id, unknown -> new Catalog(host.disk(), id));
+    return catalogs.computeIfAbsent(id, this::newCatalog);
+  }
+
+  private Catalog newCatalog(SeriesId id) {
+    return isListed ? new Catalog(host.disk(), id) : Catalog.unloaded(host.disk(), id);
+  }
+
+  private boolean isLoaded(SeriesId id) {
+    return catalogs.containsKey(id) ? catalog(id).isLoaded() : isListed;
   }
 
   /** The lanes or partitions that have a catalog. */
@@ -158,6 +244,10 @@ public final class History {
   public void receive(int from, WireReader in) {
     SeriesId id = SeriesId.read(in);
     Message message = Message.read(in);
+    if (!isLoaded(id)) {
+      // An empty inventory would let the asker give up history that this disk may have.
+      return;
+    }
     if (message instanceof Survey survey) {
       host.network().send(from, inventory(id, survey).toBytes(id), 0);
     } else if (message instanceof Fetch fetch) {
@@ -223,12 +313,16 @@ public final class History {
   }
 
   /**
-   * Empty for a series without a catalog or rules, and for one that the layout does not know yet.
+   * Empty for a series without a loaded catalog or rules, and for one that the layout does not know
+   * yet.
    */
   private Optional<Series> series(SeriesId id) {
     int count =
         id.kind() == SeriesKind.LANE ? host.layout().cluster().size() : host.layout().partitions();
-    if (id.number() >= count || !catalogs.containsKey(id) || !rules.containsKey(id.kind())) {
+    if (id.number() >= count
+        || !catalogs.containsKey(id)
+        || !isLoaded(id)
+        || !rules.containsKey(id.kind())) {
       return Optional.empty();
     }
     return Optional.of(

@@ -50,6 +50,7 @@ final class Scrubber {
       archivesDueAtMicros = host.loop().nowMicros() + Timing.BACKGROUND_MICROS;
     }
     catalogs.stream()
+        .filter(Catalog::isLoaded)
         .filter(catalog -> withArchives || catalog.id().kind() == SeriesKind.LANE)
         .forEach(catalog -> cursors.add(new Cursor(catalog, Micros.NEVER)));
     step();

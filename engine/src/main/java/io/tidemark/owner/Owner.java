@@ -260,9 +260,14 @@ public final class Owner {
     Map<Integer, List<ShardContext>> byColumn = new TreeMap<>();
     for (int partition = 0; partition < ownerships.size(); partition++) {
       if (ownerships.get(partition).place(failureDetector.mayStandIn())) {
-        byColumn
-            .computeIfAbsent(layout.columnOfPartition(partition), unused -> new ArrayList<>())
-            .add(archives.context(partition));
+        int column = layout.columnOfPartition(partition);
+        ShardContext placed = archives.context(partition);
+        if (placed.catalog.isLoaded()) {
+          byColumn.computeIfAbsent(column, unused -> new ArrayList<>()).add(placed);
+        } else {
+          // A group waits for all of its archives, so this partition must not share one.
+          groups.add(new PartitionGroup(context, column, List.of(placed), atStart));
+        }
       }
     }
     byColumn.forEach(

@@ -368,7 +368,7 @@ class CatalogTest {
     appendEntries(lane, 35);
     lane.removeBefore(boundary(25));
     lane.tidy();
-    lane.restoreRemoved();
+    lane.restoreRemoved(Micros.BEGINNING);
     assertThat(lane.coverage().gapSpans()).containsExactly(new Span(boundary(0), boundary(20)));
   }
 

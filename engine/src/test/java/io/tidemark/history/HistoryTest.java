@@ -311,6 +311,23 @@ class HistoryTest {
   }
 
   @Test
+  void windowsAreNotGivenUpWhileANodeCannotReadItsArchive() throws IOException {
+    appendWindows(cluster.node(7).archive(), 7, 0, 25, PAGE_BYTES);
+    cluster.node(7).archive().sync();
+    cluster.node(7).disk.failToOpen(path -> path.contains("archive-"));
+    cluster.restart(7);
+    node.archive().skipTo(Boundary.ofTime(25 * SECOND));
+    leaveOnlyEntriesFrom40();
+    cluster.runSeconds(10);
+    assertThat(node.archive().coverage().removed()).isEqualTo(SeriesKind.ARCHIVE.origin());
+
+    cluster.node(7).disk.failToOpen(path -> false);
+    cluster.runSeconds(60);
+    assertThat(node.history.lacking(ARCHIVE)).isEqualTo(Ranges.NONE);
+    assertWindowsAreRight(node.archive(), 25, PAGE_BYTES);
+  }
+
+  @Test
   void aLongerKeepFetchesAgainWhatAShorterOneRemoved() throws IOException {
     HistoryCluster before = new HistoryCluster("900s");
     appendEntries(before.node(0).lane(), 1000);

@@ -53,9 +53,6 @@ final class OwnerFixture implements Clock {
   long removedBefore = Micros.BEGINNING;
   long passed = Micros.BEGINNING;
 
-  /** A node that can't read its disk while it opens its history halts before it has an owner. */
-  Runnable onceHistoryIsOpen = () -> {};
-
   private final List<Event> saved = new ArrayList<>();
 
   OwnerFixture(long seed, Settings settings, long memoryBudget, List<Event> events) {
@@ -82,7 +79,6 @@ final class OwnerFixture implements Clock {
           Host spied = spy.apply(host);
           History history = History.open(spied);
           history.restoreRemoved(Micros.NEVER);
-          onceHistoryIsOpen.run();
           owner =
               new Owner(
                   spied, this, Feed::new, new FailureDetector(host), progress, history, List::of);

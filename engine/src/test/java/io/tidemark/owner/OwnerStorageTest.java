@@ -137,8 +137,7 @@ class OwnerStorageTest {
         .contains("Too many open files");
     fixture.world.runFor(610 * Micros.SECOND);
     fixture.machine.kill();
-    fixture.machine.disk().failReads(0);
-    fixture.onceHistoryIsOpen = () -> fixture.machine.disk().failReads(0.2);
+    fixture.machine.disk().failReads(0.2);
     fixture.machine.start();
     fixture.world.runFor(10 * Micros.SECOND);
     fixture.machine.disk().failReads(0);
@@ -434,7 +433,7 @@ class OwnerStorageTest {
       OwnerFixture fixture = new OwnerFixture(seed, Settings.DEFAULTS, 64 << 20, List.of());
       fixture.machine.kill();
       fixture.progress.columnStored(0, ms(200_000));
-      fixture.onceHistoryIsOpen = () -> fixture.machine.disk().failReads(0.05);
+      fixture.machine.disk().failReads(0.05);
       fixture.machine.start();
       assertThat(fixture.world.runUntil(() -> !fixture.feeds.isEmpty(), 60 * Micros.SECOND))
           .isTrue();

@@ -7,6 +7,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
+import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.Lane;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +103,36 @@ class DiskTroubleTest {
       longestLag = Math.max(longestLag, world.nowMicros() - nodes[1].status().frontier());
     }
     assertThat(longestLag).isLessThan(3 * Micros.SECOND / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"synced", "coverage"})
+  void aNodeThatCannotReadAnArchiveGoesOnWithoutItAndLeavesItAsItIs(String file) {
+    boot(Map.of());
+    send(0, 10, 3 * Micros.SECOND);
+    String unreadable = "history/archive-0/" + file;
+    assertThat(world.runUntil(() -> disk(0).exists(unreadable), 90 * Micros.SECOND)).isTrue();
+    world.machine(0).kill();
+    Predicate<String> archive = path -> path.startsWith("history/archive-0/");
+    var before = disk(0).syncedVersions(archive);
+    disk(0).failToOpen(unreadable::equals);
+    world.machine(0).start();
+    world.runFor(10 * Micros.SECOND);
+
+    // Every receipt now needs the vote and the disk of node 0.
+    world.machine(2).kill();
+    world.runFor(10 * Micros.SECOND);
+    send(0, 10, 3 * Micros.SECOND);
+    assertThat(saved).isEqualTo(sent);
+    assertThat(nodes[0].owner().caughtUpPartitions()).contains(1).doesNotContain(0);
+    assertThat(nodes[0].status().whole()).isFalse();
+    assertThat(disk(0).syncedVersions(archive)).isNotEmpty().isEqualTo(before);
+
+    disk(0).failToOpen(path -> false);
+    world.machine(2).start();
+    awaitReady();
+    assertThat(world.runUntil(() -> nodes[0].status().whole(), 30 * Micros.SECOND)).isTrue();
+    assertThat(world.machine(0).host().counters().get(Counter.ARCHIVE_REBUILDS)).isZero();
   }
 
   @Test

@@ -85,6 +85,7 @@ public final class Journal {
    *     another format
    */
   public static Journal open(Host host, History history, long segmentBytes) throws IOException {
+    history.requireLanes();
     SavedCluster.of(host).claim(host.disk());
     JournalReplay replay =
         JournalReplay.read(

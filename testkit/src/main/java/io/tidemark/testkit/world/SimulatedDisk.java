@@ -72,6 +72,7 @@ public final class SimulatedDisk implements Disk {
   private @Nullable SimulatedCpu user;
   private final List<Runnable> hungJobs = new ArrayList<>();
   private final List<Trigger> triggers = new ArrayList<>();
+  private Predicate<String> unreadable = path -> false;
 
   /** An empty disk that belongs to no machine. */
   public SimulatedDisk(long seed) {
@@ -86,13 +87,13 @@ public final class SimulatedDisk implements Disk {
   @Override
   public File open(String path) {
     touch(path);
-    beforeRead();
+    beforeOpening(path);
     return files.computeIfAbsent(path, unused -> new SimulatedFile(this, new FileImage()));
   }
 
   @Override
   public Optional<File> openExisting(String path) {
-    beforeRead();
+    beforeOpening(path);
     return Optional.ofNullable(files.get(path));
   }
 
@@ -200,6 +201,18 @@ public final class SimulatedDisk implements Disk {
   /** Makes this share of all opens, listings and reads fail, as when descriptors run out. */
   public void failReads(double rate) {
     readErrorRate = rate;
+  }
+
+  /** Makes every opening of the files with these paths fail, until it is given other paths. */
+  public void failToOpen(Predicate<String> paths) {
+    unreadable = paths;
+  }
+
+  private void beforeOpening(String path) {
+    beforeRead();
+    if (unreadable.test(path)) {
+      throw new DiskUnavailableException(new IOException("Input/output error"));
+    }
   }
 
   public void hang(Hang how) {
