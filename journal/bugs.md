@@ -222,3 +222,4 @@
 | A failure to run `chronyc` that had no message would have ended the polling of chrony for good, and silently | [NullAway](static-analysis.md), by reading; never seen | the exception's name stands in for its message |
 | The simulator crashed in 200 of 20,160 seeds when a client asked a machine that had never started | a sweep of seeds, after [a null was replaced by an exception](static-analysis.md) | `SimulatedMachine.findHost` |
 | A failed read of an archive's open file, mark or coverage ended the node's start, although an archive can be copied or computed again. Two tests had been changed so that reads failed only later | a review of [the changed tests](tests-and-luck.md) | the archive is loaded later, and until then is neither changed nor reported, and its partition waits in a group of its own; `OwnerStorageTest`, `HistoryTest`, `DiskTroubleTest` |
+| A former owner kept an open segment for ever if that covered no window, as when it had been stopped in the middle of the segment's first window. Only what covered positions counted as files to free | the simulation, in 3 of 20,160 seeds: 8301290, 8305050 and 8319955 | an open file counts whatever it covers; `HistoryTest.aFormerNodeFreesAnOpenFileThatCoversNothing` |

@@ -7,7 +7,8 @@ import java.util.Set;
 
 /**
  * A series' open file, which takes its appends, and the {@link SyncMark} that goes with it. Any
- * thread may call {@link #published}. The other calls are made under the catalog's lock.
+ * thread may call {@link #published} and {@link #isBegun}. The other calls are made under the
+ * catalog's lock.
  */
 final class ActiveFile {
   private static final String SUFFIX = ".open";
@@ -18,7 +19,7 @@ final class ActiveFile {
   private final Disk disk;
   private final SeriesId series;
   private final Set<String> leftovers;
-  private Optional<HistoryWriter> writer = Optional.empty();
+  private volatile Optional<HistoryWriter> writer = Optional.empty();
   private long markSequence;
   private volatile Optional<Published> published = Optional.empty();
 
@@ -35,6 +36,11 @@ final class ActiveFile {
   /** Empty unless the open file covers some position. */
   Optional<Published> published() {
     return published;
+  }
+
+  /** Whether there may be an open file on the disk, even one that covers no position yet. */
+  boolean isBegun() {
+    return writer.isPresent();
   }
 
   /** If no file is open, this begins one at the series' end. */

@@ -377,6 +377,11 @@ public final class Catalog implements Appender {
     isLoaded = true;
   }
 
+  /** An open file counts even if it covers nothing, as when its first write was never finished. */
+  boolean hasFiles() {
+    return !coverage.present().isEmpty() || active.isBegun();
+  }
+
   /**
    * Deletes the oldest files that are left. They become a gap, so the series keeps its end. It does
    * nothing if the series has gained anything since the caller found what is safe elsewhere.

@@ -140,9 +140,9 @@ final class Series {
     if (catalog.mayExpire(keptFromMicros)) {
       return Optional.of(() -> catalog.expire(keptFromMicros));
     }
-    Ranges releasable = policy.releasable(sources);
-    if (!releasable.isEmpty()) {
-      return Optional.of(() -> release(releasable));
+    Optional<Ranges> releasable = policy.releasable(sources);
+    if (releasable.isPresent()) {
+      return Optional.of(() -> release(releasable.get()));
     }
     Optional<Boundary> removal =
         policy.wants().isEmpty() ? Optional.empty() : policy.removal(sources, ownLanes.get());
@@ -184,7 +184,7 @@ final class Series {
 
   private void release(Ranges safeElsewhere) throws IOException {
     catalog.release(safeElsewhere);
-    if (catalog.coverage().present().isEmpty()) {
+    if (!catalog.hasFiles()) {
       LOG.info("This node has deleted its files of {}, which it no longer needs.", catalog.id());
     }
   }

@@ -239,19 +239,19 @@ final class SeriesPolicy {
   // When the files may be deleted.
 
   boolean hasFilesToRelease() {
-    return duty() == Duty.FORMER && !catalog.coverage().present().isEmpty();
+    return duty() == Duty.FORMER && catalog.hasFiles();
   }
 
-  /** All that this node has, if every proper node has just said that it has that too. Else none. */
-  Ranges releasable(Sources sources) {
+  /** All that this node has, if every proper node has just said that it has that too. */
+  Optional<Ranges> releasable(Sources sources) {
     if (!hasFilesToRelease()) {
-      return Ranges.NONE;
+      return Optional.empty();
     }
     Ranges own = catalog.coverage().present();
     boolean isSafe =
         IntStream.of(rules.properNodes(number))
             .allMatch(node -> sources.latest(node).filter(has -> covers(has, own)).isPresent());
-    return isSafe ? own : Ranges.NONE;
+    return isSafe ? Optional.of(own) : Optional.empty();
   }
 
   /**

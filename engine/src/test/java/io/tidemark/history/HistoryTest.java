@@ -21,6 +21,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -161,6 +162,31 @@ class HistoryTest {
         .containsExactly(LANE.folder() + "/coverage", LANE.folder() + "/synced");
     assertThat(cluster.restart(7).history.lacking(LANE)).isEqualTo(Ranges.NONE);
     assertThat(cluster.node(7).lane().coverage().end()).isEqualTo(boundary(45));
+  }
+
+  @Test
+  void aFormerNodeFreesAnOpenFileThatCoversNothing() throws IOException {
+    for (int number : new int[] {0, 1, 2, 7}) {
+      appendWindows(cluster.node(number).archive(), number, 0, 5, PAGE_BYTES);
+    }
+    Boundary end = node.archive().coverage().end();
+    cluster.node(7).archive().closeFile();
+    cluster.node(8).archive().skipTo(end);
+    List<TestNode> formerNodes = List.of(cluster.node(7), cluster.node(8));
+    for (TestNode former : formerNodes) {
+      former.archive().attach(end.position(), 0, List.of(ByteBuffer.allocate(PAGE_BYTES)));
+      assertThat(paths(former.disk, ".open")).hasSize(1);
+    }
+    cluster.runSeconds(10);
+
+    for (TestNode former : formerNodes) {
+      assertThat(paths(former.disk, ""))
+          .containsExactly(ARCHIVE.folder() + "/coverage", ARCHIVE.folder() + "/synced");
+      assertThat(former.archive().coverage().end()).isEqualTo(end);
+    }
+    long sent = cluster.messagesSent();
+    cluster.runSeconds(10);
+    assertThat(cluster.messagesSent()).isEqualTo(sent);
   }
 
   @Test
