@@ -12,7 +12,8 @@ import io.tidemark.time.Micros;
  * would add up.
  *
  * <p>A window's end is a step, and so are a few moments soon after it, the <i>early steps</i>. The
- * window's pairs usually become final at one of those.
+ * window's pairs usually become final at one of those. On a small grid the steps that follow them
+ * are half as long as usual, for as long as pairs may wait for wide stamps.
  */
 public final class FrontierSteps {
   private static final int MAX_MULTIPLES = 3;
@@ -27,6 +28,9 @@ public final class FrontierSteps {
 
   private static final long LAST_EARLY_STEP_MICROS =
       EARLY_STEPS_MICROS[EARLY_STEPS_MICROS.length - 1];
+
+  /** After a window's end. Pairs wait this long for clocks that declare 100 ms either way. */
+  private static final long WIDE_STAMPS_AWAITED_MICROS = 110 * Micros.MILLI;
 
   private FrontierSteps() {}
 
@@ -63,6 +67,11 @@ public final class FrontierSteps {
       }
     }
     long length = settings.paced(lengthMicros(layout));
+    // The nodes of a small grid have few witnesses, so pairs often wait beyond the early steps.
+    if (lengthMicros(layout) == Timing.BATCH_MICROS
+        && offsetMicros < settings.paced(WIDE_STAMPS_AWAITED_MICROS)) {
+      length /= 2;
+    }
     return offsetMicros + length - (offsetMicros - settings.paced(LAST_EARLY_STEP_MICROS)) % length;
   }
 
