@@ -35,3 +35,25 @@ events for a second takes no steps, so an idle cluster costs what it did, and an
 was far more, and [a lane now rests only in an idle cluster](the-usual-window.md).
 
 **Wrong guess.** That steps of the same length as the old timers would send the same number of messages.
+
+## Shorter steps for wide stamps on a small grid
+
+**Problem.** `AbsenceTest` failed: without Singapore, pairs took 41 ms longer than in calm, against a limit of 40. We guessed that
+flow control or the detours had slowed something, but nothing had. Over seeds 1 to 12 on 24 nodes, pairs took 297 ms in calm and 306 without
+a region before those changes, and 295 and 305 after them. In the test's seed the widest stamps have 137 ms, so the last authorization of a window
+needs a frontier up to 78 ms past its end. In calm it now happened to need at most 66, and without Singapore 71. That missed the
+last early step by 1 ms, and waited for the step at 90. Such stamps are usual on a small grid, where a node has few witnesses.
+
+In simulated ms, with `./tidemark simulate --calm --clocks everyday --nodes 24`, and `--without REGION` for the second figure of each pair:
+
+| steps after the one at 70 ms | pairs, seed 4 | pairs, seeds 1 to 12 | calm messages a node and second | other cost |
+|---|---|---|---|---|
+| 90, 110, and every 20 (before) | 271, 312 | 295, 305 | 1,085 | |
+| 80, and then the usual length | 275, 301 | 295, 305 | 1,087 | with vague clocks on 48 nodes, pairs take 393 and not 383 |
+| 85, 100, and then the usual length | 280, 307 | 298, 305 | 1,085 | there, 413 |
+| 80, 90, 100, and then the usual length | 274, 298 | 295, 304 | 1,100 | there, 413 |
+| On a small grid only: 80, 90, 100, 110, and every 20 (the commit "Halve the steps on a small grid while pairs may wait for wide stamps") | 273, 303 | 292, 305 | 1,109 | |
+| **The same, and then every 21 (chosen)** | 274, 300 | 294, 304 | 1,083 | none found |
+
+Pairs now wait at most 10 ms for a step there, and not 20. The mean gains little: 1 ms over these seeds, and 5 over seeds 13 to 24.
+Grids with steps of 40 or 60 ms are unchanged. Placing a step by the widest stamp that gossip reports was not tried.

@@ -13,7 +13,8 @@ import io.tidemark.time.Micros;
  *
  * <p>A window's end is a step, and so are a few moments soon after it, the <i>early steps</i>. The
  * window's pairs usually become final at one of those. On a small grid the steps that follow them
- * are half as long as usual, for as long as pairs may wait for wide stamps.
+ * are half as long as usual, for as long as pairs may wait for wide stamps. The rest are a
+ * twentieth longer, so that a window of one second has no more steps for it.
  */
 public final class FrontierSteps {
   private static final int MAX_MULTIPLES = 3;
@@ -67,12 +68,18 @@ public final class FrontierSteps {
       }
     }
     long length = settings.paced(lengthMicros(layout));
+    long from = settings.paced(LAST_EARLY_STEP_MICROS);
     // The nodes of a small grid have few witnesses, so pairs often wait beyond the early steps.
-    if (lengthMicros(layout) == Timing.BATCH_MICROS
-        && offsetMicros < settings.paced(WIDE_STAMPS_AWAITED_MICROS)) {
-      length /= 2;
+    if (lengthMicros(layout) == Timing.BATCH_MICROS) {
+      long awaited = settings.paced(WIDE_STAMPS_AWAITED_MICROS);
+      if (offsetMicros < awaited) {
+        length /= 2;
+      } else {
+        from = awaited;
+        length += length / 20;
+      }
     }
-    return offsetMicros + length - (offsetMicros - settings.paced(LAST_EARLY_STEP_MICROS)) % length;
+    return offsetMicros + length - (offsetMicros - from) % length;
   }
 
   /**
