@@ -18,6 +18,7 @@ final class ChunkWriter {
   private final LaneState state;
   private final Worker worker;
   private final long chunkBytes;
+  private final int readBytes;
   private final Runnable onWritten;
 
   /** Where the chunks ended after the last job that has called back. */
@@ -37,11 +38,17 @@ final class ChunkWriter {
 
   /** The worker must run its jobs in order, and be the only one that appends to the catalog. */
   ChunkWriter(
-      Catalog catalog, LaneState state, Worker worker, long chunkBytes, Runnable onWritten) {
+      Catalog catalog,
+      LaneState state,
+      Worker worker,
+      long chunkBytes,
+      int readBytes,
+      Runnable onWritten) {
     this.catalog = catalog;
     this.state = state;
     this.worker = worker;
     this.chunkBytes = chunkBytes;
+    this.readBytes = readBytes;
     this.onWritten = onWritten;
     written = catalog.coverage().end();
     submitted = written.position();
@@ -76,7 +83,7 @@ final class ChunkWriter {
     submittedBytes = upToBytes;
     isUnsynced = true;
     worker.submit(
-        () -> Chunks.append(catalog, runs, chunkBytes),
+        () -> Chunks.append(catalog, runs, chunkBytes, readBytes),
         end -> {
           writtenBytes = upToBytes;
           written = isTruncating() ? written : end;

@@ -34,31 +34,42 @@ final class Chunks {
 
   private Chunks() {}
 
-  /** Appends what the chunks do not have yet, and returns where they then end. */
-  static Boundary append(Catalog catalog, List<LaneState.Run> runs, long chunkBytes)
+  /**
+   * Appends what the chunks do not have yet, and returns where they then end.
+   *
+   * @param readBytes how much of a lane is read at a time. A block ends at this size if not
+   *     earlier, since each read fetches whole blocks, however little of them it returns
+   */
+  static Boundary append(Catalog catalog, List<LaneState.Run> runs, long chunkBytes, int readBytes)
       throws IOException {
     for (LaneState.Run run : runs) {
-      append(catalog, run, chunkBytes);
+      append(catalog, run, chunkBytes, readBytes);
     }
     return catalog.coverage().end();
   }
 
-  private static void append(Catalog catalog, LaneState.Run run, long chunkBytes)
+  private static void append(Catalog catalog, LaneState.Run run, long chunkBytes, int readBytes)
       throws IOException {
     if (run.start().position() > catalog.coverage().end().position()) {
       catalog.skipTo(run.start());
     }
     List<HistoryRecord> records = new ArrayList<>();
+    long bytes = 0;
     long frontierBefore = run.start().frontierMicros();
     for (StoredEntry entry : run.entries()) {
       long end = catalog.coverage().end().position();
       if (entry.number() > end) {
         records.add(entry.toRecord());
+        bytes += entry.sizeBytes();
       }
-      if (entry.number() >= end && endsChunk(frontierBefore, entry, chunkBytes)) {
+      boolean closes = entry.number() >= end && endsChunk(frontierBefore, entry, chunkBytes);
+      if (closes || bytes >= readBytes) {
         catalog.append(records, entry.number());
-        catalog.closeFile();
         records = new ArrayList<>();
+        bytes = 0;
+      }
+      if (closes) {
+        catalog.closeFile();
       }
       frontierBefore = entry.entry().frontier();
     }

@@ -72,7 +72,13 @@ public final class LaneLog {
     this.catalog = catalog;
     this.shared = shared;
     chunks =
-        new ChunkWriter(catalog, state, shared.chunkWriting(), shared.chunkBytes(), this::trim);
+        new ChunkWriter(
+            catalog,
+            state,
+            shared.chunkWriting(),
+            shared.chunkBytes(),
+            shared.host().tuning().get(SizeLimit.LANE_READ_BYTES),
+            this::trim);
     savedMark = state.committed();
   }
 

@@ -11,6 +11,8 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Boundary;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.HistoryReader;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
@@ -71,6 +73,27 @@ class JournalTest {
     assertThat(log().termAt(150)).isEqualTo(3);
     assertThat(seek(200).after()).isEqualTo(199);
     assertThat(damage()).isEmpty();
+  }
+
+  /** A read fetches whole blocks, so a replay would fetch a larger one again and again. */
+  @Test
+  void noBlockIsLargerThanOneReadOfALane() throws IOException {
+    int readBytes = 500;
+    world
+        .machine(0)
+        .setTuning(size -> size == SizeLimit.LANE_READ_BYTES ? readBytes : size.usual());
+    restart();
+    fill(300);
+
+    Catalog chunks = log().catalog();
+    assertThat(chunks.coverage().end().position()).isGreaterThan(200);
+    try (HistoryReader reader = chunks.reader()) {
+      for (long position = 0; position < chunks.coverage().end().position(); position++) {
+        assertThat(reader.block(position).records())
+            .hasSizeLessThanOrEqualTo(readBytes / entry(1).bytes().length + 1);
+      }
+    }
+    assertThat(readAll()).isEqualTo(LongStream.rangeClosed(1, 300).boxed().toList());
   }
 
   @Test
