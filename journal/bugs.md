@@ -224,3 +224,4 @@
 | A failed read of an archive's open file, mark or coverage ended the node's start, although an archive can be copied or computed again. Two tests had been changed so that reads failed only later | a review of [the changed tests](tests-and-luck.md) | the archive is loaded later, and until then is neither changed nor reported, and its partition waits in a group of its own; `OwnerStorageTest`, `HistoryTest`, `DiskTroubleTest` |
 | A former owner kept an open segment for ever if that covered no window, as when it had been stopped in the middle of the segment's first window. Only what covered positions counted as files to free | the simulation, in 3 of 20,160 seeds: 8301290, 8305050 and 8319955 | an open file counts whatever it covers; `HistoryTest.aFormerNodeFreesAnOpenFileThatCoversNothing` |
 | On a small grid, pairs that missed the last early step by 1 ms waited 19 ms for the next. It was no new slowdown: the calm run had stopped missing that step | `AbsenceTest.aRegionThatStaysAwayHardlyDelaysTheUsualWindow`, with 41 ms added against its limit of 40 | [steps of 10 ms until 110 ms after a window's end](frontier-steps.md#shorter-steps-for-wide-stamps-on-a-small-grid), and 25 ms added. The test is unchanged |
+| Each read of a lane fetched a whole block of up to 256 KB, however small `LANE_READ_BYTES` was. Where one event stood for thousands, a read of 586 bytes took 100 ms, and a recomputation ran hardly faster than the clock. Real nodes read 1 MB at a time, and were not affected. We first suspected the throttle, and then the order in which gaps are filled | the simulation: `RECOVERY` in seed 8314595, which was slow and not stuck | a block ends at the size of one read; `JournalTest` |
