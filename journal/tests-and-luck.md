@@ -330,5 +330,5 @@ Someone who wrote none of them read these changes. The outside check was not run
 |---|---|---|
 | Promise 93 pauses an owner for 30 s, and not 20 s | **In what it requires, yes. About the limit of 15 s, no** | The old check was wrong: with 5 s of feed in its sockets the owner was on the limit, where either outcome is right. Every assertion is unchanged. But the owner is now about 25 s behind, so a limit that had crept up to 24 s would pass from outside. `SnapshotTest` narrows that: it cuts the connections too, and requires a snapshot after 22 s |
 | `corrupt` and `unreadable_logs` fail if they find no file | Stricter | They damage the same files as before, since an empty file was never changed. `corrupt_finals` is content with either a closed or an open segment, so a wrong pattern for only one of the two would still go unnoticed |
-| `historyFaults` looks for any chunk on a former holder, except in seeds that accept a loss | Stricter than the check that could not fail. **In those seeds, weaker than before there were chunks** | The exception is wider than [the limit](../docs/history.md#limits) that it rests on. It excuses every lane on every node once an operator has offered to accept a loss, even if no lane was forced. It should excuse only forced lanes. Missing history is still checked in all seeds |
+| `historyFaults` looks for any chunk on a former holder, except in seeds that accept a loss | Stricter than the check that could not fail. **In those seeds, weaker than before there were chunks** | The exception is wider than [the limit](../docs/history.md#limits) that it rests on. It excuses every lane on every node once an operator has offered to accept a loss, even if no lane was forced. It should excuse only forced lanes, and now does. Missing history is still checked in all seeds |
 | `RealRunTest` requires that the bytes for each event are a number | The same | A null was read as 0, and failed the next assertion. Only the message is better |

@@ -333,17 +333,22 @@ public final class SimulatedCluster {
       return List.of("it is down");
     }
     List<String> faults = new ArrayList<>(process(node).lanes().missingHistory());
-    if (allowances.isLossAccepted()) {
-      // A former holder that has missed a forced change keeps its files (docs/history.md).
-      return faults;
-    }
     for (int lane = 0; lane < world.layout().cluster().size(); lane++) {
       if (IntStream.of(world.layout().holders(lane)).noneMatch(holder -> holder == node)
-          && hasFilesOf(machine, SeriesId.lane(lane))) {
+          && hasFilesOf(machine, SeriesId.lane(lane))
+          && !wasForced(lane)) {
         faults.add("It still has chunks of lane " + lane + ".");
       }
     }
     return faults;
+  }
+
+  /** A former holder that has missed a forced change keeps its files (docs/history.md). */
+  private boolean wasForced(int lane) {
+    return IntStream.of(world.layout().holders(lane))
+        .filter(holder -> world.machine(holder).isUp())
+        .mapToObj(holder -> process(holder).lanes().get(lane))
+        .anyMatch(copy -> copy != null && copy.loss().count() > 0);
   }
 
   /** Calls back once the node's present process has caught up and shown all its log copies. */
