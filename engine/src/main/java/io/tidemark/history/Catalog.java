@@ -15,14 +15,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The files of one series on one disk, and what they cover.
  *
  * <p>Any thread may use it. A method that declares {@link IOException} blocks, and may be repeated
- * if the disk was unavailable; the others return at once. Changes take turns, but readers wait for
- * none of them.
+ * if the disk was unavailable; the others, but for {@link #claim}, return at once. Changes take
+ * turns, but readers wait for none of them.
  *
  * <p>The files are the truth. The {@link Coverage} is saved only so that a start need not list them
  * all, and may lag behind: a start looks for files wherever the saved coverage has none.
@@ -42,6 +43,8 @@ public final class Catalog implements Appender {
    * Drafts and open files of no more use. They go in {@link #tidy}, so giving one up can't fail.
    */
   private final Set<String> leftovers = new ConcurrentSkipListSet<>();
+
+  private final AtomicLong claims = new AtomicLong();
 
   private volatile Coverage coverage;
   private volatile boolean isLoaded = true;
@@ -383,11 +386,25 @@ public final class Catalog implements Appender {
   }
 
   /**
-   * Deletes the oldest files that are left. They become a gap, so the series keeps its end. It does
-   * nothing if the series has gained anything since the caller found what is safe elsewhere.
+   * Comes first in a job that begins to rely on the files. It waits for a {@link #release} that is
+   * under way, and cancels one that was decided but still waits for the disk.
    */
-  synchronized void release(Ranges safeElsewhere) throws IOException {
-    if (!coverage.present().without(safeElsewhere).isEmpty()) {
+  public synchronized void claim() {
+    claims.incrementAndGet();
+  }
+
+  /** How often {@link #claim} has been called. */
+  long claims() {
+    return claims.get();
+  }
+
+  /**
+   * Deletes the oldest files that are left. They become a gap, so the series keeps its end. It does
+   * nothing if the series has gained anything, or been claimed, since the caller found what is safe
+   * elsewhere.
+   */
+  synchronized void release(Ranges safeElsewhere, long claimsSeen) throws IOException {
+    if (claims() != claimsSeen || !coverage.present().without(safeElsewhere).isEmpty()) {
       return;
     }
     List<ClosedFile> files = firstFilesFrom(coverage.removed().position());

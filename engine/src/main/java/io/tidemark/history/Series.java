@@ -142,7 +142,8 @@ final class Series {
     }
     Optional<Ranges> releasable = policy.releasable(sources);
     if (releasable.isPresent()) {
-      return Optional.of(() -> release(releasable.get()));
+      long claimsSeen = catalog.claims();
+      return Optional.of(() -> release(releasable.get(), claimsSeen));
     }
     Optional<Boundary> removal =
         policy.wants().isEmpty() ? Optional.empty() : policy.removal(sources, ownLanes.get());
@@ -182,8 +183,8 @@ final class Series {
     }
   }
 
-  private void release(Ranges safeElsewhere) throws IOException {
-    catalog.release(safeElsewhere);
+  private void release(Ranges safeElsewhere, long claimsSeen) throws IOException {
+    catalog.release(safeElsewhere, claimsSeen);
     if (!catalog.hasFiles()) {
       LOG.info("This node has deleted its files of {}, which it no longer needs.", catalog.id());
     }

@@ -351,7 +351,7 @@ class CatalogTest {
   @Test
   void aReleaseSparesASeriesThatHasGrownSinceItWasJudged() throws IOException {
     appendEntries(lane, 10);
-    lane.release(Ranges.of(0, 5));
+    lane.release(Ranges.of(0, 5), lane.claims());
     assertThat(lane.coverage().present()).isEqualTo(Ranges.of(0, 10));
   }
 

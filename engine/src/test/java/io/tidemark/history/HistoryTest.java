@@ -190,6 +190,30 @@ class HistoryTest {
   }
 
   @Test
+  void aReleaseThatWaitsForTheDiskIsCancelledByAClaim() throws IOException {
+    TestNode former = cluster.node(7);
+    for (int number : new int[] {0, 1, 2, 7}) {
+      appendWindows(cluster.node(number).archive(), number, 0, 5, PAGE_BYTES);
+    }
+    Ranges stored = former.archive().coverage().present();
+    cluster.away.add(2);
+    cluster.runSeconds(5);
+    former.disk.hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    cluster.away.clear();
+    cluster.runSeconds(5);
+
+    cluster.current = new int[] {0, 1, 7};
+    former.archive().claim();
+    former.disk.respond();
+    cluster.runSeconds(5);
+    assertThat(former.archive().coverage().present()).isEqualTo(stored);
+
+    cluster.current = cluster.proper;
+    cluster.runSeconds(5);
+    assertThat(former.archive().hasFiles()).isFalse();
+  }
+
+  @Test
   void aFormerNodeKeepsItsFilesWhileItsLayoutDiffers() throws IOException {
     for (int number : new int[] {0, 1, 2, 7}) {
       appendEntries(cluster.node(number).lane(), 45);

@@ -50,6 +50,7 @@ public final class ShardRecovery {
   /** {@code neededFromMicros} is the first window that must be computed. It may start earlier. */
   public Recovered run(long neededFromMicros) throws IOException {
     context.catalog.requireLoaded();
+    context.catalog.claim();
     long end = context.catalog.coverage().end().position();
     PartitionState state = newState();
     if (neededFromMicros - state.influence.warmUpMicros() <= end) {
