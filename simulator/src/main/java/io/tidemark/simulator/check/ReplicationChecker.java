@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -121,6 +122,7 @@ public final class ReplicationChecker {
       requireSynced(
           lane,
           everHolders(lane),
+          holder -> world.machine(holder).disk(),
           List.of(
               disk -> disk.hasSyncedLately(bytes),
               disk -> disk.hasSynced(bytes),
@@ -171,15 +173,27 @@ public final class ReplicationChecker {
    * An entry may have moved to a chunk by now, and is then read back from a copy of the synced
    * files.
    */
-  private void requireSynced(int lane, long number, LaneEntry entry) {
+  void requireSynced(int lane, long number, LaneEntry entry) {
     requireSynced(
         lane,
         histories.get(lane).votersOf(number),
+        voter -> diskOfVoter(lane, voter),
         List.of(
             disk -> disk.hasSyncedLately(entry.bytes()),
             disk -> journal(disk).has(lane, number, entry),
             disk -> disk.hasSynced(entry.bytes())),
         "entry " + number);
+  }
+
+  /**
+   * A node that is still joining is removed at once, since its lane has saved no event. A holder
+   * that has not heard of that may still commit what the node had synced. So in such a lane, and in
+   * no other, a destroyed disk counts with what it had synced.
+   */
+  private SimulatedDisk diskOfVoter(int lane, int voter) {
+    boolean isAbandoned = world.layout().holders(lane).length == 0;
+    SimulatedDisk present = world.machine(voter).disk();
+    return isAbandoned ? allowances.diskBeforeDestruction(voter).orElse(present) : present;
   }
 
   private SyncedJournal journal(SimulatedDisk disk) {
@@ -191,14 +205,18 @@ public final class ReplicationChecker {
    * so each search is tried on all holders before the next, which costs more.
    */
   private void requireSynced(
-      int lane, int[] holders, List<Predicate<SimulatedDisk>> searches, Object what) {
+      int lane,
+      int[] holders,
+      IntFunction<SimulatedDisk> disks,
+      List<Predicate<SimulatedDisk>> searches,
+      Object what) {
     int copies = world.layout().founding().replicas() / 2 + 1;
     boolean[] counted = new boolean[holders.length];
     int missing = copies;
     for (Predicate<SimulatedDisk> finds : searches) {
       for (int i = 0; i < holders.length && missing > 0; i++) {
         if (!counted[i]
-            && (allowances.isDamaged(holders[i]) || finds.test(world.machine(holders[i]).disk()))) {
+            && (allowances.isDamaged(holders[i]) || finds.test(disks.apply(holders[i])))) {
           counted[i] = true;
           missing--;
         }
