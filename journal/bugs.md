@@ -227,3 +227,4 @@
 | Each read of a lane fetched a whole block of up to 256 KB, however small `LANE_READ_BYTES` was. Where one event stood for thousands, a read of 586 bytes took 100 ms, and a recomputation ran hardly faster than the clock. Real nodes read 1 MB at a time, and were not affected. We first suspected the throttle, and then the order in which gaps are filled | the simulation: `RECOVERY` in seed 8314595, which was slow and not stuck | a block ends at the size of one read; `JournalTest` |
 | A former owner decided to free its archives while its disk hung, and then became a stand-in again. When the disk came back, the old decision deleted windows from which the new shard had just recovered. The shard took that for damage, and its partitions started again. Nothing was lost, since the owners had those windows | the simulation, in 1 of 20,000 seeds: `DAMAGE_IS_REAL` in 8401234 | a shard claims its archive before it reads it, which cancels a release that was decided earlier; `HistoryTest.aReleaseThatWaitsForTheDiskIsCancelledByAClaim` |
 | The check called a commit unsynced that two disks had synced. A node that was still joining was removed at once, as its lane saves no event, and its disk was destroyed. 6 ms later a follower that had not heard of this committed an entry without events, on its own sync and that node's. The check looked at the emptied disk. We first suspected the journal's checkpoints | the simulation: `SAVED_IS_SYNCED` in seed 8417478, 1 of 20,000. A copy of the disk from just before its destruction had the entry | the check was wrong. In such a lane, and in no other, a destroyed disk counts with what it had synced; `AbandonedLaneTest`. Receipts are judged as before |
+| Behind two one-way cuts, a lane's leader and its home sent through different proxies. The leader allowed only for its own, near one, so the home always seemed to lag, and never got its lane back | the simulation: `RECOVERY` in seed 8529739 | the round trip counts the way by which the peer's messages come too; `ForwardingNetworkTest` |

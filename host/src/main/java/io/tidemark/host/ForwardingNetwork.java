@@ -62,6 +62,9 @@ public final class ForwardingNetwork implements Network {
     /** The peer itself, or the proxy. */
     int firstHop;
 
+    /** The same for the peer's latest message. Behind one-way cuts, the two may differ. */
+    int inboundHop;
+
     long heardMicros = Micros.BEGINNING;
     long sentMicros = Micros.BEGINNING;
     long pingedMicros = Micros.BEGINNING;
@@ -74,6 +77,7 @@ public final class ForwardingNetwork implements Network {
     Link(int peer) {
       this.peer = peer;
       firstHop = peer;
+      inboundHop = peer;
     }
 
     void heard(long nowMicros) {
@@ -128,8 +132,12 @@ public final class ForwardingNetwork implements Network {
 
   @Override
   public long detourMicros(int to) {
-    int hop = link(to).firstHop;
-    return hop == to ? 0 : Math.max(0, roundTripMicros(hop, to) - roundTripMicros(to, to));
+    Link link = link(to);
+    if (link.firstHop == to && link.inboundHop == to) {
+      return 0;
+    }
+    long micros = (roundTripMicros(link.firstHop, to) + roundTripMicros(link.inboundHop, to)) / 2;
+    return Math.max(0, micros - roundTripMicros(to, to));
   }
 
   /** Takes a message from the transport, and gives the engine what is meant for it. */
@@ -141,6 +149,7 @@ public final class ForwardingNetwork implements Network {
     if (message.length == 0 || message[0] != MessageTopic.LINK.ordinal()) {
       if (isPeer(from) && MessageTopic.takesDetours(message)) {
         link(from).heard(host.loop().nowMicros());
+        link(from).inboundHop = hop;
       }
       engine.receive(from, message);
       return;
@@ -193,6 +202,7 @@ public final class ForwardingNetwork implements Network {
 
   private void use(int hop, Link link) {
     link.firstHop = hop;
+    link.inboundHop = hop;
     link.heard(host.loop().nowMicros());
   }
 

@@ -79,6 +79,21 @@ class ForwardingNetworkTest {
   }
 
   @Test
+  void aDetourCountsThoughOnlyThePeerTakesIt() {
+    start(6);
+    receive(0, 4, forwarded(3, MessageTopic.LANE.message()));
+    Cluster cluster = layout.cluster();
+    long extraMicros =
+        cluster.roundTripMicros(0, 4)
+            + cluster.roundTripMicros(4, 3)
+            - cluster.roundTripMicros(0, 3);
+    assertThat(nodes.get(0).detourMicros(3)).isPositive().isEqualTo(extraMicros / 2);
+
+    receive(0, 3, MessageTopic.LANE.message());
+    assertThat(nodes.get(0).detourMicros(3)).isZero();
+  }
+
+  @Test
   void aSingleMessageArrivesUnderItsSendersName() {
     start(3);
     cut = (from, to) -> from + to == 1;
