@@ -47,7 +47,7 @@ def lie(faults, extra):
         faults.control(liars, "clock", reset=True)
         time.sleep(REMEMBERED)
         client.note("bad clock", nodes=liars, began=began)
-        client.note("lie", nodes=liars, began=began, too_many=extra > 0)
+        client.note("lie", nodes=liars, began=began, too_many=extra > 0, wrong_by=wrong_by)
     faults.control(cluster.names, "clock", reset=True)
 
 

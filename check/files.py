@@ -94,6 +94,8 @@ def same_chunks(faults):
     faults.all_whole()
     faults.settle()
     after = max(int(file.stem.split("_")[0]) for node in holders for file in files(cluster, node)[series])
+    # The emptied holder may not have begun its open file yet. That will start where its copied files end.
+    after = max(after, positions(closed(cluster, emptied, series)[-1])[1])
 
     def have_closed_a_new_one():
         return time.sleep(0.5) or all(positions(closed(cluster, node, series)[-1])[0] > after for node in holders)

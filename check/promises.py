@@ -111,7 +111,7 @@ def refusals_are_right(history):
             yield right, (post["node"], post["began"], code, event, receipt)
 
 
-@promise(9, "Results are provisional until final, never final early, and sane meanwhile")
+@promise(9, "Results are provisional until final, never final early unless too many clocks lie, and sane meanwhile")
 def provisional_until_final(history):
     filed = defaultdict(set)
     for copy in history.logged:
@@ -120,7 +120,10 @@ def provisional_until_final(history):
         totals, pairs = result["totals"], result["pairs"]
         sane = totals["sum_low"] <= totals["sum"] <= totals["sum_high"] and pairs["certain"] <= pairs["likely"] <= pairs["possible"]
         if totals["status"] == "final":
-            timely = line["at"] >= result["window"] + history.rules.window
+            # More liars than `clock_faults` move every node's time, and so its frontier, by as much as they lie.
+            end = result["window"] + history.rules.window
+            misled = any(lie["too_many"] and lie["wrong_by"] > 0 and lie["began"] <= line["at"] <= lie["at"] for lie in history.of["lie"])
+            timely = line["at"] >= end - LIE_MS * MS * misled
         else:
             timely = totals["status"] == pairs["status"] == "provisional"
         real = totals["count"] + totals["signals"] <= len(filed[result["key"], result["window"]])
