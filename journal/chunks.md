@@ -57,10 +57,30 @@ So the 3% is mostly the hash and the write itself, and archives cost no more tha
 
 | change | outcome |
 |---|---|
-| [Zeros ahead](journal-format.md#zeros-ahead) go by the mean size of about 16 batches, and not by the last one | Kept. A third of a busy journal's batches have under 100 bytes, and one that grew the file wrote up to 1 MB of zeros, which large batches then overwrote. In 9,517 batches with 1,780 MB, recorded at 1,500,000 a second on that busy machine, the old rule writes 514 MB of zeros and the new one 38. Twice as many syncs grow the file. A script that replayed some of those writes, four times each way, took 9% less CPU, and the same time within the noise. We have not timed a cluster with it |
+| [Zeros ahead](journal-format.md#zeros-ahead) go by the mean size of about 16 batches, and not by the last one | Kept. A third of a busy journal's batches have under 100 bytes, and one that grew the file wrote up to 1 MB of zeros, which large batches then overwrote. In 9,517 batches with 1,780 MB, recorded at 1,500,000 a second on that busy machine, the old rule writes 514 MB of zeros and the new one 38. Twice as many syncs grow the file. A script that replayed some of those writes, four times each way, took 9% less CPU, and the same time within the noise. A cluster's timing, below, shows no clear difference |
 | An entry that is read from a chunk is copied once less, and one that is written needs no cleared array | Kept, but too small to time |
 | Pooling the blocks' buffers, or computing a page's checksum once | Not built. Each would add code for about 0.1% |
 | Deleting an old segment 4 MB at a time | Not built. We had guessed that freeing 64 MB at once holds up the syncs. In a script, the slowest sync within 120 ms took 10 ms with a deletion and 9 without (medians of 15) |
+
+## Timed again, with all the other changes
+
+We then timed the whole restructured engine against e2f38a3. [BENCHMARKS.md](../BENCHMARKS.md#what-restructuring-the-engine-cost) has the commands and all the figures. The bar was 5%.
+
+| median, and range | CPU s per million: before | after | acknowledgement p99, ms: before | after | within 5%? |
+|---|---|---|---|---|---|
+| 48 nodes, 240,000/s, six runs | 49.5 (46.3–52.0) | 51.1 (45.6–53.4) | 93 (92–95) | 95 (93–96) | yes |
+| six nodes, 2,000,000/s, six runs | 2.53 (2.39–3.02) | 3.05 (2.71–3.12) | 31 (28–233) | 35 (33–37) | **no** |
+| six nodes, 4,500,000/s, three runs, partly on a busy host | 2.19 (2.16–5.01) | 2.97 (2.38–3.07) | 54 (44–9,421) | 2,832 (100–3,746) | **no** |
+| six nodes, 60,000/s, `memory_mb=2`, three runs | 36.6 (36.5–38.6) | 41.7 (38.1–42.7) | 24 (24–24) | 25 (24–25) | times are, and CPU is **not** |
+
+**So the 3% above is not the whole cost: at 2,000,000 a second it is 21%, and we have not found the cause.** Either three runs were too few
+to see it, or it came with another change. The profile leaves out the collector, and the kernel's own threads.
+
+We guessed at the new rule for zeros ahead, since more syncs now grow the file. That was wrong. In four alternate runs at that rate, 3fc10e53,
+which lacks the rule, took 3.28 (3.06–4.58) CPU s per million, and 83629f6f took 3.22 (3.02–3.33). So the cost came between e2f38a3 and 3fc10e53.
+
+We had also suspected that `memory_mb=2` now stalls, as it did on an overloaded machine. With the machine to itself, it did not in three runs.
+The files of these short runs are 45% and 63% larger at the two low rates, probably because each node's journal segment repeats what its chunks have. We did not check that.
 
 ## Options
 
