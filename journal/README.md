@@ -72,6 +72,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [tests-and-luck.md](tests-and-luck.md) | Which tests could fail by chance, and what do they need of a machine? |
 | [quick-and-slow-tests.md](quick-and-slow-tests.md) | Which tests does `mvn verify` run, and how far does the search for a planted bug go? |
 | [final-check.md](final-check.md) | Were the promises kept on the final code? |
+| [one-mechanism.md](one-mechanism.md) | What came of leaving one mechanism for each job, and what did the rewrite break? |
 | [an-events-way.md](an-events-way.md) | Which classes does an event cross, which were merged, and how do we know that nothing changed? |
 | [names.md](names.md) | Why were most classes renamed, where do tests live, and what was each class called before? |
 | [state-files.md](state-files.md) | How is small durable state kept, and which files are kept otherwise? |

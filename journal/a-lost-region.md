@@ -68,6 +68,12 @@ relays, which raised what was read from the lanes from 1.85 to 2.07 times the ca
 
 For the first six seconds of a cut, the usual window takes 336 ms. The slowest of us-west's lanes are then led from Virginia, where their relays are, and those learn of each commit 82 ms later than under a leader in Tokyo.
 
+## Floods that did not end
+
+A few of 20,000 simulated runs did not recover within 30 s of a flood of events, because late streams made owners open ever more streams.
+[Credit in messages](stream-flow-control.md) left one such run in 20,160 new seeds, and [allowing for a node's own delay](own-delay.md) left none in 20,160 more, at commit e2f38a3.
+Those two changes, and the cures for a cut and a restart below, have been timed only in the simulation. The figures from 400 machines are older.
+
 ## What is left
 
 | Miss | Cause | Next idea |
@@ -78,4 +84,3 @@ For the first six seconds of a cut, the usual window takes 336 ms. The slowest o
 | Pairs take 276 to 309 ms, and not 275 | They wait for half of the widest stamp, and then for the next [step of the frontiers](frontier-steps.md) | Let the steps follow the widest stamp |
 | A planned restart in us-west added about 220 ms | Subscribers were sent to far owners before a stand-in was ready. [That is mended](planned-restarts.md#under-load), but explains only up to 139 ms in the simulation, and not the slow window 4 s later | Time it again on machines |
 | Provisional totals take 278 ms at p99, and not 250 | At 400 nodes a step is 60 ms long | Steps of 40 ms give 229 in the simulation, for 24% more messages |
-| A few of 20,000 simulated runs do not recover within 30 s of a flood of events | Owners whose streams are late ask more stand-in relays. Each of those reads the lanes again for that one owner (a *private merge*), which delays the streams further. [The open rows](bugs.md) have the details | Share private merges between owners, and count messages against a stream's credit |

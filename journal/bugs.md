@@ -228,3 +228,5 @@
 | A former owner decided to free its archives while its disk hung, and then became a stand-in again. When the disk came back, the old decision deleted windows from which the new shard had just recovered. The shard took that for damage, and its partitions started again. Nothing was lost, since the owners had those windows | the simulation, in 1 of 20,000 seeds: `DAMAGE_IS_REAL` in 8401234 | a shard claims its archive before it reads it, which cancels a release that was decided earlier; `HistoryTest.aReleaseThatWaitsForTheDiskIsCancelledByAClaim` |
 | The check called a commit unsynced that two disks had synced. A node that was still joining was removed at once, as its lane saves no event, and its disk was destroyed. 6 ms later a follower that had not heard of this committed an entry without events, on its own sync and that node's. The check looked at the emptied disk. We first suspected the journal's checkpoints | the simulation: `SAVED_IS_SYNCED` in seed 8417478, 1 of 20,000. A copy of the disk from just before its destruction had the entry | the check was wrong. In such a lane, and in no other, a destroyed disk counts with what it had synced; `AbandonedLaneTest`. Receipts are judged as before |
 | Behind two one-way cuts, a lane's leader and its home sent through different proxies. The leader allowed only for its own, near one, so the home always seemed to lag, and never got its lane back | the simulation: `RECOVERY` in seed 8529739 | the round trip counts the way by which the peer's messages come too; `ForwardingNetworkTest` |
+| **Open.** After a flood, a node that had been nine times slower was called away and back until 12 s after healing. It got its seat in its own lane back after 24 s, and did not lead it after 30. We have not traced why | the simulation: `RECOVERY` in seed 8663100, at 33bbe359 | |
+| **Open.** On six nodes at 2,000,000 events a second, CPU per event is 21% higher than at e2f38a3 | [timing alternately](one-mechanism.md#nor-did-it-keep-its-speed-on-few-nodes) | |

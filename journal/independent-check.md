@@ -124,6 +124,21 @@ Those without a snapshot caught up from the backlog, as the guide says. The paus
 
 ## The latest run
 
+This was `check/run --seed 22` at commit 83629f6f, after history had become files, with each of its 26 parts on a virtual machine of eight cores.
+24 parts kept every promise. In the other two the check was wrong, and [a second reader](tests-and-luck.md#the-last-changes-to-the-outside-check) agreed.
+
+| Part | Promise | What happened | What was done |
+|---|---|---|---|
+| `machines`, 0 | 9 | Three of six clocks were 15 ms ahead together, one more than `clock_faults` allows. A window's finals, with the right values, came 7 ms before its true end | The guarantees now say that this can happen. The check allows finals to be early by that error, and only while too many clocks are ahead |
+| `files`, 0 | 97 | The check stopped waiting when the emptied holder closed the chunk that it had joined halfway. A moment later all three holders had closed the same next chunk | It waits for a chunk that all three have begun |
+
+After the last change to the system (33bbe359), those two parts and seven others, which include all that break links, ran again with the same seed and kept every promise.
+
+An earlier run with this seed, at f814c6ff, broke promise 99 in `fleet`: a former owner still had files of an archive. We did not keep its folders. The simulation
+found such a bug at the same time, and since that was fixed the part has passed twice.
+
+## The run at 5dc6bce
+
 This was `check/run --seed 14` at commit 5dc6bce, after the last change to the system, with each of its 21 parts on a virtual machine of eight cores.
 **Every promise was kept.** Part 0 of `machines` first crashed in the check's own code, which looked for finals older than 5 s before there were any.
 It now waits for ten windows before it loses a disk, which a second reader found at least as strict. That part was then run again with the same seed.

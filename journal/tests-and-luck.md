@@ -332,3 +332,14 @@ Someone who wrote none of them read these changes. The outside check was not run
 | `corrupt` and `unreadable_logs` fail if they find no file | Stricter | They damage the same files as before, since an empty file was never changed. `corrupt_finals` is content with either a closed or an open segment, so a wrong pattern for only one of the two would still go unnoticed |
 | `historyFaults` looks for any chunk on a former holder, except in seeds that accept a loss | Stricter than the check that could not fail. **In those seeds, weaker than before there were chunks** | The exception is wider than [the limit](../docs/history.md#limits) that it rests on. It excuses every lane on every node once an operator has offered to accept a loss, even if no lane was forced. It should excuse only forced lanes, and now does. Missing history is still checked in all seeds |
 | `RealRunTest` requires that the bytes for each event are a number | The same | A null was read as 0, and failed the next assertion. Only the message is better |
+
+## The last changes to the outside check
+
+Someone who had not written them read these four changes, and ran nothing.
+
+| Change | As strict? | What was done |
+|---|---|---|
+| Promise 9 lets a final be early by the clocks' error while more clocks lie than may | No, but the old check asked for more than any document promised. It also excused clocks that were behind | It now excuses only clocks that are ahead |
+| Promise 97 waits for a chunk that the emptied holder has begun too | Yes | |
+| `SAVED_IS_SYNCED` counts a destroyed disk in the lane of a node that never joined | Yes, for every lane that can have events. Receipts are still judged on the present disks | |
+| `historyFaults` excuses only forced lanes | Stricter. It still excuses a former holder that saw the forced change | |
