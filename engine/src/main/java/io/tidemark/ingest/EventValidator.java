@@ -42,6 +42,9 @@ final class EventValidator {
     if (event.hasDevice() && !isName(event.array(), event.deviceOffset(), event.deviceLength())) {
       return badName("device");
     }
+    if (!event.hasReadableNames()) {
+      return refuse(Refusal.MALFORMED, "The length of each name must be written in one byte.");
+    }
     if (event.amount() <= -Event.AMOUNT_LIMIT || event.amount() >= Event.AMOUNT_LIMIT) {
       return refuse(
           Refusal.MALFORMED,

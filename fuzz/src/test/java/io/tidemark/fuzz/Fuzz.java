@@ -21,6 +21,7 @@ public final class Fuzz {
       List.of(
           new Listed("peer-messages", 2, PeerMessages::new),
           new Listed("restart", 1, DataFolder::restart),
+          new Listed("saved-events", 3, SavedEvents::new),
           new Listed("http", 30, HttpRequests::new),
           new Listed("binary-requests", 30, BinaryRequests::new),
           new Listed("client-replies", 20, ClientReplies::new),

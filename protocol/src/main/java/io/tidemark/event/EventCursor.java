@@ -60,10 +60,21 @@ public final class EventCursor {
         || latest < earliest
         || !Micros.isTime(earliest)
         || !Micros.isTime(latest)
-        || IdCodec.textLength(flags, idLength) < 0
-        || Math.max(keyLength, Math.max(idLength, deviceLength)) > Event.MAX_NAME_LENGTH) {
+        || !hasReadableNames()) {
       throw new MalformedException("A saved event has a wrong stamp, or too long a name.");
     }
+  }
+
+  /**
+   * What the owners' tables rely on: no name is too long, and each has a length of one byte before
+   * it. Ingest and the readers of saved events go by this one rule.
+   */
+  public boolean hasReadableNames() {
+    return IdCodec.textLength(flags, idLength) >= 0
+        && Math.max(keyLength, Math.max(idLength, deviceLength)) <= Event.MAX_NAME_LENGTH
+        && keyOffset == bodyOffset + 1
+        && idOffset == keyOffset + keyLength + 1
+        && deviceOffset == idOffset + idLength + (hasDevice() ? 1 : 0);
   }
 
   public Event toEvent() {

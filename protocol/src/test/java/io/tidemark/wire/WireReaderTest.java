@@ -1,6 +1,7 @@
 package io.tidemark.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.function.Function;
 import net.jqwik.api.ForAll;
@@ -21,6 +22,21 @@ class WireReaderTest {
     WireReader in = new WireReader(bytes);
     assertThat(in.zigzagIf(0)).isZero();
     assertThat(in.position()).isZero();
+  }
+
+  @Property
+  void aNumberHasOnlyOneSpelling(@ForAll long value, @ForAll @IntRange(max = 127) int lastByte) {
+    WireWriter tenBytes = new WireWriter();
+    for (int shift = 0; shift < 63; shift += 7) {
+      tenBytes.int8(0x80 | (int) (value >>> shift & 0x7F));
+    }
+    byte[] spelling = tenBytes.int8(lastByte).toBytes();
+    if (lastByte == 1) {
+      long number = new WireReader(spelling).varint();
+      assertThat(new WireWriter().varint(number).toBytes()).isEqualTo(spelling);
+    } else {
+      assertThatThrownBy(new WireReader(spelling)::varint).isInstanceOf(MalformedException.class);
+    }
   }
 
   private static void assertSameReading(byte[] bytes) {

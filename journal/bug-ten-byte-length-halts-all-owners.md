@@ -1,0 +1,3 @@
+# One event halted all three owners of its key
+
+The same bug as [ten-byte-length](bug-ten-byte-length.md), seen from the owners.
