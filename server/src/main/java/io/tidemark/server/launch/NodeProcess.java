@@ -10,6 +10,7 @@ import io.tidemark.server.limits.ClientCapacity;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.NetworkCutFile;
+import io.tidemark.server.runtime.PeriodicTask;
 import io.tidemark.server.runtime.RemovalMark;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.SharedThreads;
@@ -100,10 +101,8 @@ public final class NodeProcess {
               });
     }
     if (file.simulated()) {
-      shared
-          .threads()
-          .background()
-          .scheduleWithFixedDelay(() -> followCut(nodes), 500, 500, TimeUnit.MILLISECONDS);
+      PeriodicTask.start(
+          shared.threads().background(), 500, "Reading the simulated cut", () -> followCut(nodes));
     }
     if (Integer.getInteger("tidemark.processes", 1) <= MAX_WARMING_UP) {
       CompletableFuture.runAsync(

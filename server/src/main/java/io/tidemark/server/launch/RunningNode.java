@@ -28,6 +28,7 @@ import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.NetworkCutFile;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.PeriodicTask;
 import io.tidemark.server.runtime.PipelineEvent;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.SharedThreads;
@@ -47,7 +48,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -276,7 +276,7 @@ final class RunningNode implements NodeContext {
       return SystemTime.within(file.clockBoundMicros());
     }
     var chrony = new ChronyClock();
-    shared.threads().background().scheduleWithFixedDelay(chrony::poll, 0, 1, TimeUnit.SECONDS);
+    PeriodicTask.start(shared.threads().background(), 1_000, "Asking chronyd", chrony::poll);
     return chrony;
   }
 
