@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 final class JsonWorkers {
   static {
     // With one thread, a job ends after all before it. A pool's own counts miss a job being taken.
-    ThreadPoolExecutor pool = (ThreadPoolExecutor) JsonExecutor.POOL;
+    ThreadPoolExecutor pool = JsonExecutor.POOL;
     pool.setCorePoolSize(1);
     pool.setMaximumPoolSize(1);
   }

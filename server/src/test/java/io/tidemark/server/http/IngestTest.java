@@ -122,6 +122,27 @@ class IngestTest {
     assertThat(node.call("DELETE", "/v1/holds/late", "").status()).isEqualTo(204);
   }
 
+  @Test
+  void aHugeNameOrIdSpoilsOnlyItsEventAndIsNotSentBack() {
+    String huge = "n".repeat(100_000);
+    String good =
+        "{'id':'s','key':'ingest','kind':'signal','sent':" + System.currentTimeMillis() + "000}";
+    String body = "[{'%s':1},{'id':'%1$s'},%s]".formatted(huge, good).replace('\'', '"');
+
+    JsonNode receipts = node.post("/v1/events", body).json();
+
+    assertThat(receipts.findValuesAsText("status")).containsExactly("refused", "refused", "saved");
+    assertThat(receipts.toString()).hasSizeLessThan(2_000);
+  }
+
+  @Test
+  void noMemberOfAnOperatorsBodyIsPassedOver() {
+    assertThat(node.post("/v1/clock/accept", "{\"dry_run\": true}").problem())
+        .isEqualTo("400 malformed");
+    assertThat(node.call("PUT", "/v1/holds/twice", "{\"from\": 0, \"from\": 1}").problem())
+        .isEqualTo("400 malformed");
+  }
+
   private long malformedSoFar() {
     return node.get("/v1/status").json().at("/refused/malformed").asLong();
   }

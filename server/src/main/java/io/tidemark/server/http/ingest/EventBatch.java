@@ -3,12 +3,14 @@ package io.tidemark.server.http.ingest;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
+import io.tidemark.server.http.call.NameValidator;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.Resource;
@@ -34,6 +36,9 @@ final class EventBatch {
   private static final int EVENT_BYTES = 256;
 
   private static final int CHARGED_AT_ONCE_BYTES = 64 << 10;
+
+  /** A receipt repeats even an id that is too long, but not one that would make the reply huge. */
+  private static final int MAX_ECHOED_ID_LENGTH = 4 * Event.MAX_NAME_LENGTH;
 
   private final Settings settings;
   private final Lease lease;
@@ -80,7 +85,8 @@ final class EventBatch {
       }
       runs.get(runs.size() - 1).add(fields.toEvent());
     }
-    ids.add(fields.id());
+    String id = fields.id();
+    ids.add(id == null || id.length() <= MAX_ECHOED_ID_LENGTH ? id : NameValidator.shortened(id));
     unchargedBytes += fault == null ? EVENT_BYTES : EVENT_BYTES + 2 * fault.length();
     if (unchargedBytes >= CHARGED_AT_ONCE_BYTES) {
       lease.take(Resource.REQUEST_BYTES, unchargedBytes);

@@ -30,9 +30,9 @@ public final class IngestCalls {
 
   public CompletableFuture<HttpReply> events(HttpCall call) {
     RequestBody body = call.body();
-    Executor worker = JsonExecutor.forBytes(body.length());
+    Executor worker = JsonExecutor.forBody(call);
     return CompletableFuture.supplyAsync(() -> parse(body, call.lease()), worker)
-        .thenCompose(batch -> submit(batch, body.length()).thenApplyAsync(batch::reply, worker));
+        .thenCompose(batch -> submit(batch, call).thenApplyAsync(batch::reply, worker));
   }
 
   private EventBatch parse(RequestBody body, Lease lease) {
@@ -46,13 +46,14 @@ public final class IngestCalls {
     return EventBatch.parse(body.array(), body.length(), engine.settings(), lease);
   }
 
-  private CompletableFuture<List<Receipts>> submit(EventBatch batch, int bodyBytes) {
+  private CompletableFuture<List<Receipts>> submit(EventBatch batch, HttpCall call) {
+    int bodyBytes = call.body().length();
     engine.counters().add(Refusal.MALFORMED, batch.malformedCount());
     List<Receipts> receipts = new ArrayList<>();
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
     for (EventWriter run : batch.runs()) {
       done =
-          done.thenCompose(previous -> engine.submit(run))
+          done.thenCompose(previous -> submitUnlessOver(run, call))
               .thenAccept(
                   ofRun -> {
                     receipts.add(ofRun);
@@ -63,6 +64,11 @@ public final class IngestCalls {
                   });
     }
     return done.thenApply(last -> receipts);
+  }
+
+  /** A producer that has gone gets no receipts, so it must send the whole batch again anyway. */
+  private CompletableFuture<Receipts> submitUnlessOver(EventWriter run, HttpCall call) {
+    return call.isOver() ? new CompletableFuture<>() : engine.submit(run);
   }
 
   public CompletableFuture<HttpReply> placeHold(HttpCall call) {

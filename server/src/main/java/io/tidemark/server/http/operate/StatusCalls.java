@@ -56,6 +56,10 @@ public final class StatusCalls {
   }
 
   public CompletableFuture<HttpReply> acceptClockJump(HttpCall call) {
+    if (call.body().length() > 0) {
+      // This can't be undone, so a member such as "dry_run" must not be passed over.
+      call.object("{}");
+    }
     return engine.call(
         service -> HttpReply.json(Json.object().put("accepted_jump", service.acceptClockJump())));
   }

@@ -99,7 +99,7 @@ public final class ReadCalls {
         .thenApplyAsync(
             blocks ->
                 HttpReply.of(200, NDJSON, Json.write(4096, out -> writeTop(out, blocks, limit))),
-            JsonExecutor.POOL);
+            JsonExecutor.of(call));
   }
 
   public CompletableFuture<HttpReply> pairs(HttpCall call) {
@@ -117,7 +117,7 @@ public final class ReadCalls {
             call.limit(USUAL_PAGE, MAX_PAGE));
     return engine
         .ask(call, query)
-        .thenApplyAsync(answer -> toReply((Answer.PairPage) answer), JsonExecutor.POOL);
+        .thenApplyAsync(answer -> toReply((Answer.PairPage) answer), JsonExecutor.of(call));
   }
 
   public CompletableFuture<HttpReply> event(HttpCall call) {
@@ -150,7 +150,7 @@ public final class ReadCalls {
               ((Answer.Events) answer).events().forEach(event -> events.add(toJson(event)));
               return HttpReply.json(json);
             },
-            JsonExecutor.POOL);
+            JsonExecutor.of(call));
   }
 
   private CompletableFuture<List<ComputedBlock>> askAll(HttpCall call, IntFunction<Query> query) {
