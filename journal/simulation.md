@@ -20,6 +20,9 @@ then holds every receipt and answer against the logs. `check.Promise` lists what
 - **Disks also hang, fail reads, stay full and keep a failed sync's pages,** and in a third of the seeds
   [buffers, caches and credits are tiny](disks-in-trouble.md) (`host.SizeLimit`). An entry that has been packed is the one
   thing whose sync is checked through the journal's reader.
+- **One worker may stall alone,** so that the journal and the chunks drift apart. After each fault, every committed entry of that node's lanes must
+  still be synced on a majority, read through the journal's reader. Runs with `keep`, a change of members or an accepted loss leave that out.
+- **A journal is damaged or deleted under its running node** (`HARMED_JOURNAL`), which must not stay `whole` for longer than a pass of its scrub.
 - **Timers are a wheel of wheels**, since 4,000 nodes have about a million messages in flight. No
   other scheduler was built; in profiles this one takes 3 to 4%.
 

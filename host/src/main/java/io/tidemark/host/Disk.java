@@ -16,7 +16,7 @@ import java.util.Optional;
  */
 public interface Disk {
   /** Raise this with every change to what any file of a data folder holds or means. */
-  int FORMAT_VERSION = 4;
+  int FORMAT_VERSION = 5;
 
   /**
    * Opens a file, such as {@code lanes/000001.log}, creating it and its folder durably if need be.
@@ -31,6 +31,12 @@ public interface Disk {
 
   /** Unlike {@link #list}, this takes no longer in a large folder. */
   boolean exists(String path) throws IOException;
+
+  /**
+   * What tells the file with that name from any other that takes the name, for as long as somebody
+   * keeps it open. Empty if there is no such file.
+   */
+  Optional<Object> identity(String path) throws IOException;
 
   /** Folders that this leaves empty go too. */
   void delete(String path) throws IOException;

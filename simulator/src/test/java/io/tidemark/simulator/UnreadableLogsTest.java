@@ -251,7 +251,7 @@ class UnreadableLogsTest {
     LongStream places =
         switch (damage) {
           case FIRST_HEADER -> LongStream.of(5);
-          case MIDDLE -> LongStream.range(size / 4, size / 4 + 500);
+          case MIDDLE -> LongStream.range(size / 4, size / 2);
           case EVERY_BYTE, EVERY_BYTE_AND_THE_MARK -> LongStream.range(0, size);
         };
     places.forEach(at -> disk.corrupt(LOG, at));

@@ -280,6 +280,23 @@ public final class CommittedLane {
         }
       }
     }
+    for (var ofNode : folders.setAsideEnds().entrySet()) {
+      for (QuarantinedSegments.SyncedEntry entry : ofNode.getValue()) {
+        if (entry.lane() == lane && copies.stream().allMatch(copy -> endsBefore(copy, entry))) {
+          findings.damage(
+              folders.name(ofNode.getKey()),
+              "%s was set aside with entry %d of lane %s, which may have had a receipt, and which no readable log reaches"
+                  .formatted(entry.path(), entry.end().number(), name));
+        }
+      }
+    }
+  }
+
+  private static boolean endsBefore(FolderCopy copy, QuarantinedSegments.SyncedEntry entry) {
+    long term = copy.saved.lastTerm();
+    return term != entry.end().term()
+        ? term < entry.end().term()
+        : copy.last() < entry.end().number();
   }
 
   /** If all holders fell back, the lane has since given the same numbers to later entries. */

@@ -40,6 +40,7 @@ public final class DataFolders {
   private final Map<Integer, Long> keepMicros = new HashMap<>();
   private @Nullable Map<Integer, List<Integer>> nodesByLane;
   private final Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside = new TreeMap<>();
+  private final Map<Integer, List<QuarantinedSegments.SyncedEntry>> setAsideEnds = new TreeMap<>();
   private @Nullable Layout layout;
   private String clusterId = "";
 
@@ -95,6 +96,7 @@ public final class DataFolders {
         journal.damage().ifPresent(what -> findings.damage(name(node), what));
         if (QuarantinedSegments.exists(disk(node).orElseThrow())) {
           setAside.put(node, QuarantinedSegments.lastCommittedEntries(disk(node).orElseThrow()));
+          setAsideEnds.put(node, QuarantinedSegments.lastSyncedEntries(disk(node).orElseThrow()));
         }
         for (int held : journal.lanes()) {
           nodesByLane.computeIfAbsent(held, unused -> new ArrayList<>()).add(node);
@@ -110,6 +112,11 @@ public final class DataFolders {
    */
   synchronized Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside() {
     return setAside;
+  }
+
+  /** As {@link #setAside}, with where those logs ended. */
+  synchronized Map<Integer, List<QuarantinedSegments.SyncedEntry>> setAsideEnds() {
+    return setAsideEnds;
   }
 
   /** The setting {@code keep} with which the node last started. */

@@ -14,6 +14,7 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +126,33 @@ class IncompleteFoldersTest {
     world.runFor(20 * Micros.SECOND);
     assertThat(audit().findings())
         .anyMatch(finding -> finding.detail().contains("which no readable log has"));
+  }
+
+  @Test
+  void anEntryThatMayHaveHadAReceiptAndThatNoHolderCanReadIsDamage() throws IOException {
+    world.network().isolate(2);
+    EventWriter events = new EventWriter(64);
+    events.add(Event.authorization("the-last", "shop", 1_200).withSent(world.nowMicros()));
+    boolean[] answered = {false};
+    world
+        .machine(0)
+        .host()
+        .loop()
+        .execute(
+            () -> nodes[0].submit(events.array(), 0, events.size(), all -> answered[0] = true));
+    assertThat(world.runUntil(() -> answered[0], Micros.SECOND)).isTrue();
+    world.machines().forEach(SimulatedMachine::kill);
+    world.network().heal();
+    for (int node = 0; node < 2; node++) {
+      SimulatedDisk disk = world.machine(node).disk();
+      byte[] log = new byte[(int) disk.size(LOG)];
+      disk.open(LOG).read(0, log, 0, log.length);
+      disk.corrupt(LOG, new String(log, StandardCharsets.ISO_8859_1).indexOf("the-last"));
+    }
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(10 * Micros.SECOND);
+    assertThat(audit().findings())
+        .anyMatch(finding -> finding.detail().contains("may have had a receipt"));
   }
 
   private AuditReport audit() throws IOException {

@@ -152,12 +152,18 @@ final class VoterRecovery {
     LogPosition floor =
         replica
             .log
-            .endBeforeDamage()
+            .endBeforeDamage(holders::isGone)
             .filter(any -> !holders.configuration().isForced())
             .map(end -> setAside.max(new LogPosition(end.term(), end.number())))
             .orElse(setAside);
     for (LanePeer peer : witnesses) {
       floor = holders.isGone(peer.node) ? floor : floor.max(peer.firstEnd());
+      // That peer may have set aside the only other copy of what this disk has lost.
+      if (replica.state().blank()
+          && !peer.current().is(HolderReport.BLANK)
+          && !holders.isGone(peer.node)) {
+        floor = floor.max(peer.current().floor());
+      }
     }
     return floor;
   }

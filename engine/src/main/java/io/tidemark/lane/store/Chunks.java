@@ -142,6 +142,39 @@ final class Chunks {
     return Optional.empty();
   }
 
+  /**
+   * As {@link #lastReadable}, with the ends of the earlier terms in that range too. Those show
+   * which of a log's own entries are committed, so that it keeps them when it goes on from there.
+   */
+  static Optional<SkipPoint> lastReadableWithTerms(Catalog catalog, long after, long upTo)
+      throws IOException {
+    Optional<SkipPoint> last = lastReadable(catalog, after, upTo);
+    List<TermEnd> ends = new ArrayList<>();
+    for (Optional<SkipPoint> end = last;
+        end.isPresent() && ends.size() < LaneState.MAX_TERM_ENDS;
+        end = endOfTermBefore(catalog, after, end.get())) {
+      ends.addAll(0, end.get().terms());
+    }
+    return last.map(point -> new SkipPoint(point.boundary(), ends));
+  }
+
+  /** Terms only grow along a lane, so this is a binary search among the readable entries. */
+  private static Optional<SkipPoint> endOfTermBefore(Catalog catalog, long after, SkipPoint later)
+      throws IOException {
+    Optional<SkipPoint> found = Optional.empty();
+    for (long low = after, high = later.number() - 1; low < high; ) {
+      long middle = (low + high + 1) >>> 1;
+      Optional<SkipPoint> probe = lastReadable(catalog, low, middle);
+      if (probe.isPresent() && probe.get().term() >= later.term()) {
+        high = probe.get().number() - 1;
+      } else {
+        found = probe.isPresent() ? probe : found;
+        low = middle;
+      }
+    }
+    return found;
+  }
+
   /** Drops the entries after that one, and any gap before those. Returns the last that is left. */
   static Optional<SkipPoint> truncateAfter(Catalog catalog, long number) throws IOException {
     Optional<SkipPoint> last = lastReadable(catalog, 0, number);

@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's lanes on its disk. All changes go into one write-ahead log, so that one write and one
- * sync serve every lane. That log is read only at a start. After a crash or damage it may be older
- * than it was, but never wrong.
+ * sync serve every lane. That log is replayed only at a start. After a crash or damage it may be
+ * older than it was, but never wrong. Damage that is found earlier is mended by a checkpoint.
  *
  * <p>Committed entries are written again, to their lane's {@link Chunks}. When the log's segment is
  * full, the chunks are synced, and a checkpoint of what they lack begins the next segment. The old
@@ -62,6 +62,7 @@ public final class Journal {
   private final long segmentBytes;
   private final ReadBatcher maintenance;
   private final JournalAppender appender;
+  private final JournalScrubber scrubber;
   private final StallDetector stalls;
   private final Map<Integer, LaneLog> logs = new TreeMap<>();
   private final LaneLog.Shared shared;
@@ -69,6 +70,7 @@ public final class Journal {
   private final TailCheck tailCheck;
   private final boolean hasSetAsideData;
   private IntFunction<List<MissingEntries>> lostByLane = lane -> List.of();
+  private List<String> tornPaths;
   private long cacheBytesPerLane;
   private long addedAtLastMaintenance;
   private long idleMicros;
@@ -93,11 +95,11 @@ public final class Journal {
             (lane, number) ->
                 Chunks.read(history.catalog(SeriesId.lane(lane)), number - 1, number, 0).stream()
                     .findFirst());
-    List<JournalRecord> kept = new ArrayList<>();
-    Map<Integer, LaneState> lanes = replay.lanes(kept::add);
-    replay.recover(host.disk(), host.layout().cluster().replicas() > 1);
+    Map<Integer, LaneState> lanes = replay.lanes();
+    List<Map<Integer, SetAsideTail>> tails =
+        replay.recover(host.disk(), host.layout().cluster().replicas() > 1);
     host.counters().add(Counter.ENTRIES_REPAIRED, replay.scan().mended().size());
-    return new Journal(host, history, segmentBytes, replay, lanes, kept);
+    return new Journal(host, history, segmentBytes, replay, lanes, tails);
   }
 
   private Journal(
@@ -106,7 +108,7 @@ public final class Journal {
       long segmentBytes,
       JournalReplay replay,
       Map<Integer, LaneState> lanes,
-      List<JournalRecord> kept)
+      List<Map<Integer, SetAsideTail>> tails)
       throws IOException {
     this.host = host;
     this.history = history;
@@ -114,8 +116,12 @@ public final class Journal {
     hasSetAsideData = QuarantinedSegments.exists(host.disk());
     stalls = new StallDetector(host);
     maintenance = new ReadBatcher(host.worker("journal-upkeep", host.loop()));
-    appender = new JournalAppender(host, replay, maintenance, this::afterBatch);
-    kept.forEach(appender::addAgain);
+    tornPaths = QuarantinedSegments.tornPaths(host.disk());
+    HeldFile clusterFile = HeldFile.open(host.disk(), SavedCluster.PATH);
+    appender =
+        new JournalAppender(
+            host, clusterFile, replay, maintenance, this::afterBatch, this::replaceIfUnsound);
+    scrubber = new JournalScrubber(host, clusterFile, appender, maintenance);
     shared =
         new LaneLog.Shared(
             host,
@@ -135,9 +141,8 @@ public final class Journal {
     for (LaneLog log : logs.values()) {
       log.recover();
     }
-    for (Map<Integer, SetAsideTail> tails : QuarantinedSegments.tails(host.disk())) {
-      tails.forEach((lane, tail) -> log(lane).resume(tail));
-    }
+    tails.forEach(ofFile -> ofFile.forEach((lane, tail) -> log(lane).resume(tail)));
+    scrubber.start();
     history.register(SeriesKind.LANE, rules);
     noteFreeBytes(host.disk().freeBytes());
     host.loop().every(MAINTENANCE_PERIOD_MICROS, this::maintain);
@@ -166,6 +171,25 @@ public final class Journal {
   public List<String> missingHistory() {
     IntStream.of(host.layout().lanesHeldBy(host.self())).forEach(this::log);
     return lanesInLayout().stream().flatMap(lane -> rules.missing(lane).stream()).toList();
+  }
+
+  /** Why a start might now find less in the journal than this node has acknowledged, in words. */
+  public List<String> faults() {
+    List<String> faults = new ArrayList<>();
+    appender
+        .fault()
+        .ifPresent(fault -> faults.add("Its journal " + fault + ", and is not yet written anew."));
+    if (scrubber.isFailing()) {
+      faults.add("Its journal can't be read.");
+    }
+    for (int lane : lanesInLayout()) {
+      if (log(lane).awaitsEntry()) {
+        faults.add(
+            "Its journal has lost entry %d of %s's lane, and no other holder has given it yet."
+                .formatted(log(lane).last() + 1, host.layout().cluster().name(lane)));
+      }
+    }
+    return faults;
   }
 
   /** At most one range for each lane that this node holds. */
@@ -263,6 +287,28 @@ public final class Journal {
     }
   }
 
+  private void replaceIfUnsound() {
+    if (!checkpointing && appender.needsCheckpoint() && appender.canStartSegment()) {
+      checkpoint();
+    }
+  }
+
+  /** What was taken back from them is synced first. One that stays is read again at a start. */
+  private void deleteTornIfSettled() {
+    if (!tornPaths.isEmpty() && logs.values().stream().noneMatch(LaneLog::awaitsEntry)) {
+      List<String> paths = tornPaths;
+      tornPaths = List.of();
+      Worker.Job<Void> delete =
+          () -> {
+            for (String path : paths) {
+              host.disk().delete(path);
+            }
+            return null;
+          };
+      sync(() -> maintenance.attempt(delete, nothing -> {}, error -> {}));
+    }
+  }
+
   private boolean isCheckpointDue() {
     boolean isFull =
         appender.segmentBytes() >= segmentBytes
@@ -316,6 +362,8 @@ public final class Journal {
     shareCache();
     logs.values().forEach(LaneLog::trim);
     tailCheck.ask();
+    replaceIfUnsound();
+    deleteTornIfSettled();
     if (appender.added() == addedAtLastMaintenance) {
       logs.values().forEach(LaneLog::saveMark);
     }

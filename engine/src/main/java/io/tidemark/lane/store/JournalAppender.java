@@ -4,23 +4,31 @@ import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Worker;
 import io.tidemark.wire.Checksums;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The journal's end, on the node's loop. One batch is on its way to the disk at a time, and the
  * next collects meanwhile, so batches grow when the disk is busy.
  */
 final class JournalAppender {
+  private static final Logger LOG = LoggerFactory.getLogger(JournalAppender.class);
+
   private record Waiter(long records, Runnable done) {}
 
   private final Host host;
   private final Worker writing;
   private final Worker maintenance;
   private final SegmentWriter writer;
+  private final HeldFile clusterFile;
   private final Runnable onBatch;
+  private final Runnable onCheckpointNeeded;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private List<JournalRecord> batch = new ArrayList<>();
   private long segment;
@@ -34,18 +42,46 @@ final class JournalAppender {
   private boolean flushing;
   private boolean nextExists;
 
-  JournalAppender(Host host, JournalReplay replay, Worker maintenance, Runnable onBatch) {
+  /** The segment that a start would read, and how much of it. */
+  private SyncedMark syncedUpTo;
+
+  /** The newest segment that a checkpoint has to replace, or 0, and what is wrong with it. */
+  private long unsoundSegment;
+
+  private String fault = "";
+
+  /** Whether nothing is written until the next segment begins. */
+  private boolean abandoned;
+
+  /**
+   * Blocks.
+   *
+   * @param onCheckpointNeeded is called when an unsound segment might be replaced
+   */
+  JournalAppender(
+      Host host,
+      HeldFile clusterFile,
+      JournalReplay replay,
+      Worker maintenance,
+      Runnable onBatch,
+      Runnable onCheckpointNeeded)
+      throws IOException {
     this.host = host;
+    this.clusterFile = clusterFile;
     this.maintenance = maintenance;
     this.onBatch = onBatch;
+    this.onCheckpointNeeded = onCheckpointNeeded;
     writing = host.worker("journal", host.loop());
-    writer = new SegmentWriter(host.disk(), host.tuning().get(SizeLimit.JOURNAL_WRITE_BYTES));
     segment = replay.segment();
     end = replay.scan().end();
+    writer =
+        new SegmentWriter(clusterFile, replay, host.tuning().get(SizeLimit.JOURNAL_WRITE_BYTES));
+    syncedUpTo = new SyncedMark(segment, end);
     recordsInSegment = replay.scan().records().size();
-    if (segment > 1 && !replay.scan().hasCheckpoint()) {
-      // The rest of its checkpoint has been set aside, and must not be missed again.
-      endCheckpoint();
+    if (replay.damaged()) {
+      unsoundSegment = segment;
+      fault = "is damaged";
+      abandoned = true;
     }
     createNext();
   }
@@ -74,11 +110,6 @@ final class JournalAppender {
     return record;
   }
 
-  void addAgain(JournalRecord record) {
-    RecordHeader old = record.header();
-    add(old.type(), old.lane(), old.number(), old.term(), old.committed(), record.body());
-  }
-
   void sync(Runnable done) {
     waiters.add(new Waiter(added, done));
     flushSoon();
@@ -91,6 +122,37 @@ final class JournalAppender {
       holds--;
       flushSoon();
     };
+  }
+
+  /** As {@link #distrust}, and no sync is reported until the checkpoint's. */
+  void abandon(long number, String what) {
+    abandoned |= number == segment;
+    distrust(number, what);
+  }
+
+  /** Asks for a checkpoint in the place of that segment. Memory and the chunks have all of it. */
+  void distrust(long number, String what) {
+    if (number > unsoundSegment && number >= syncedUpTo.segment()) {
+      LOG.warn("{} {}. A new segment takes its place.", JournalSegment.path(number), what);
+      unsoundSegment = number;
+      fault = what;
+      onCheckpointNeeded.run();
+    }
+  }
+
+  boolean needsCheckpoint() {
+    return unsoundSegment == segment;
+  }
+
+  /** What is wrong with the segment that a start would read, in words. */
+  Optional<String> fault() {
+    return unsoundSegment < syncedUpTo.segment()
+        ? Optional.empty()
+        : Optional.of(JournalSegment.path(unsoundSegment) + " " + fault);
+  }
+
+  SyncedMark syncedUpTo() {
+    return syncedUpTo;
   }
 
   boolean canStartSegment() {
@@ -109,10 +171,12 @@ final class JournalAppender {
     segment++;
     end = 0;
     nextExists = false;
+    abandoned = false;
     restate.run();
-    endCheckpoint();
+    add(RecordHeader.Type.CHECKPOINT, 0, 0, 0, 0, JournalRecord.NO_BODY);
     recordsInSegment = 0;
-    sync(this::deleteEarlier);
+    long first = segment;
+    sync(() -> deleteBefore(first));
   }
 
   long segmentBytes() {
@@ -145,10 +209,6 @@ final class JournalAppender {
     return syncedBytes;
   }
 
-  private void endCheckpoint() {
-    add(RecordHeader.Type.CHECKPOINT, 0, 0, 0, 0, JournalRecord.NO_BODY);
-  }
-
   private void flushSoon() {
     if (!flushing && !waiters.isEmpty()) {
       flushing = true;
@@ -157,7 +217,7 @@ final class JournalAppender {
   }
 
   private void flush() {
-    if (holds > 0) {
+    if (holds > 0 || abandoned) {
       flushing = false;
       return;
     }
@@ -169,15 +229,22 @@ final class JournalAppender {
     long upTo = added;
     long upToBytes = addedBytes;
     batch = new ArrayList<>();
+    RecordHeader last = records.get(records.size() - 1).header();
     writing.submit(
-        () -> {
-          writer.write(records);
-          return null;
-        },
-        nothing -> {
-          synced = upTo;
-          syncedBytes = upToBytes;
-          onBatch.run();
+        () -> writer.write(records),
+        isSaved -> {
+          if (isSaved) {
+            synced = upTo;
+            syncedBytes = upToBytes;
+            syncedUpTo = new SyncedMark(last.segment(), last.end());
+            onBatch.run();
+          } else {
+            abandon(last.segment(), "was deleted or replaced");
+            if (!nextExists) {
+              // That batch was a checkpoint, so its sync will not bring this about.
+              createNext();
+            }
+          }
           release();
         });
   }
@@ -192,10 +259,10 @@ final class JournalAppender {
   }
 
   /** What can't be deleted now goes with the next checkpoint, or at the next start. */
-  private void deleteEarlier() {
-    long first = segment;
+  private void deleteBefore(long first) {
     maintenance.attempt(
         () -> {
+          clusterFile.requireFolder();
           JournalSegment.deleteBefore(host.disk(), first);
           return null;
         },
@@ -205,13 +272,17 @@ final class JournalAppender {
 
   /** Creating a file syncs its folder, which no receipt should wait for. */
   private void createNext() {
-    String path = JournalSegment.path(segment + 1);
+    long next = segment + 1;
     maintenance.attempt(
         () -> {
-          host.disk().open(path).close();
+          clusterFile.requireFolder();
+          host.disk().open(JournalSegment.path(next)).close();
           return null;
         },
-        nothing -> nextExists = true,
+        nothing -> {
+          nextExists |= next == segment + 1;
+          onCheckpointNeeded.run();
+        },
         error -> host.loop().schedule(Worker.RETRY_MICROS, this::createNext));
   }
 }

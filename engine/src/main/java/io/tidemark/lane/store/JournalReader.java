@@ -23,7 +23,7 @@ public final class JournalReader {
   private JournalReader(Disk disk, SavedCluster saved, JournalReplay replay) {
     this.disk = disk;
     this.saved = saved;
-    states = replay.lanes(kept -> {});
+    states = replay.lanes();
     damage =
         replay.damaged()
             ? Optional.of(replay.path() + " is damaged or missing from byte " + replay.scan().end())

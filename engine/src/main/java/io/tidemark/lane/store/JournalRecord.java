@@ -6,9 +6,13 @@ import io.tidemark.wire.WireWriter;
 record JournalRecord(RecordHeader header, byte[] body) {
   static final byte[] NO_BODY = new byte[0];
 
-  /** Whether this stands for an entry whose bytes could not be read. */
+  /** Whether this stands for a record whose bytes could not be read. */
   boolean isDamaged() {
     return body.length != header.lengthBytes();
+  }
+
+  boolean isSoundEntry() {
+    return header.type() == RecordHeader.Type.ENTRY && !isDamaged();
   }
 
   WireWriter writeTo(WireWriter out) {

@@ -3,11 +3,11 @@ package io.tidemark.lane.store;
 import io.tidemark.host.Disk;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +33,10 @@ record JournalReplay(
       List<JournalRecord> later;
       try (JournalSegment segment = new JournalSegment(disk, number)) {
         scan = segment.scan(secondCopy);
-        later = scan.damaged() ? segment.readPastDamagedEntries(scan.end()) : List.of();
+        later =
+            scan.damaged() || synced.isBeyond(number, scan.end())
+                ? segment.readPastDamagedEntries(scan.end(), synced)
+                : List.of();
         if (segment.isEmpty() && segments.contains(number - 1)) {
           continue;
         }
@@ -51,10 +54,9 @@ record JournalReplay(
   /**
    * A damaged entry ends only its own lane's log. Other lanes, and all votes, go on past it.
    *
-   * @param onKept takes those of the {@link #later} records that count, to write them again
    * @throws UnusableFolderException if the records are sound, but no node can have written them
    */
-  Map<Integer, LaneState> lanes(Consumer<JournalRecord> onKept) {
+  Map<Integer, LaneState> lanes() {
     Map<Integer, LaneState> lanes = new TreeMap<>();
     for (JournalRecord record : Stream.concat(scan.records().stream(), later.stream()).toList()) {
       if (record.header().type() == RecordHeader.Type.CHECKPOINT) {
@@ -62,11 +64,8 @@ record JournalReplay(
       }
       LaneState state = lanes.computeIfAbsent(record.header().lane(), lane -> new LaneState());
       try {
-        if (record.header().offset() < scan.end()) {
+        if (record.header().offset() < scan.end() || state.fits(record)) {
           state.apply(record);
-        } else if (state.fits(record)) {
-          state.apply(record);
-          onKept.accept(record);
         }
       } catch (MalformedException e) {
         throw new UnusableFolderException(
@@ -82,12 +81,18 @@ record JournalReplay(
   }
 
   /**
-   * Makes the folder fit to be written again. It blocks. Unless the folder is damaged it takes no
-   * room, so a node can start on a full disk.
+   * Makes the folder fit to be written again. It blocks. Unless the folder is damaged it needs no
+   * room, so a node can start on a full disk. A damaged segment is left as it is, so that a power
+   * cut loses nothing more of it before a checkpoint has taken its place.
+   *
+   * @return the tails that the folder has set aside, by lane
    */
-  void recover(Disk disk, boolean hasOtherCopies) throws IOException {
+  List<Map<Integer, SetAsideTail>> recover(Disk disk, boolean hasOtherCopies) throws IOException {
+    List<Map<Integer, SetAsideTail>> tails = new ArrayList<>();
     if (damaged) {
       setAside(disk, hasOtherCopies);
+    } else if (hasOtherCopies) {
+      tails.add(keepTornWrite(disk));
     }
     for (long torn : JournalSegment.list(disk).tailSet(segment, false)) {
       try (JournalSegment next = new JournalSegment(disk, torn)) {
@@ -97,16 +102,39 @@ record JournalReplay(
       }
     }
     // A killed process leaves writes that can be read but are not yet on the disk.
-    try (JournalSegment newest = new JournalSegment(disk, segment)) {
-      newest.restore(scan);
+    if (!damaged) {
+      try (JournalSegment newest = new JournalSegment(disk, segment)) {
+        newest.restore(scan);
+      }
     }
     JournalSegment.deleteBefore(disk, segment);
+    tails.addAll(QuarantinedSegments.tails(disk));
+    return tails;
+  }
+
+  /**
+   * After a power cut, damage to the last write looks like a tear. So sound entries after the fault
+   * may have had receipts, and are kept until the other holders have been asked.
+   *
+   * @return those tails that no file has, for lack of room
+   */
+  private Map<Integer, SetAsideTail> keepTornWrite(Disk disk) throws IOException {
+    try (JournalSegment newest = new JournalSegment(disk, segment)) {
+      List<JournalRecord> rest = newest.readPastAllDamage(scan.end());
+      if (rest.stream().noneMatch(JournalRecord::isSoundEntry)) {
+        return Map.of();
+      }
+      LOG.info("The last write of {} is broken at byte {}.", path(), scan.end());
+      return QuarantinedSegments.tryToCopyTorn(disk, segment)
+          ? Map.of()
+          : SetAsideTail.byLane(Stream.concat(scan.records().stream(), rest.stream()).toList());
+    }
   }
 
   /**
    * Nobody can say what a damaged record changed, so the disk becomes an older one, which the
-   * chunks and replication bring up to date. What is cut off stays in the folder under another
-   * name.
+   * chunks and replication bring up to date. A copy stays in the folder under another name, and its
+   * sound entries are taken back.
    */
   private void setAside(Disk disk, boolean hasOtherCopies) throws IOException {
     if (!hasOtherCopies) {
@@ -115,14 +143,18 @@ record JournalReplay(
               .formatted(path(), scan.end()));
     }
     LOG.warn(
-        "{} is damaged at byte {}. All after that is set aside as *{}, and fetched again.",
+        "{} is damaged at byte {}. A copy is set aside as *{}, and what it lacks is fetched again.",
         path(),
         scan.end(),
         QuarantinedSegments.SUFFIX);
-    QuarantinedSegments.copy(disk, path());
+    SyncedMark synced = SyncedMark.read(disk);
+    QuarantinedSegments.copy(disk, segment, synced);
     for (long earlier : JournalSegment.list(disk).headSet(segment)) {
       QuarantinedSegments.move(disk, JournalSegment.path(earlier));
     }
-    disk.delete(SyncedMark.PATH);
+    if (synced.segment() > segment) {
+      // It would make the next checkpoint look damaged, if that were torn.
+      disk.delete(SyncedMark.PATH);
+    }
   }
 }

@@ -127,18 +127,37 @@ final class JournalSegment implements Closeable {
     }
   }
 
-  /** The records from a position on, as far as nothing but the bytes of entries is damaged. */
-  List<JournalRecord> readPastDamagedEntries(long position) throws IOException {
+  /**
+   * The records from a position on, as far as nothing is wrong but the bytes of entries that were
+   * synced.
+   */
+  List<JournalRecord> readPastDamagedEntries(long position, SyncedMark synced) throws IOException {
     List<JournalRecord> records = new ArrayList<>();
     for (var header = headerAt(position); header != null; header = headerAt(header.end())) {
       Optional<byte[]> body = body(header);
       if (body.isEmpty()
-          && (header.type() != RecordHeader.Type.ENTRY || !isSyncedBeyond(header.offset()))) {
+          && (header.type() != RecordHeader.Type.ENTRY
+              || !(synced.isBeyond(number, header.offset()) || isSyncedBeyond(header.offset())))) {
         break;
       }
       records.add(new JournalRecord(header, body.orElse(JournalRecord.NO_BODY)));
     }
     return records;
+  }
+
+  /** Every record with a sound header from a position on, whatever lies between them. */
+  List<JournalRecord> readPastAllDamage(long position) throws IOException {
+    List<JournalRecord> records = new ArrayList<>();
+    for (var header = headerFrom(position); header != null; header = headerFrom(header.end())) {
+      records.add(new JournalRecord(header, body(header).orElse(JournalRecord.NO_BODY)));
+    }
+    return records;
+  }
+
+  private @Nullable RecordHeader headerFrom(long position) throws IOException {
+    RecordHeader header = headerAt(position);
+    List<RecordHeader> found = new ArrayList<>();
+    return header == null && findHeader(position, found::add) ? found.get(0) : header;
   }
 
   /**
@@ -183,6 +202,10 @@ final class JournalSegment implements Closeable {
     byte[] body = new byte[header.lengthBytes()];
     file.read(header.offset() + RecordHeader.BYTES, body, 0, body.length);
     return Optional.of(body).filter(header::describes);
+  }
+
+  long sizeBytes() throws IOException {
+    return file.sizeBytes();
   }
 
   boolean isEmpty() throws IOException {

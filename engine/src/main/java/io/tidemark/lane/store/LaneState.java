@@ -23,7 +23,7 @@ import java.util.TreeMap;
  */
 final class LaneState {
   /** A copy that has missed more leaders than this can't learn which of its entries they kept. */
-  private static final int MAX_TERM_ENDS = 256;
+  static final int MAX_TERM_ENDS = 256;
 
   /** Committed entries, and the boundary before the first of them. */
   record Run(Boundary start, List<StoredEntry> entries) {}
@@ -65,7 +65,7 @@ final class LaneState {
         votedFor = (int) header.number();
       }
       case MEMBERSHIP -> membership = record.body();
-      case MARK, CHECKPOINT -> {}
+      case MARK, CHECKPOINT, END -> {}
     }
     commit(header.committed());
   }

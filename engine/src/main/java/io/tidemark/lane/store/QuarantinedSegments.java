@@ -1,9 +1,13 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.wire.Checksums;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -11,16 +15,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The parts of a journal that a start could not read, and kept as {@code lanes/*.damaged}. They may
- * be the last copy of saved events, so a node never overwrites or deletes them. Its calls block.
+ * be the last copy of saved events, so a node never overwrites or deletes them.
+ *
+ * <p>A segment whose last write only may be damaged is kept as {@code lanes/*.torn}, until the
+ * other holders have been asked about it. Its calls block.
  */
 public final class QuarantinedSegments {
   static final String SUFFIX = ".damaged";
 
+  private static final String TORN_SUFFIX = ".torn";
   private static final String TEMPORARY_FILE = JournalSegment.FOLDER + "/set-aside.new";
-  private static final Pattern SEGMENT = Pattern.compile(".*/(\\d{10})\\.log(\\.\\d+)?\\.damaged");
+  private static final Pattern SEGMENT = Pattern.compile(".*/(\\d{10})\\.log(\\.\\d+)?\\.\\w+");
   private static final int BUFFER_BYTES = 1 << 16;
 
   /**
@@ -30,6 +39,9 @@ public final class QuarantinedSegments {
    */
   public record CommittedEntry(String path, int lane, TermEnd end, Optional<LaneEntry> entry) {}
 
+  /** An entry that the file at {@code path} shows to have been synced. */
+  public record SyncedEntry(String path, int lane, TermEnd end) {}
+
   private QuarantinedSegments() {}
 
   /** Whether the folder has any such file. */
@@ -38,10 +50,61 @@ public final class QuarantinedSegments {
   }
 
   static void move(Disk disk, String path) throws IOException {
-    disk.rename(path, unusedName(disk, path));
+    disk.rename(path, unusedName(disk, path, SUFFIX));
   }
 
-  static void copy(Disk disk, String path) throws IOException {
+  /** The copy also gets what the mark knows beyond its records, since the mark will move on. */
+  static void copy(Disk disk, long segment, SyncedMark synced) throws IOException {
+    WireWriter fromMark = new WireWriter();
+    long at;
+    try (JournalSegment damaged = new JournalSegment(disk, segment)) {
+      List<JournalRecord> records = damaged.readPastAllDamage(0);
+      at = damaged.sizeBytes();
+      RecordHeader last = records.isEmpty() ? null : records.get(records.size() - 1).header();
+      if (last != null && synced.isBeyond(segment, last.offset())) {
+        at = Math.max(at, last.end());
+        for (Map.Entry<Integer, TermEnd> end : SyncedMark.readEnds(disk).entrySet()) {
+          alone(segment, at + fromMark.size(), RecordHeader.Type.END, end.getKey(), end.getValue())
+              .writeTo(fromMark);
+        }
+        alone(segment, at + fromMark.size(), RecordHeader.Type.MARK, 0, new TermEnd(0, 0))
+            .writeTo(fromMark);
+      }
+    }
+    copy(disk, segment, SUFFIX, at, fromMark.toBytes());
+  }
+
+  /** A record without a body that is a write of its own, and so shows all before it as synced. */
+  private static RecordHeader alone(
+      long segment, long offset, RecordHeader.Type type, int lane, TermEnd end) {
+    int checksum = Checksums.of(JournalRecord.NO_BODY, 0, 0);
+    return new RecordHeader(
+        segment, offset, type, lane, end.number(), end.term(), 0, 0, 0, checksum);
+  }
+
+  /** False if the disk has no room for it, or fails otherwise. */
+  static boolean tryToCopyTorn(Disk disk, long segment) throws IOException {
+    try {
+      copy(disk, segment, TORN_SUFFIX, 0, JournalRecord.NO_BODY);
+      return true;
+    } catch (DiskUnavailableException e) {
+      disk.delete(TEMPORARY_FILE);
+      return false;
+    }
+  }
+
+  static List<String> tornPaths(Disk disk) throws IOException {
+    return paths(disk, TORN_SUFFIX);
+  }
+
+  private static void copy(Disk disk, long segment, String suffix, long moreAt, byte[] more)
+      throws IOException {
+    String path = JournalSegment.path(segment);
+    for (String earlier : paths(disk, suffix)) {
+      if (earlier.startsWith(path) && isCopy(disk, earlier, path)) {
+        return;
+      }
+    }
     try (Disk.File from = disk.open(path);
         Disk.File to = disk.open(TEMPORARY_FILE)) {
       to.truncate(0);
@@ -51,15 +114,36 @@ public final class QuarantinedSegments {
         from.read(at, buffer, 0, length);
         to.write(at, buffer, 0, length);
       }
+      if (more.length > 0) {
+        to.write(moreAt, more, 0, more.length);
+      }
       to.sync();
     }
-    disk.rename(TEMPORARY_FILE, unusedName(disk, path));
+    disk.rename(TEMPORARY_FILE, unusedName(disk, path, suffix));
   }
 
-  private static String unusedName(Disk disk, String path) throws IOException {
-    String name = path + SUFFIX;
+  /** A start that did not get as far as its checkpoint has made one already. */
+  private static boolean isCopy(Disk disk, String copyPath, String path) throws IOException {
+    try (Disk.File original = disk.open(path);
+        Disk.File copy = disk.open(copyPath)) {
+      long size = original.sizeBytes();
+      boolean same = copy.sizeBytes() >= size;
+      byte[] one = new byte[BUFFER_BYTES];
+      byte[] other = new byte[BUFFER_BYTES];
+      for (long at = 0; same && at < size; at += BUFFER_BYTES) {
+        int length = (int) Math.min(BUFFER_BYTES, size - at);
+        original.read(at, one, 0, length);
+        copy.read(at, other, 0, length);
+        same = Arrays.equals(one, other);
+      }
+      return same;
+    }
+  }
+
+  private static String unusedName(Disk disk, String path, String suffix) throws IOException {
+    String name = path + suffix;
     for (int copy = 2; disk.exists(name); copy++) {
-      name = path + "." + copy + SUFFIX;
+      name = path + "." + copy + suffix;
     }
     return name;
   }
@@ -70,7 +154,7 @@ public final class QuarantinedSegments {
    */
   public static List<CommittedEntry> lastCommittedEntries(Disk disk) throws IOException {
     List<CommittedEntry> entries = new ArrayList<>();
-    for (String path : paths(disk)) {
+    for (String path : paths(disk, SUFFIX)) {
       try (JournalSegment segment = open(disk, path)) {
         for (RecordHeader last : lastCommitted(segment)) {
           entries.add(
@@ -88,20 +172,42 @@ public final class QuarantinedSegments {
     return entries;
   }
 
-  /** For each file, what the lanes had after its first damaged entry. */
+  /**
+   * For each lane and file, the last entry that was synced after a fault. It may have had a
+   * receipt, though nothing shows that it was committed.
+   */
+  public static List<SyncedEntry> lastSyncedEntries(Disk disk) throws IOException {
+    List<SyncedEntry> entries = new ArrayList<>();
+    for (String path : paths(disk, SUFFIX)) {
+      try (JournalSegment segment = open(disk, path)) {
+        SetAsideTail.byLane(segment.readPastAllDamage(0))
+            .forEach(
+                (lane, tail) -> {
+                  if (tail.wasSynced()) {
+                    entries.add(new SyncedEntry(path, lane, tail.end()));
+                  }
+                });
+      }
+    }
+    return entries;
+  }
+
+  /** For each file, what the lanes had after its first fault. */
   static List<Map<Integer, SetAsideTail>> tails(Disk disk) throws IOException {
     List<Map<Integer, SetAsideTail>> tails = new ArrayList<>();
-    for (String path : paths(disk)) {
+    for (String path :
+        Stream.concat(paths(disk, SUFFIX).stream(), tornPaths(disk).stream()).toList()) {
       try (JournalSegment segment = open(disk, path)) {
-        tails.add(SetAsideTail.byLane(segment.readPastDamagedEntries(0)));
+        tails.add(SetAsideTail.byLane(segment.readPastAllDamage(0)));
       }
     }
     return tails;
   }
 
-  private static List<String> paths(Disk disk) throws IOException {
+  private static List<String> paths(Disk disk, String suffix) throws IOException {
     return disk.list(JournalSegment.FOLDER).stream()
         .map(name -> JournalSegment.FOLDER + "/" + name)
+        .filter(path -> path.endsWith(suffix))
         .filter(SEGMENT.asMatchPredicate())
         .toList();
   }

@@ -49,7 +49,12 @@ record RecordHeader(
     /** Carries only the committed number. */
     MARK,
     /** The records before this one restate every lane, so no earlier segment is needed. */
-    CHECKPOINT
+    CHECKPOINT,
+    /**
+     * Only in a copy that is set aside: the log had ended with entry {@code number} of {@code
+     * term}.
+     */
+    END
   }
 
   private static final Type[] TYPES = Type.values();

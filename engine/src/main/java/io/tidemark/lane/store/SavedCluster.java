@@ -26,9 +26,10 @@ import java.util.function.Supplier;
  *     Later changes to the members leave that list as it is
  */
 public record SavedCluster(String clusterId, Cluster cluster, int node) {
+  static final String PATH = JournalSegment.FOLDER + "/cluster";
+
   private static final StateFile<SavedCluster> FILE =
-      new StateFile<>(
-          JournalSegment.FOLDER + "/cluster", SavedCluster::decode, SavedCluster::encode);
+      new StateFile<>(PATH, SavedCluster::decode, SavedCluster::encode);
 
   static SavedCluster of(Host host) {
     Cluster now = host.layout().cluster();

@@ -47,7 +47,7 @@ public final class SavedLane {
     catalog = Catalog.open(disk, id);
     removed = catalog.coverage().removed();
     long end = catalog.coverage().end().position();
-    Optional<SkipPoint> ahead = Chunks.lastReadable(catalog, state.committed(), end);
+    Optional<SkipPoint> ahead = Chunks.lastReadableWithTerms(catalog, state.committed(), end);
     if (ahead.isPresent()) {
       state.commit(state.lastCommittedBy(ahead.get().terms()));
       if (ahead.get().number() > state.committed()) {

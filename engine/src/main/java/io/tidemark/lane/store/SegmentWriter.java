@@ -1,12 +1,12 @@
 package io.tidemark.lane.store;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and syncs batches at the journal's end. It belongs to the writing worker. */
@@ -14,38 +14,48 @@ final class SegmentWriter {
 
   private static final int SMALL_BATCH_BYTES = 48 << 10;
   private static final int BATCHES_IN_MEAN = 16;
-  private static final int MARK_BYTES = 4 << 10;
   private static final byte[] ZEROS = new byte[1 << 20];
 
   private final Disk disk;
   private final int bufferBytes;
   private final WireWriter buffer = new WireWriter();
-  private Disk.@Nullable File file;
-  private Disk.@Nullable File markFile;
+  private final HeldFile clusterFile;
+  private final Map<Integer, TermEnd> ends = new TreeMap<>();
+  private HeldFile held;
+  private @Nullable HeldFile markFile;
   private boolean markIsSynced;
   private long segment;
   private long size;
   private long meanBatchBytes;
 
-  SegmentWriter(Disk disk, int bufferBytes) {
+  /** Blocks. It goes on where the replay's records end. */
+  SegmentWriter(HeldFile clusterFile, JournalReplay replay, int bufferBytes) throws IOException {
+    this.clusterFile = clusterFile;
+    segment = replay.segment();
+    size = replay.scan().end();
+    noteEnds(replay.scan().records());
     this.bufferBytes = bufferBytes;
-    this.disk = disk;
+    disk = clusterFile.disk();
+    held = HeldFile.open(disk, JournalSegment.path(segment));
   }
 
-  /** If it fails before the sync, it may be called again with the same batch. */
-  void write(List<JournalRecord> batch) throws IOException {
+  /**
+   * If it fails before the sync, it may be called again with the same batch.
+   *
+   * @return false if the segment has been deleted or replaced, so that the batch is not saved
+   */
+  boolean write(List<JournalRecord> batch) throws IOException {
     RecordHeader first = batch.get(0).header();
     RecordHeader last = batch.get(batch.size() - 1).header();
     if (first.segment() != segment) {
-      Disk.File previous = file;
-      file = disk.open(JournalSegment.path(first.segment()));
+      clusterFile.requireFolder();
+      HeldFile previous = held;
+      held = HeldFile.open(disk, JournalSegment.path(first.segment()));
       segment = first.segment();
       size = first.offset();
-      if (previous != null) {
-        previous.close();
-      }
+      previous.file().close();
     }
-    Disk.File file = requireNonNull(this.file);
+    Disk.File file = held.file();
     buffer.clear();
     for (JournalRecord record : batch) {
       record.writeTo(buffer);
@@ -62,10 +72,23 @@ final class SegmentWriter {
       }
     }
     file.sync();
-    if (!markIsSynced
-        || first.offset() == 0
-        || first.offset() / MARK_BYTES != last.end() / MARK_BYTES) {
-      mark(last);
+    if (held.isDisplaced()) {
+      clusterFile.requireFolder();
+      return false;
+    }
+    noteEnds(batch);
+    mark(last);
+    return true;
+  }
+
+  private void noteEnds(List<JournalRecord> records) {
+    for (JournalRecord record : records) {
+      RecordHeader header = record.header();
+      switch (header.type()) {
+        case ENTRY, SKIP -> ends.put(header.lane(), new TermEnd(header.number(), header.term()));
+        case TRUNCATE -> ends.remove(header.lane());
+        default -> {}
+      }
     }
   }
 
@@ -77,19 +100,28 @@ final class SegmentWriter {
   private void writeAhead() throws IOException {
     int length = (int) Math.min(ZEROS.length, size / 4);
     try {
-      requireNonNull(file).write(size, ZEROS, 0, length);
+      held.file().write(size, ZEROS, 0, length);
       size += length;
     } catch (DiskUnavailableException noRoom) {
       // The zeros only save time, so the batch does not wait for them.
     }
   }
 
+  /** It comes before the batch is acknowledged, so only a power cut leaves it behind a receipt. */
   private void mark(RecordHeader last) throws IOException {
     try {
-      markFile = markFile == null ? disk.open(SyncedMark.PATH) : markFile;
-      new SyncedMark(last.segment(), last.end()).writeTo(markFile);
+      if (markFile == null || markFile.isDisplaced()) {
+        clusterFile.requireFolder();
+        HeldFile previous = markFile;
+        markFile = HeldFile.open(disk, SyncedMark.PATH);
+        markIsSynced = false;
+        if (previous != null) {
+          previous.file().close();
+        }
+      }
+      new SyncedMark(last.segment(), last.end()).writeTo(markFile.file(), ends);
       if (!markIsSynced) {
-        markFile.sync();
+        markFile.file().sync();
         markIsSynced = true;
       }
     } catch (DiskUnavailableException e) {

@@ -7,21 +7,28 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * A place up to which the journal was once synced. It is kept in a file of its own, so that a start
  * or an audit can tell a log that was cut short or overwritten from one that merely lags. It is
- * synced only after a process's first batch: a mark that is old, torn or absent only says less.
+ * written after each batch, but synced only after a process's first batch: a mark that is old, torn
+ * or absent only says less.
  *
  * <pre>
- * crc32c of the rest:int32  segment:int64  offset:int64
+ * crc32c of the next two:int32  segment:int64  offset:int64
+ * length  crc32c of the rest:int32  (lane  {@link TermEnd})*
  * </pre>
+ *
+ * The second line says where each lane's log ended, so that a start knows what it has lost.
  */
 record SyncedMark(long segment, long offset) {
   static final String PATH = JournalSegment.FOLDER + "/synced";
 
   private static final int BYTES = 20;
+  private static final int MAX_ENDS_BYTES = 1 << 20;
 
   static SyncedMark read(Disk disk) throws IOException {
     byte[] bytes = new byte[BYTES];
@@ -41,9 +48,35 @@ record SyncedMark(long segment, long offset) {
     }
   }
 
-  void writeTo(Disk.File file) throws IOException {
+  /** By lane. None if they are torn or damaged. */
+  static Map<Integer, TermEnd> readEnds(Disk disk) throws IOException {
+    Optional<Disk.File> found = disk.openExisting(PATH);
+    if (found.isEmpty()) {
+      return Map.of();
+    }
+    try (Disk.File file = found.get()) {
+      byte[] bytes =
+          new byte[(int) Math.min(Math.max(0, file.sizeBytes() - BYTES), MAX_ENDS_BYTES)];
+      if (bytes.length > 0) {
+        file.read(BYTES, bytes, 0, bytes.length);
+      }
+      WireReader in = Checksums.verified(new WireReader(bytes).bytes());
+      Map<Integer, TermEnd> ends = new TreeMap<>();
+      for (int left = in.count(); left > 0; left--) {
+        ends.put(in.natural(), TermEnd.read(in));
+      }
+      return ends;
+    } catch (MalformedException e) {
+      return Map.of();
+    }
+  }
+
+  void writeTo(Disk.File file, Map<Integer, TermEnd> ends) throws IOException {
     byte[] fields = new WireWriter(BYTES).int64(segment).int64(offset).toBytes();
-    file.write(0, Checksums.prefixed(fields).array(), 0, BYTES);
+    WireWriter list = new WireWriter().varint(ends.size());
+    ends.forEach((lane, end) -> end.writeTo(list.varint(lane)));
+    WireWriter out = Checksums.prefixed(fields).bytes(Checksums.prefixed(list.toBytes()).toBytes());
+    file.write(0, out.array(), 0, out.size());
   }
 
   boolean isBeyond(long otherSegment, long otherOffset) {

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * QUESTION  lane  timesForced
  * ANSWER    lane  timesForced  hasAll:bool  {@link TermEnd}*
  * FETCH     lane  timesForced  after
- * ENTRY     lane  timesForced  after  bytes, or none if the node has no such entry
+ * ENTRY     lane  timesForced  after  its term+1  the next term+1  bytes, or none  isBlank:bool
  * </pre>
  */
 final class TailCheck {
@@ -44,10 +44,16 @@ final class TailCheck {
         (lane, log) -> {
           if (hasOpenTail(log)) {
             sendToHolders(log, message(Kind.QUESTION, lane, log));
-          } else if (log.endBeforeDamage().isPresent() && log.isHeldHere()) {
-            sendToHolders(log, message(Kind.FETCH, lane, log).varint(log.last()));
+          } else {
+            fetch(lane, log);
           }
         });
+  }
+
+  private void fetch(int lane, LaneLog log) {
+    if (log.awaitsEntry()) {
+      sendToHolders(log, message(Kind.FETCH, lane, log).varint(log.last()));
+    }
   }
 
   private void sendToHolders(LaneLog log, WireWriter message) {
@@ -65,21 +71,35 @@ final class TailCheck {
       WireWriter answer = message(Kind.ANSWER, lane, log).bool(log.missing().isEmpty());
       host.network().send(from, answer.list(log.termEnds(), (to, end) -> end.writeTo(to)));
     } else if (kind == Kind.FETCH) {
-      long after = TermEnd.readNumber(in);
-      Consumer<byte[]> reply =
-          entry ->
-              host.network().send(from, message(Kind.ENTRY, lane, log).varint(after).bytes(entry));
-      if (after < log.last()) {
-        log.read(after, after + 1, 0, found -> found.forEach(entry -> reply.accept(entry.bytes())));
-      } else if (log.endBeforeDamage().isEmpty()) {
-        reply.accept(JournalRecord.NO_BODY);
-      }
+      answerFetch(from, lane, log, TermEnd.readNumber(in));
     } else if (kind == Kind.ENTRY) {
-      if (in.varint() == log.last()) {
-        log.offer(from, in.bytes());
+      long after = in.varint();
+      if (after == log.last()) {
+        long termBefore = TermEnd.readNumber(in) - 1;
+        long term = TermEnd.readNumber(in) - 1;
+        log.offer(from, new SetAsideTail.Offer(termBefore, term, in.bytes(), in.bool()));
+        if (log.last() > after) {
+          fetch(lane, log);
+        }
       }
     } else if (hasOpenTail(log)) {
       settle(log, in.bool(), in.list(TermEnd::read));
+    }
+  }
+
+  private void answerFetch(int to, int lane, LaneLog log, long after) {
+    long termBefore = log.termIfKnown(after);
+    long term = log.termIfKnown(after + 1);
+    Consumer<byte[]> reply =
+        entry -> {
+          WireWriter out = message(Kind.ENTRY, lane, log).varint(after);
+          out.varint(termBefore + 1).varint(term + 1).bytes(entry).bool(log.votedFor() < 0);
+          host.network().send(to, out);
+        };
+    if (after < log.last()) {
+      log.read(after, after + 1, 0, found -> found.forEach(entry -> reply.accept(entry.bytes())));
+    } else if (!log.mayHaveSetAside(after + 1)) {
+      reply.accept(JournalRecord.NO_BODY);
     }
   }
 

@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -205,9 +206,11 @@ class JournalTest {
     world.machine(0).start();
 
     assertThat(disk().paths()).contains(FIRST_SEGMENT + ".damaged");
-    assertThat(log().last()).isEqualTo(300).isEqualTo(log().committed());
-    assertThat(log().termAt(300)).isEqualTo(6).isEqualTo(log().term());
-    assertThat(readAll()).hasSize(300);
+    assertThat(log().committed()).isEqualTo(300);
+    assertThat(log().termAt(300)).isEqualTo(6);
+    assertThat(log().last()).as("the sound entry after them is taken back").isEqualTo(301);
+    assertThat(log().termAt(301)).isEqualTo(7).isEqualTo(log().term());
+    assertThat(readAll()).hasSize(301);
   }
 
   @Test
@@ -227,6 +230,204 @@ class JournalTest {
     assertThat(log().votedFor()).isEqualTo(-1);
     assertThat(log().committedInSetAsideData().orElseThrow().number()).isEqualTo(300);
     assertThat(readAll()).hasSize((int) log().last()).hasSizeGreaterThan(250);
+  }
+
+  /** The chunk is ahead of the journal by two terms, and only the cache has it. */
+  @Test
+  void aStartGivesUpNoSyncedEntryForAChunkThatIsNotSynced() {
+    startWithOneLongSegment();
+    LongStream.rangeClosed(1, 3).forEach(number -> log().append(1, entry(number)));
+    journals[0].sync(() -> {});
+    world.runFor(SECOND);
+    Runnable goOn = disk().stall("journal");
+    LongStream.rangeClosed(4, 9).forEach(number -> log().append(number / 2 - 1, entry(number)));
+    log().committed(9);
+    log().chunks().flush();
+    world.runFor(SECOND);
+    world.machine(0).kill();
+    goOn.run();
+    world.machine(0).start();
+    List<TermEnd> ends = log().termEnds();
+    world.runFor(SECOND);
+    restartWithOnlyWhatIsSynced();
+    world.runFor(SECOND);
+
+    assertThat(readAll()).startsWith(1L, 2L, 3L);
+    assertThat(ends).containsExactly(new TermEnd(5, 1), new TermEnd(7, 2), new TermEnd(9, 3));
+  }
+
+  enum Harm {
+    HEADER,
+    ENTRY,
+    CUT_SHORT,
+    DELETED,
+    REPLACED_BY_A_COPY,
+    UNREADABLE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSegmentThatIsHarmedUnderARunningNodeIsWrittenAnew(Harm harm) throws IOException {
+    startWithOneLongSegment();
+    log().vote(7, 2);
+    LongStream.rangeClosed(1, 20).forEach(number -> log().append(7, entry(number)));
+    journals[0].sync(() -> {});
+    world.runFor(SECOND);
+    Runnable goOn = disk().stall("chunks");
+    switch (harm) {
+      case HEADER -> disk().corrupt(FIRST_SEGMENT, 5);
+      case ENTRY -> disk().corrupt(FIRST_SEGMENT, 200);
+      case CUT_SHORT -> disk().open(FIRST_SEGMENT).truncate(1_000);
+      case DELETED -> disk().delete(FIRST_SEGMENT);
+      case REPLACED_BY_A_COPY -> replaceByACopy(FIRST_SEGMENT);
+      case UNREADABLE -> disk().failToOpen(FIRST_SEGMENT::equals);
+    }
+    world.runFor(5 * SECOND);
+    assertThat(journals[0].faults()).as("until a checkpoint is synced").isNotEmpty();
+
+    goOn.run();
+    world.runFor(SECOND);
+    assertThat(journals[0].faults()).isEmpty();
+    assertThat(damage()).isEmpty();
+    restartWithOnlyWhatIsSynced();
+    assertThat(journals[0].hasSetAsideData()).isFalse();
+    assertThat(log().votedFor()).isEqualTo(2);
+    assertThat(readAll()).hasSize(20);
+  }
+
+  @Test
+  void noSyncIsReportedOfASegmentThatHasBeenDeleted() {
+    startWithOneLongSegment();
+    fill(10);
+    disk().delete(FIRST_SEGMENT);
+    log().append(1, entry(11));
+    boolean[] synced = {false};
+    journals[0].sync(() -> synced[0] = true);
+    assertThat(world.runUntil(() -> synced[0], SECOND)).isTrue();
+    restartWithOnlyWhatIsSynced();
+    assertThat(readAll()).hasSize(11);
+  }
+
+  @Test
+  void aCheckpointThatIsDeletedWhileItIsWrittenIsTakenAgain() {
+    startWithOneLongSegment();
+    fill(10);
+    String second = JournalSegment.path(2);
+    disk().delete(FIRST_SEGMENT);
+    disk().onceTouched(second, () -> disk().onceSyncing(() -> disk().lose(second)));
+    log().append(1, entry(11));
+    boolean[] synced = {false};
+    journals[0].sync(() -> synced[0] = true);
+    assertThat(world.runUntil(() -> synced[0], SECOND)).isTrue();
+    assertThat(newestSegment()).isEqualTo(JournalSegment.path(3));
+    restartWithOnlyWhatIsSynced();
+    assertThat(readAll()).hasSize(11);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeStopsIfItsFolderIsEmptiedOrRestoredUnderIt(boolean restored) {
+    List<String> halts = new ArrayList<>();
+    world.onHalt((node, reason, cause) -> halts.add(reason));
+    fill(10);
+    disk().rollBackTo(restored ? disk().snapshot() : new SimulatedDisk(0));
+    log().append(1, entry(11));
+    boolean[] synced = {false};
+    journals[0].sync(() -> synced[0] = true);
+    world.runFor(SECOND);
+
+    assertThat(synced[0]).isFalse();
+    assertThat(halts).singleElement().asString().contains("lanes/cluster was deleted or replaced");
+    assertThatCode(world.machine(0)::start).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aStartOnADamagedEntryLosesNoVoteOrMembershipWhereverThePowerFails() {
+    for (int change = 1; change <= 30; change++) {
+      startWithOneLongSegment();
+      log().append(1, entry(1));
+      journals[0].sync(() -> {});
+      world.runFor(10 * MILLI);
+      journals[0].log(1).vote(5, 2);
+      journals[0].log(1).saveState(new byte[] {42});
+      journals[0].sync(() -> {});
+      world.runFor(10 * MILLI);
+      world.machine(0).kill();
+      disk().corrupt(FIRST_SEGMENT, 100);
+      world.machine(0).start();
+      disk().cutPowerAtChange(change);
+      world.runFor(SECOND);
+      disk().repair();
+      restartWithOnlyWhatIsSynced();
+
+      assertThat(journals[0].log(1).term()).as("change %d", change).isEqualTo(5);
+      assertThat(journals[0].log(1).state()).containsExactly(42);
+      assertThat(disk().paths()).filteredOn(path -> path.endsWith(".damaged")).hasSize(1);
+    }
+  }
+
+  /** The third entry may follow another second one, which the unreadable record put there. */
+  @Test
+  void anEntryIsNotTakenBackWhereALostRecordMayHaveReplacedTheOneBeforeIt() {
+    startWithOneLongSegment();
+    log().append(1, entry(1));
+    log().append(1, entry(2));
+    log().truncateAfter(1);
+    log().append(2, entry(102));
+    log().append(3, entry(103));
+    journals[0].sync(() -> {});
+    world.runFor(10 * MILLI);
+    world.machines().forEach(SimulatedMachine::kill);
+    int truncation = 2 * (RecordHeader.BYTES + entry(1).bytes().length);
+    disk().corrupt(FIRST_SEGMENT, truncation + 5);
+    disk().corrupt(FIRST_SEGMENT, truncation + RecordHeader.BYTES + 5);
+    world.machine(0).start();
+
+    assertThat(readAll()).containsExactly(1L, 2L);
+    assertThat(log().endBeforeDamage(node -> false)).contains(new TermEnd(3, 3));
+  }
+
+  /** A power cut alone does this, so nothing may wait for an operator. */
+  @Test
+  void holdersOnWhichTheSameEntryIsTornDoNotWaitForEachOtherOrForOneThatIsGone() {
+    startWithOneLongSegment();
+    for (Journal journal : journals) {
+      LongStream.rangeClosed(1, 3).forEach(number -> journal.log(0).append(1, entry(number)));
+      journal.sync(() -> {});
+    }
+    world.runFor(10 * MILLI);
+    for (SimulatedMachine machine : world.machines()) {
+      machine.kill();
+      machine.disk().lose(SyncedMark.PATH);
+      machine.disk().corrupt(FIRST_SEGMENT, 100);
+    }
+    world.machine(0).start();
+    world.machine(1).start();
+    world.runFor(2 * SECOND);
+    assertThat(log().endBeforeDamage(node -> false)).contains(new TermEnd(3, 1));
+    assertThat(log().endBeforeDamage(node -> node == 2)).isEmpty();
+
+    world.machine(2).start();
+    world.runFor(3 * SECOND);
+    for (SimulatedMachine machine : world.machines()) {
+      assertThat(journals[machine.node()].faults()).isEmpty();
+      assertThat(journals[machine.node()].hasSetAsideData()).isFalse();
+      assertThat(machine.disk().paths()).noneMatch(path -> path.endsWith(".torn"));
+    }
+  }
+
+  private void replaceByACopy(String path) throws IOException {
+    byte[] bytes = new byte[(int) disk().size(path)];
+    disk().open(path).read(0, bytes, 0, bytes.length);
+    disk().delete(path);
+    disk().open(path).write(0, bytes, 0, bytes.length);
+  }
+
+  private void restartWithOnlyWhatIsSynced() {
+    SimulatedDisk synced = disk().snapshot();
+    world.machine(0).crash();
+    disk().rollBackTo(synced);
+    world.machine(0).start();
   }
 
   @Test
@@ -260,6 +461,7 @@ class JournalTest {
       assertThat(now).containsAllEntriesOf(setAside).hasSizeGreaterThan(setAside.size());
       setAside = now;
     }
+    assertThat(world.runUntil(() -> journals[0].faults().isEmpty(), 2 * SECOND)).isTrue();
     setAside.keySet().forEach(disk()::delete);
     restart();
     assertThat(journals[0].hasSetAsideData()).isFalse();

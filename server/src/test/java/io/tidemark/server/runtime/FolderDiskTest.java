@@ -23,6 +23,33 @@ class FolderDiskTest {
   @TempDir private Path folder;
 
   @Test
+  void aLinkToAFolderOutlivesTheFilesThatAreDeletedThere(@TempDir Path data, @TempDir Path fast)
+      throws IOException {
+    Files.createSymbolicLink(data.resolve("lanes"), fast);
+    FolderDisk linked = new FolderDisk(data);
+    linked.open("lanes/cluster").close();
+    linked.open("lanes/old/1.log").close();
+    linked.delete("lanes/old/1.log");
+    assertThat(linked.list("lanes")).containsExactly("cluster");
+    linked.delete("lanes/cluster");
+    assertThat(data.resolve("lanes")).isSymbolicLink();
+  }
+
+  @Test
+  void aFileThatTakesTheNameOfAnOpenOneHasAnotherIdentity(@TempDir Path data) throws IOException {
+    FolderDisk folder = new FolderDisk(data);
+    try (var held = folder.open("lanes/1.log")) {
+      var identity = folder.identity("lanes/1.log");
+      held.write(0, new byte[1], 0, 1);
+      assertThat(folder.identity("lanes/1.log")).isPresent().isEqualTo(identity);
+      folder.delete("lanes/1.log");
+      assertThat(folder.identity("lanes/1.log")).isEmpty();
+      folder.open("lanes/1.log").close();
+      assertThat(folder.identity("lanes/1.log")).isPresent().isNotEqualTo(identity);
+    }
+  }
+
+  @Test
   void aLargeWriteIsReadBackWholeAndNoFurther() throws IOException {
     byte[] written = new byte[1_000_003];
     new Random(1).nextBytes(written);

@@ -21,6 +21,7 @@ public final class FaultAllowances {
   private final Map<Integer, Object> damage = new HashMap<>();
   private final Map<Integer, SimulatedDisk> destroyedDisks = new HashMap<>();
   private final BitSet notYetWhole = new BitSet();
+  private final BitSet everDamaged = new BitSet();
   private final BitSet corrupted = new BitSet();
   private final BitSet failedSyncs = new BitSet();
   private final Map<Integer, Long> liedUntil = new HashMap<>();
@@ -52,6 +53,11 @@ public final class FaultAllowances {
   public void damaged(int node) {
     damage.put(node, new Object());
     notYetWhole.set(node);
+    everDamaged.set(node);
+  }
+
+  boolean wasDamaged(int node) {
+    return everDamaged.get(node);
   }
 
   /**

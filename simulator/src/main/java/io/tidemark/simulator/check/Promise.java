@@ -39,9 +39,14 @@ public enum Promise {
   FINALS_GO_ON,
   /** A node whose disk hangs stops being ready, and gives up the lanes that it leads. */
   HUNG_DISK_STEPS_ASIDE,
+  /** A node does not go on saying that it is whole while its journal is damaged or missing. */
+  WHOLE_HAS_A_JOURNAL,
   /** Stored finals are thrown away and computed again only if their bytes were harmed. */
   DAMAGE_IS_REAL,
-  /** A running node halts only when a sync fails, or its log is corrupt beyond repair. */
+  /**
+   * A running node halts only when a sync fails, its folder is emptied, or its log is corrupt
+   * beyond repair.
+   */
   NO_HALTS,
   /** No owner reports that its finals differ, and no message is unreadable. */
   NO_ALARMS,

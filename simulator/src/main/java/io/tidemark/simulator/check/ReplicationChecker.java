@@ -12,6 +12,7 @@ import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -183,6 +184,43 @@ public final class ReplicationChecker {
             disk -> journal(disk).has(lane, number, entry),
             disk -> disk.hasSynced(entry.bytes())),
         "entry " + number);
+  }
+
+  /**
+   * Requires every committed entry of the lanes that this node has held to be still synced on a
+   * majority. A disk that has lost data counts as having it. Runs in which entries are rightly
+   * removed or destroyed are left out.
+   */
+  public void requireStillSynced(int node) {
+    if (world.layout().settings().keepMicros() != 0
+        || allowances.membersMayChange()
+        || allowances.isLossAccepted()) {
+      return;
+    }
+    for (int lane = 0; lane < histories.size(); lane++) {
+      if (IntStream.of(everHolders(lane)).anyMatch(holder -> holder == node)) {
+        requireStillSynced(lane, everHolders(lane));
+      }
+    }
+  }
+
+  private void requireStillSynced(int lane, int[] holders) {
+    LaneHistory history = histories.get(lane);
+    List<BitSet> intact =
+        IntStream.of(holders)
+            .filter(holder -> !allowances.wasDamaged(holder))
+            .mapToObj(holder -> journal(world.machine(holder).disk()).entriesOf(lane, history))
+            .toList();
+    int needed = world.layout().founding().replicas() / 2 + 1 - (holders.length - intact.size());
+    for (int number = 1; number <= history.size(); number++) {
+      int entry = number;
+      Promise.SAVED_IS_SYNCED.require(
+          intact.stream().filter(has -> has.get(entry)).count() >= needed,
+          "entry %d of lane %d is no longer synced on a majority of %s",
+          number,
+          lane,
+          IntList.of(holders));
+    }
   }
 
   /**

@@ -284,6 +284,13 @@ public final class SimulatedCluster {
     }
   }
 
+  /** Ends the allowance for a running node's damage once it has shown all its logs. */
+  public void expectRepairWithoutRestart(int node) {
+    Host host = world.machine(node).host();
+    whenWhole(node, allowances.repairing(node));
+    host.loop().every(LOOK_AGAIN_MICROS, () -> noteWhetherWhole(host));
+  }
+
   /** Why the node is not ready; nothing if it is. */
   public List<String> notReady(int node) {
     return world.machine(node).isUp() ? process(node).status().notReady() : List.of("it is down");
@@ -488,6 +495,11 @@ public final class SimulatedCluster {
     if (starting && saysThatNothingIsReadable(cause) && mayHaveNothingReadable(node)) {
       LOG.info("An operator moves the folder of node {} away", node);
       world.machine(node).disk().wipe();
+      return;
+    }
+    if (!starting
+        && !world.machine(node).disk().paths().contains("lanes/cluster")
+        && reason.contains("lanes/cluster was deleted")) {
       return;
     }
     for (Throwable link = cause; link != null; link = link.getCause()) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,27 @@ final class SyncedJournal {
               .entry(number)
               .filter(found -> Arrays.equals(found.entry().bytes(), entry.bytes()))
               .isPresent();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Which of a lane's committed entries it has, by number. */
+  BitSet entriesOf(int lane, LaneHistory history) {
+    try {
+      BitSet found = new BitSet();
+      Optional<SavedLane> saved = read(lane);
+      for (int number = 1; saved.isPresent() && number <= history.size(); number++) {
+        byte[] bytes = history.entry(number).bytes();
+        found.set(
+            number,
+            saved
+                .get()
+                .entry(number)
+                .filter(one -> Arrays.equals(one.entry().bytes(), bytes))
+                .isPresent());
+      }
+      return found;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

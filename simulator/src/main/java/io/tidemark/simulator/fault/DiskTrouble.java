@@ -71,6 +71,24 @@ final class DiskTrouble {
         node);
   }
 
+  /**
+   * The journal and the chunks drift apart. Half the time the process is killed before they meet
+   * again, so that the next one finds what only the cache has.
+   */
+  Runnable stallWorker(SimulatedMachine machine) {
+    String worker =
+        draws.pick(List.of("journal", "journal", "chunks", "journal-upkeep", "history-writes"));
+    boolean kills = draws.oneIn(2);
+    LOG.info("Its worker {} stalls. It ends with a kill: {}", worker, kills);
+    Runnable goOn = machine.disk().stall(worker);
+    return () -> {
+      if (kills) {
+        machine.kill();
+      }
+      goOn.run();
+    };
+  }
+
   Runnable failReads(SimulatedMachine machine) {
     double rate = draws.pick(1, 10, 50, 100) / 100.0;
     LOG.info("A share of {} of its reads fail", rate);

@@ -51,6 +51,10 @@ public final class Nemesis {
         () -> {
           LOG.info("{} of node {} is over", fault, node);
           undo.run();
+          // By then a new process has synced whatever its start has changed.
+          world
+              .loop()
+              .schedule(Micros.SECOND / 2, () -> nodes.replication().requireStillSynced(node));
         };
     healAfter(lastingMicros, heal);
   }
@@ -135,6 +139,7 @@ public final class Nemesis {
       case FULL_DISK -> apply(() -> disk.fill(draws.roughly(1, 1 << 26)), disk::repair);
       case ALL_DISKS_FULL -> trouble.fillAll();
       case HUNG_DISK -> trouble.hang(machine);
+      case STALLED_WORKER -> trouble.stallWorker(machine);
       case READ_ERRORS -> trouble.failReads(machine);
       case FAILED_SYNC -> trouble.failSync(machine);
       case WIPED_DISK -> damage.wipe(node);
@@ -142,6 +147,8 @@ public final class Nemesis {
       case CORRUPT_DISK -> damage.corrupt(node);
       case ROTTING_DISK -> apply(() -> damage.rot(node), () -> {});
 
+      case HARMED_JOURNAL ->
+          apply(() -> new JournalHarm(nodes, damage, draws).strike(node), () -> {});
       case ADD_NODES -> operators.add();
       case REMOVE_NODES -> operators.remove(node);
       case NODE_CLOCK -> lies.tell(node);

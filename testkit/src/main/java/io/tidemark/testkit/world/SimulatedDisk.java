@@ -71,6 +71,8 @@ public final class SimulatedDisk implements Disk {
   private long hangs;
   private @Nullable SimulatedCpu user;
   private final List<Runnable> hungJobs = new ArrayList<>();
+  private final Map<String, List<Runnable>> stalledJobs = new TreeMap<>();
+  private final List<Runnable> beforeNextSync = new ArrayList<>();
   private final List<Trigger> triggers = new ArrayList<>();
   private Predicate<String> unreadable = path -> false;
 
@@ -120,6 +122,12 @@ public final class SimulatedDisk implements Disk {
   public boolean exists(String path) {
     beforeRead();
     return files.containsKey(path);
+  }
+
+  /** It needs no descriptor, and the kernel answers from memory. */
+  @Override
+  public Optional<Object> identity(String path) {
+    return Optional.ofNullable(files.get(path));
   }
 
   @Override
@@ -229,12 +237,36 @@ public final class SimulatedDisk implements Disk {
     return hang != null;
   }
 
+  /** Whether nothing is delaying its jobs or failing its reads. */
+  public boolean isPrompt() {
+    return !isHung()
+        && stalledJobs.isEmpty()
+        && delayMicros <= USUAL_DELAY_MICROS
+        && readErrorRate == 0;
+  }
+
   /** Ends a hang. The jobs that it held go on. */
   public void respond() {
     hang = null;
     List<Runnable> held = List.copyOf(hungJobs);
     hungJobs.clear();
     held.forEach(Runnable::run);
+  }
+
+  /**
+   * Starts no job of the workers with that name, while all others go on, as when one file's sync is
+   * stuck. Returns what ends that.
+   */
+  public Runnable stall(String worker) {
+    List<Runnable> held = new ArrayList<>();
+    if (stalledJobs.putIfAbsent(worker, held) != null) {
+      return () -> {};
+    }
+    return () -> {
+      if (stalledJobs.remove(worker, held)) {
+        held.forEach(start -> beforeJob(worker, start));
+      }
+    };
   }
 
   /** The next sync fails as on Linux: its writes stay readable, but no later sync saves them. */
@@ -254,6 +286,11 @@ public final class SimulatedDisk implements Disk {
    */
   public void onceTouched(String partOfPath, Runnable action) {
     triggers.add(new Trigger(partOfPath, action));
+  }
+
+  /** Runs an action just before the next sync of any file. */
+  public void onceSyncing(Runnable action) {
+    beforeNextSync.add(action);
   }
 
   private void touch(String path) {
@@ -356,8 +393,11 @@ public final class SimulatedDisk implements Disk {
     return calls;
   }
 
-  void beforeJob(Runnable start) {
-    if (hang == Hang.BEFORE_JOBS) {
+  void beforeJob(String worker, Runnable start) {
+    List<Runnable> stalled = stalledJobs.get(worker);
+    if (stalled != null) {
+      stalled.add(start);
+    } else if (hang == Hang.BEFORE_JOBS) {
       hungJobs.add(start);
     } else {
       start.run();
@@ -403,6 +443,9 @@ public final class SimulatedDisk implements Disk {
 
   void beforeSync(SimulatedFile file) throws Failure {
     beforeChange();
+    while (!beforeNextSync.isEmpty()) {
+      beforeNextSync.remove(0).run();
+    }
     if (user != null) {
       user.bill(CostModel.SYNC_NANOS);
     }

@@ -36,7 +36,7 @@ final class SimulatedWorker implements Worker {
 
   private void startNext() {
     if (!jobs.isEmpty()) {
-      disk.beforeJob(() -> process.after(thread, disk.drawDelay(), jobs.element()));
+      disk.beforeJob(name, () -> process.after(thread, disk.drawDelay(), jobs.element()));
     }
   }
 

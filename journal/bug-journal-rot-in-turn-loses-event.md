@@ -1,0 +1,3 @@
+# Old rot in two journals lost the newest saved event
+
+It has the cause and the fix of [whole-with-a-damaged-journal](bug-whole-with-a-damaged-journal.md).

@@ -1,0 +1,252 @@
+package io.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.node.Node;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Stage;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whole nodes whose journals are harmed, though each saved event is still sound on some disk. */
+class JournalDamageTest {
+  private static final long SECOND = Micros.SECOND;
+  private static final String LOG = "lanes/0000000001.log";
+  private static final String KEY = "shop";
+
+  private final World world =
+      new World(Long.getLong("seed", 1), Cluster.standard(3, Settings.DEFAULTS));
+  private final Node[] nodes = new Node[3];
+
+  JournalDamageTest() {
+    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
+    world.runFor(15 * SECOND);
+    awaitWhole();
+  }
+
+  @Test
+  void aNodeIsNotWholeUntilItsDamagedJournalHasBeenWrittenAnew() throws IOException {
+    Runnable goOn = disk(0).stall("chunks");
+    rot(0, 2);
+    world.runFor(3 * SECOND);
+    assertThat(nodes[0].status().copies().missing()).anyMatch(line -> line.contains(LOG));
+    goOn.run();
+    awaitWhole();
+
+    long window = saveWithoutNodeTwoAndCutPower();
+    disk(1).wipe();
+    startAll();
+    awaitWhole();
+    assertThat(sumOfFinals(window)).isEqualTo(1_200);
+  }
+
+  /** No read has found the damage. Only the third holder has what it took, but not the event. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastReceiptOutlivesAnEarlierBadSector(boolean otherDiskIsEmptied) throws IOException {
+    long window = saveWithoutNodeTwoAndCutPower();
+    rot(0, 2);
+    if (otherDiskIsEmptied) {
+      disk(1).wipe();
+    } else {
+      rot(1, 2);
+    }
+    startAll();
+    awaitWhole();
+    assertThat(sumOfFinals(window)).isEqualTo(1_200);
+  }
+
+  @Test
+  void badSectorsInOtherPlacesOnEveryHolderLoseNothing() throws IOException {
+    long window = saveWithoutNodeTwoAndCutPower();
+    for (int node = 0; node < nodes.length; node++) {
+      rot(node, 2 + node);
+    }
+    startAll();
+    awaitWhole();
+    assertThat(sumOfFinals(window)).isEqualTo(1_200);
+  }
+
+  /** The power cut takes the marks too, so that both writes look torn. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageToTwoDifferentEntriesOfTheLastWriteLosesNeither(boolean powerFailsAgain)
+      throws IOException {
+    long[] windows = saveInTheLastWrite("first", "second");
+    cutPower();
+    disk(0).corrupt(LOG, journal(0).indexOf("first"));
+    disk(1).corrupt(LOG, journal(1).indexOf("second"));
+    startAll();
+    if (powerFailsAgain) {
+      cutPower();
+      startAll();
+    }
+    awaitWhole();
+    assertThat(sumOfFinals(windows)).isEqualTo(2 * 1_200);
+  }
+
+  enum LastWrite {
+    ENTRY_DAMAGED,
+    CUT_OFF,
+    DAMAGED_ON_ONE_AND_THE_OTHER_EMPTIED
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void finalsWaitIfTheLastWriteBeforeAKillIsLostOnAllThatHadIt(LastWrite loss) throws IOException {
+    long[] windows = saveInTheLastWrite("paid");
+    world.machines().forEach(SimulatedMachine::kill);
+    for (int node = 0; node < 2; node++) {
+      int at = journal(node).indexOf("paid");
+      if (loss == LastWrite.CUT_OFF) {
+        disk(node).open(LOG).truncate(at - 200);
+      } else {
+        disk(node).corrupt(LOG, at);
+      }
+    }
+    if (loss == LastWrite.DAMAGED_ON_ONE_AND_THE_OTHER_EMPTIED) {
+      disk(1).wipe();
+    }
+    for (int start = 1; start <= 2; start++) {
+      startAll();
+      world.runFor(10 * SECOND);
+      assertThat(finalSum(windows[0])).as("a final after start %d", start).isNull();
+      assertThat(nodes[0].status().copies().missing())
+          .anyMatch(line -> line.contains("journal has lost entry"));
+      cutPower();
+    }
+  }
+
+  /** Harms one sector, at that fraction of the records: 2 is a half. */
+  private void rot(int node, int part) throws IOException {
+    int sector = journal(node).replaceAll("\0+$", "").length() / part / 512 * 512;
+    LongStream.range(sector, sector + 512).forEach(at -> disk(node).corrupt(LOG, at));
+  }
+
+  private long saveWithoutNodeTwoAndCutPower() {
+    world.network().isolate(2);
+    long window = savedWindow(submit("paid"));
+    cutPower();
+    return window;
+  }
+
+  /** The disks of nodes 0 and 1 are busy for a moment, so that the entries share one write. */
+  private long[] saveInTheLastWrite(String... ids) {
+    world.network().isolate(2);
+    List<SimulatedDisk> disks = List.of(disk(0), disk(1));
+    disks.forEach(disk -> disk.hang(SimulatedDisk.Hang.INSIDE_JOBS));
+    world.runFor(SECOND / 5);
+    List<List<Receipt>> receipts = new ArrayList<>();
+    for (String id : ids) {
+      receipts.add(submit(id));
+      world.runFor(SECOND / 50);
+    }
+    world.runFor(SECOND / 10);
+    byte[] last = ids[ids.length - 1].getBytes(StandardCharsets.UTF_8);
+    for (SimulatedDisk disk : disks) {
+      disk.respond();
+      hangOnceSynced(disk, last);
+    }
+    return receipts.stream().mapToLong(this::savedWindow).toArray();
+  }
+
+  private void hangOnceSynced(SimulatedDisk disk, byte[] bytes) {
+    if (disk.hasSyncedLately(bytes)) {
+      disk.hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    } else {
+      world.loop().schedule(10, () -> hangOnceSynced(disk, bytes));
+    }
+  }
+
+  private void awaitWhole() {
+    for (int step = 0; step < 300 && !isWhole(); step++) {
+      world.runFor(SECOND / 10);
+    }
+    assertThat(nodes).allSatisfy(node -> assertThat(node.status().copies().missing()).isEmpty());
+    assertThat(isWhole()).isTrue();
+  }
+
+  private boolean isWhole() {
+    return Arrays.stream(nodes).allMatch(node -> node.status().whole());
+  }
+
+  private List<Receipt> submit(String id) {
+    EventWriter events = new EventWriter(64);
+    events.add(Event.authorization(id, KEY, 1_200).withSent(world.nowMicros()));
+    List<Receipt> receipts = new ArrayList<>();
+    onLoop(
+        () -> nodes[0].submit(events.array(), 0, events.size(), all -> receipts.add(all.get(0))));
+    return receipts;
+  }
+
+  private long savedWindow(List<Receipt> receipts) {
+    world.runUntil(() -> !receipts.isEmpty(), 5 * SECOND);
+    return ((Receipt.Saved) receipts.get(0)).stamp().window(SECOND);
+  }
+
+  private long sumOfFinals(long... windows) {
+    world.runFor(5 * SECOND);
+    return LongStream.of(windows).distinct().map(this::finalSum).sum();
+  }
+
+  /** Null unless node 0 gives a final for the window. */
+  private Long finalSum(long window) {
+    List<Answer> answers = new ArrayList<>();
+    Query query = new Query.KeyResult(world.layout().partitionOf(KEY), KEY, window);
+    onLoop(() -> nodes[0].querySender().ask(0, query, 0, answers::add));
+    assertThat(world.runUntil(() -> !answers.isEmpty(), 3 * SECOND)).isTrue();
+    return answers.get(0) instanceof Answer.OneResult one
+            && one.result().stage() != Stage.PROVISIONAL
+        ? Long.valueOf(one.result().totals().sum())
+        : null;
+  }
+
+  private String journal(int node) throws IOException {
+    byte[] log = new byte[(int) disk(node).size(LOG)];
+    disk(node).open(LOG).read(0, log, 0, log.length);
+    return new String(log, StandardCharsets.ISO_8859_1);
+  }
+
+  /** Every write that was not synced is lost. */
+  private void cutPower() {
+    for (SimulatedMachine machine : world.machines()) {
+      SimulatedDisk synced = machine.disk().snapshot();
+      machine.crash();
+      machine.disk().rollBackTo(synced);
+    }
+  }
+
+  private void startAll() {
+    world.network().heal();
+    for (SimulatedMachine machine : world.machines()) {
+      machine.disk().respond();
+      machine.start();
+    }
+  }
+
+  private SimulatedDisk disk(int node) {
+    return world.machine(node).disk();
+  }
+
+  private void onLoop(Runnable task) {
+    world.machine(0).host().loop().execute(task);
+  }
+}
