@@ -292,9 +292,12 @@ final class Shard {
     }
   }
 
-  /** The lanes no longer have all events before {@code timeMicros}. */
+  /**
+   * The lanes no longer have all events before {@code timeMicros}. A preview goes on with what it
+   * gets, since it promises nothing, and has no archive to turn to.
+   */
   void missesEventsBefore(long timeMicros) {
-    if (stage instanceof Open open && timeMicros > fedBeforeMicros) {
+    if (stage instanceof Open open && open.storage().isPresent() && timeMicros > fedBeforeMicros) {
       open.state().missEventsBefore(timeMicros);
     }
   }

@@ -132,7 +132,8 @@ final class ChangeAnswers {
     for (WindowState window :
         state.windows.tailMap(state.totalsFinalBeforeMicros(), true).descendingMap().values()) {
       if (window.version() > since
-          && window.startMicros >= Math.max(state.oldestMicros(), state.exactFromMicros())
+          && window.startMicros >= state.oldestMicros()
+          && state.isExactFor(window.startMicros)
           && bytes < ENOUGH_BYTES) {
         changed.push(window);
         bytes += window.totals().memoryBytes();

@@ -157,6 +157,20 @@ public final class PartitionState {
     return exactFromMicros;
   }
 
+  /**
+   * Whether what this state holds of a window may go into an answer. If not, it was fed that window
+   * only for its ids, and may take a repeat for a first copy. However far the frontier has come,
+   * only the archive can then say what counts there.
+   */
+  public boolean isExactFor(long window) {
+    return window >= exactFromMicros;
+  }
+
+  /** Whether a window is answered for by its finals, and not by its running totals. */
+  public boolean answersFromFinals(long window) {
+    return !isExactFor(window) || window < finalBeforeMicros;
+  }
+
   /** The results of earlier windows must be read from the archive. */
   public long inMemoryFromMicros() {
     return Math.max(releasedBeforeMicros, exactFromMicros);
@@ -195,7 +209,7 @@ public final class PartitionState {
    */
   public boolean hasAllThatDecides(long startMicros) {
     WindowState window = windows.get(startMicros);
-    return (window != null && window.finals != null)
+    return (window != null && window.finals != null && isExactFor(startMicros))
         || frontier > startMicros + settings.windowMicros() + influence.neighboursMicros();
   }
 

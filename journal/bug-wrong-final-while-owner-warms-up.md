@@ -1,0 +1,3 @@
+# A final changed while an owner fetched its last two horizons again
+
+The cause, the fix and the tests are those of [wrong-final-while-warming-up](bug-wrong-final-while-warming-up.md).
