@@ -20,8 +20,11 @@ export function say(id, text) {
 
 export const count = (number) => Math.round(number).toLocaleString("en-US");
 
+// A browser's numbers round a larger sum, so its last digits are not shown.
 export const money = (cents) =>
-  (cents / 100).toLocaleString("en-US", { minimumFractionDigits: 2, maximumFractionDigits: 2 });
+  Math.abs(cents) < 1e15
+    ? (cents / 100).toLocaleString("en-US", { minimumFractionDigits: 2, maximumFractionDigits: 2 })
+    : `about ${(cents / 100).toPrecision(6)}`;
 
 export const timeOfDay = (micros) => new Date(micros / 1000).toISOString().slice(11, 23);
 

@@ -491,6 +491,7 @@ components:
     Finality: {enum: [provisional, final]}
     Count: {type: integer, format: int64, minimum: 0}
     Cents: {type: integer, format: int64}
+    Sum: {type: integer, description: "Cents, exact however large. Beyond 92 million events it may need more than 64 bits."}
 
     Event:
       type: object
@@ -547,9 +548,9 @@ components:
           properties:
             status: {$ref: "#/components/schemas/Finality"}
             count: {$ref: "#/components/schemas/Count"}
-            sum: {$ref: "#/components/schemas/Cents"}
-            sum_low: {$ref: "#/components/schemas/Cents"}
-            sum_high: {$ref: "#/components/schemas/Cents"}
+            sum: {$ref: "#/components/schemas/Sum"}
+            sum_low: {$ref: "#/components/schemas/Sum"}
+            sum_high: {$ref: "#/components/schemas/Sum"}
             signals: {$ref: "#/components/schemas/Count"}
 
     PairCounts:

@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
@@ -60,6 +61,7 @@ public final class FinalsTask extends SourceTask {
       if (result.window() != lastWindow || result.key().compareTo(lastKey) > 0) {
         lastWindow = result.window();
         lastKey = result.key();
+        Struct value = ResultRecords.toValue(result, stage == Stage.FINAL);
         records.add(
             new SourceRecord(
                 STREAM,
@@ -67,8 +69,8 @@ public final class FinalsTask extends SourceTask {
                 topic,
                 Schema.STRING_SCHEMA,
                 lastKey,
-                ResultRecords.RESULT,
-                ResultRecords.toValue(result, stage == Stage.FINAL)));
+                value.schema(),
+                value));
       }
     }
     return records.isEmpty() ? null : records;

@@ -28,9 +28,24 @@ final class ResultRecords {
           .field("pairs", PAIRS)
           .build();
 
+  /** Takes the place of a final that {@link #RESULT} can't carry. */
+  private static final Schema ERROR =
+      SchemaBuilder.struct()
+          .name("io.tidemark.ResultError")
+          .field("key", Schema.STRING_SCHEMA)
+          .field("window", Schema.INT64_SCHEMA)
+          .field("error", Schema.STRING_SCHEMA)
+          .build();
+
   private ResultRecords() {}
 
   static Struct toValue(Result result, boolean withPairs) {
+    if (!result.totals().fitsInLongs()) {
+      return new Struct(ERROR)
+          .put("key", result.key())
+          .put("window", result.window())
+          .put("error", "The sums do not fit in 64 bits: " + result.totals() + ".");
+    }
     return new Struct(RESULT)
         .put("key", result.key())
         .put("window", result.window())

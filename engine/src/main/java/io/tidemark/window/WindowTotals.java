@@ -6,8 +6,11 @@ import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultWriter;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Stamp;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntPredicate;
 
 /**
@@ -36,6 +39,13 @@ public final class WindowTotals {
 
   /** What only new keys change, and events that straddle an edge. */
   private long[] edges = new long[4 * WIDTH];
+
+  /**
+   * How many times 2^64 a sum lacks, by its place. Empty but for a key with over 92 million events.
+   */
+  private final Map<Place, Long> carries = new HashMap<>();
+
+  private record Place(int at, boolean inEdges) {}
 
   private long startMicros;
   private long endMicros;
@@ -74,13 +84,28 @@ public final class WindowTotals {
     long filed = midpoint >= startMicros && midpoint < endMicros ? weight : 0;
     cells[at + COUNT] += filed * (1 - signal);
     cells[at + SIGNALS] += filed * signal;
-    cells[at + SUM] += filed * amount;
+    addCents(cells, at + SUM, filed * amount);
     cells[at + VERSION] = version;
     if (earliest < startMicros || latest >= endMicros) {
-      edges[at + LOW] += weight * Math.min(amount, 0) - filed * amount;
-      edges[at + HIGH] += weight * Math.max(amount, 0) - filed * amount;
+      addCents(edges, at + LOW, weight * Math.min(amount, 0) - filed * amount);
+      addCents(edges, at + HIGH, weight * Math.max(amount, 0) - filed * amount);
       edges[at + OVERLAPPING] += weight - filed;
     }
+  }
+
+  private void addCents(long[] table, int at, long cents) {
+    long before = table[at];
+    long after = before + cents;
+    table[at] = after;
+    if (((before ^ after) & (cents ^ after)) < 0) {
+      carries.merge(new Place(at, table == edges), (long) Long.signum(cents), Long::sum);
+    }
+  }
+
+  private BigInteger cents(long[] table, int at) {
+    return BigInteger.valueOf(carries.getOrDefault(new Place(at, table == edges), 0L))
+        .shiftLeft(Long.SIZE)
+        .add(BigInteger.valueOf(table[at]));
   }
 
   /** Reads where some keys probably lie, so that their cache misses overlap. Spoils the hashes. */
@@ -102,14 +127,17 @@ public final class WindowTotals {
 
   public Totals of(String key) {
     int at = find(key) * WIDTH;
-    return at < 0
-        ? Totals.ZERO
-        : new Totals(
-            cells[at + COUNT],
-            cells[at + SUM],
-            cells[at + SUM] + edges[at + LOW],
-            cells[at + SUM] + edges[at + HIGH],
-            cells[at + SIGNALS]);
+    return at < 0 ? Totals.ZERO : totalsAt(at);
+  }
+
+  private Totals totalsAt(int at) {
+    BigInteger sum = cents(cells, at + SUM);
+    return Totals.of(
+        cells[at + COUNT],
+        sum,
+        sum.add(cents(edges, at + LOW)),
+        sum.add(cents(edges, at + HIGH)),
+        cells[at + SIGNALS]);
   }
 
   /** Writes a row's pairs after its totals. */
@@ -162,16 +190,27 @@ public final class WindowTotals {
 
   private void write(int row, PairWriter pairs, ResultWriter out) {
     int at = row * WIDTH;
-    out.totals(
-        keys.array(),
-        keys.offset(row),
-        keys.length(row),
-        cells[at + COUNT],
-        cells[at + SUM],
-        cells[at + SUM] + edges[at + LOW],
-        cells[at + SUM] + edges[at + HIGH],
-        cells[at + SIGNALS]);
+    if (carries.isEmpty()
+        && isSmall(cells[at + SUM])
+        && isSmall(edges[at + LOW])
+        && isSmall(edges[at + HIGH])) {
+      out.totals(
+          keys.array(),
+          keys.offset(row),
+          keys.length(row),
+          cells[at + COUNT],
+          cells[at + SUM],
+          cells[at + SUM] + edges[at + LOW],
+          cells[at + SUM] + edges[at + HIGH],
+          cells[at + SIGNALS]);
+    } else {
+      out.totals(keys.array(), keys.offset(row), keys.length(row), totalsAt(at));
+    }
     pairs.write(row, out);
+  }
+
+  private static boolean isSmall(long cents) {
+    return cents > -(1L << 61) && cents < 1L << 61;
   }
 
   public long startMicros() {
@@ -197,6 +236,7 @@ public final class WindowTotals {
     Arrays.fill(cells, 0, keys.size() * WIDTH, 0);
     Arrays.fill(edges, 0, keys.size() * WIDTH, 0);
     keys.clear();
+    carries.clear();
     this.startMicros = startMicros;
     this.endMicros = endMicros;
   }
@@ -206,6 +246,7 @@ public final class WindowTotals {
     copy.keys = keys.copy();
     copy.cells = Arrays.copyOf(cells, keys.size() * WIDTH);
     copy.edges = Arrays.copyOf(edges, keys.size() * WIDTH);
+    copy.carries.putAll(carries);
     return copy;
   }
 }

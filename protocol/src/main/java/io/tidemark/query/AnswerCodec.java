@@ -140,9 +140,9 @@ public final class AnswerCodec {
     Totals totals = result.totals();
     out.string(result.key()).int64(result.window()).varint(result.stage().ordinal());
     out.varint(totals.count())
-        .zigzag(totals.sum())
-        .zigzag(totals.sumLow())
-        .zigzag(totals.sumHigh())
+        .wideZigzag(totals.exactSum())
+        .wideZigzag(totals.exactSumLow())
+        .wideZigzag(totals.exactSumHigh())
         .varint(totals.signals());
     writeCounts(out, result.pairs());
   }
@@ -152,7 +152,7 @@ public final class AnswerCodec {
         in.string(),
         in.int64(),
         in.oneOf(Stage.values()),
-        new Totals(in.varint(), in.zigzag(), in.zigzag(), in.zigzag(), in.varint()),
+        Totals.of(in.varint(), in.wideZigzag(), in.wideZigzag(), in.wideZigzag(), in.varint()),
         readCounts(in));
   }
 

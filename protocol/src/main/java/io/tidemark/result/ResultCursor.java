@@ -2,9 +2,14 @@ package io.tidemark.result;
 
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
-/** Walks over a {@link ResultBlock} without allocating for each result. */
+/**
+ * Walks over a {@link ResultBlock} without allocating for each result. A sum that does not fit in a
+ * long throws, as in {@link Totals}; {@link #toResult} gives it exactly.
+ */
 public final class ResultCursor {
   private final ResultBlock block;
   private final WireReader in;
@@ -16,6 +21,10 @@ public final class ResultCursor {
   private long sumLow;
   private long sumHigh;
   private long signals;
+
+  /** Takes the place of the three sums, if they may be too large for them. */
+  private @Nullable Totals wide;
+
   private long certain;
   private long likely;
   private long possible;
@@ -35,10 +44,23 @@ public final class ResultCursor {
     keyLength = in.count();
     keyOffset = in.skip(keyLength);
     count = in.varint();
-    sum = in.zigzag();
-    sumLow = sum - in.zigzag();
-    sumHigh = sum + in.zigzag();
-    signals = in.varint();
+    if (in.areShort(3)) {
+      wide = null;
+      sum = in.zigzag();
+      sumLow = sum - in.zigzag();
+      sumHigh = sum + in.zigzag();
+      signals = in.varint();
+    } else {
+      BigInteger exact = in.wideZigzag();
+      wide =
+          Totals.of(
+              count,
+              exact,
+              exact.subtract(in.wideZigzag()),
+              exact.add(in.wideZigzag()),
+              in.varint());
+      signals = wide.signals();
+    }
     possible = block.hasPairs() ? in.varint() : 0;
     likely = possible == 0 ? 0 : in.varint();
     certain = possible == 0 ? 0 : in.varint();
@@ -60,7 +82,7 @@ public final class ResultCursor {
         key(),
         block.window(),
         block.stage(),
-        new Totals(count, sum, sumLow, sumHigh, signals),
+        wide != null ? wide : new Totals(count, sum, sumLow, sumHigh, signals),
         new PairCounts(certain, likely, possible, digest));
   }
 
@@ -82,15 +104,15 @@ public final class ResultCursor {
   }
 
   public long sum() {
-    return sum;
+    return wide != null ? wide.sum() : sum;
   }
 
   public long sumLow() {
-    return sumLow;
+    return wide != null ? wide.sumLow() : sumLow;
   }
 
   public long sumHigh() {
-    return sumHigh;
+    return wide != null ? wide.sumHigh() : sumHigh;
   }
 
   public long signals() {

@@ -12,6 +12,7 @@ public final class ResultWriter {
     out = new WireWriter(capacity);
   }
 
+  /** For sums that lie within 2^62 of zero, and of each other. */
   public void totals(
       byte[] key,
       int keyOffset,
@@ -28,6 +29,17 @@ public final class ResultWriter {
         .zigzag(sum - sumLow)
         .zigzag(sumHigh - sum)
         .varint(signals);
+  }
+
+  /** For sums of any size. Small ones give the same bytes as above. */
+  public void totals(byte[] key, int keyOffset, int keyLength, Totals totals) {
+    out.varint(keyLength)
+        .raw(key, keyOffset, keyLength)
+        .varint(totals.count())
+        .wideZigzag(totals.exactSum())
+        .wideZigzag(totals.exactSum().subtract(totals.exactSumLow()))
+        .wideZigzag(totals.exactSumHigh().subtract(totals.exactSum()))
+        .varint(totals.signals());
   }
 
   public void pairs(long certain, long likely, long possible, long digest) {

@@ -1,5 +1,6 @@
 package io.tidemark.wire;
 
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
@@ -56,6 +57,15 @@ public final class WireWriter {
   /** Short for small values of either sign. */
   public WireWriter zigzag(long value) {
     return varint(value << 1 ^ value >> 63);
+  }
+
+  /** The same bytes as {@link #zigzag} for a value that fits a long, and more for a larger one. */
+  public WireWriter wideZigzag(BigInteger value) {
+    BigInteger left = value.signum() < 0 ? value.shiftLeft(1).not() : value.shiftLeft(1);
+    for (; left.bitLength() > 7; left = left.shiftRight(7)) {
+      int8(left.intValue() | 0x80);
+    }
+    return int8(left.intValue());
   }
 
   public WireWriter raw(byte[] source, int offset, int length) {

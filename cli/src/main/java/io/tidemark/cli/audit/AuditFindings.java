@@ -1,5 +1,6 @@
 package io.tidemark.cli.audit;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,7 +32,12 @@ final class AuditFindings {
     }
   }
 
-  synchronized void difference(String node, String key, long window, long cents, String detail) {
+  void difference(String node, String key, long window, long cents, String detail) {
+    difference(node, key, window, BigInteger.valueOf(cents), detail);
+  }
+
+  synchronized void difference(
+      String node, String key, long window, BigInteger cents, String detail) {
     if (differenceCount++ < KEPT) {
       differences.add(
           new Finding(
@@ -39,7 +45,7 @@ final class AuditFindings {
               node,
               key,
               window,
-              cents,
+              cents.bitLength() < Long.SIZE ? cents.longValue() : null,
               "%s, key %s, window %d: %s.".formatted(node, key, window, detail)));
     }
   }

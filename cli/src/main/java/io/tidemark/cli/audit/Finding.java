@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Something that an audit found. Fields that don't apply are null.
  *
- * @param cents the stored sum less the replayed one
+ * @param cents the stored sum less the replayed one, if that fits in 64 bits
  * @param detail a sentence that says it all
  */
 public record Finding(

@@ -37,11 +37,11 @@ final class Ndjson {
         + ", \"totals\": {\"count\": "
         + totals.count()
         + ", \"sum\": "
-        + totals.sum()
+        + totals.exactSum()
         + ", \"sum_low\": "
-        + totals.sumLow()
+        + totals.exactSumLow()
         + ", \"sum_high\": "
-        + totals.sumHigh()
+        + totals.exactSumHigh()
         + ", \"signals\": "
         + totals.signals()
         + "}, \"pairs\": {\"certain\": "

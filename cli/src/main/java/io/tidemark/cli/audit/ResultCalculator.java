@@ -6,6 +6,7 @@ import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Stamp;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,9 +24,9 @@ final class ResultCalculator {
   private String device = "";
   private boolean touched;
   private long count;
-  private long sum;
-  private long sumLow;
-  private long sumHigh;
+  private BigInteger sum = BigInteger.ZERO;
+  private BigInteger sumLow = BigInteger.ZERO;
+  private BigInteger sumHigh = BigInteger.ZERO;
   private long signalsFiled;
   private long certain;
   private long likely;
@@ -61,12 +62,12 @@ final class ResultCalculator {
     if (filed) {
       authorizations.add(stamp);
       count++;
-      sum += amount;
+      sum = sum.add(BigInteger.valueOf(amount));
     }
     if (touches) {
       boolean inside = stamp.earliest() >= window && stamp.latest() < end;
-      sumLow += inside ? amount : Math.min(amount, 0);
-      sumHigh += inside ? amount : Math.max(amount, 0);
+      sumLow = sumLow.add(BigInteger.valueOf(inside ? amount : Math.min(amount, 0)));
+      sumHigh = sumHigh.add(BigInteger.valueOf(inside ? amount : Math.max(amount, 0)));
     }
   }
 
@@ -79,7 +80,7 @@ final class ResultCalculator {
                 key,
                 window,
                 Stage.FINAL,
-                new Totals(count, sum, sumLow, sumHigh, signalsFiled),
+                Totals.of(count, sum, sumLow, sumHigh, signalsFiled),
                 new PairCounts(certain, likely, possible, 0)))
         : Optional.empty();
   }

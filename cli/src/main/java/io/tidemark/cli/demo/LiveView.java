@@ -66,7 +66,7 @@ final class LiveView implements Subscription.Listener {
             TextFormats.timeOfDay(result.window()),
             status,
             TextFormats.count(result.totals().count()),
-            TextFormats.money(result.totals().sum()),
+            TextFormats.money(result.totals().exactSum()),
             TextFormats.count(result.totals().signals()),
             TextFormats.count(result.pairs().likely()),
             note));

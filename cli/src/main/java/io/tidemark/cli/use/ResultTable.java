@@ -50,7 +50,7 @@ final class ResultTable {
         result.get("key").asText(),
         totals.get("status").asText(),
         TextFormats.count(totals.get("count").asLong()),
-        TextFormats.money(totals.get("sum").asLong()),
+        TextFormats.money(totals.get("sum").bigIntegerValue()),
         TextFormats.count(totals.get("signals").asLong()),
         pairs.get("status").asText(),
         TextFormats.count(pairs.get("certain").asLong()),

@@ -2,6 +2,7 @@ package io.tidemark.cli.use;
 
 import io.tidemark.time.Micros;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -27,7 +28,11 @@ public final class TextFormats {
   }
 
   public static String money(long cents) {
-    return String.format(Locale.ROOT, "%,.2f", BigDecimal.valueOf(cents, 2));
+    return money(BigInteger.valueOf(cents));
+  }
+
+  public static String money(BigInteger cents) {
+    return String.format(Locale.ROOT, "%,.2f", new BigDecimal(cents, 2));
   }
 
   public static String count(long number) {

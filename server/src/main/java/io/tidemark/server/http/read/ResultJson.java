@@ -31,9 +31,15 @@ final class ResultJson {
     out.writeObjectFieldStart("totals");
     out.writeStringField("status", status(isFinal));
     out.writeNumberField("count", totals.count());
-    out.writeNumberField("sum", totals.sum());
-    out.writeNumberField("sum_low", totals.sumLow());
-    out.writeNumberField("sum_high", totals.sumHigh());
+    if (totals.fitsInLongs()) {
+      out.writeNumberField("sum", totals.sum());
+      out.writeNumberField("sum_low", totals.sumLow());
+      out.writeNumberField("sum_high", totals.sumHigh());
+    } else {
+      out.writeNumberField("sum", totals.exactSum());
+      out.writeNumberField("sum_low", totals.exactSumLow());
+      out.writeNumberField("sum_high", totals.exactSumHigh());
+    }
     out.writeNumberField("signals", totals.signals());
     out.writeEndObject();
   }
