@@ -148,8 +148,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [events]
-                properties: {events: {type: array, items: {$ref: "#/components/schemas/CountedEvent"}}}
+                required: [status, events]
+                properties:
+                  status: {$ref: "#/components/schemas/Finality"}
+                  events: {type: array, items: {$ref: "#/components/schemas/CountedEvent"}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/keys/{key}/events/{id}:
@@ -158,9 +160,11 @@ paths:
       x-right: read
       summary: The copy that counts and, for an authorization, its own pairs.
       description: >-
-        404 means that no copy had been saved when the call began: within a horizon of `sent`, or
-        without `sent` in the last two horizons. 503 if no owner can know, and 410 if `keep` has
-        removed the time around `sent`.
+        The call names a saved copy: one within a horizon of `sent`, or without `sent` the newest in
+        the last two horizons. If that is a repeat, the answer is the copy that counts in its place,
+        however old. 404 means that no such copy had been saved when the call began, and its
+        `looked_from` says how far back the search went. 503 if no owner can know, and 410 if `keep`
+        has removed the time around `sent`, or the copy that counts.
       parameters:
         - $ref: "#/components/parameters/key"
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
@@ -532,6 +536,7 @@ components:
         earliest: {$ref: "#/components/schemas/Time"}
         latest: {$ref: "#/components/schemas/Time"}
         window: {$ref: "#/components/schemas/Time"}
+        status: {$ref: "#/components/schemas/Finality", description: "In a look-up. While it is provisional, another copy may yet count instead."}
         pairs: {$ref: "#/components/schemas/PairCounts"}
 
     Result:
@@ -680,4 +685,5 @@ components:
         code: {type: string, description: "Stable: a receipt's code, or one such as `not-found`, `too-large` or `not-an-owner`."}
         detail: {type: string}
         field: {type: string, description: The parameter at fault.}
+        looked_from: {$ref: "#/components/schemas/Time", description: "In a look-up's 404: copies that are stamped earlier were not searched."}
         retry: {type: boolean, description: "Whether the same call may succeed later, or at another node."}

@@ -183,7 +183,11 @@ public final class TidemarkClient implements AutoCloseable {
         .thenApply(answer -> expect(Answer.PairPage.class, answer));
   }
 
-  /** The copy of an event that counts. {@code sent} may be null; it finds older events. */
+  /**
+   * The copy of an event that counts. With {@code sent}, empty means that it had not been saved.
+   * With null instead, only the last two horizons are searched, so an older event is empty too.
+   * {@link #ask} gives an {@link Answer.NotFound}, which says how far back the search went.
+   */
   public CompletableFuture<Optional<Answer.Found>> findEvent(
       String key, Kind kind, String id, @Nullable Long sent, Duration wait) {
     return ask(new Query.FindEvent(layout().partitionOf(key), key, kind, id, sent), wait)

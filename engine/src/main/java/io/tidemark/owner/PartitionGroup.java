@@ -216,7 +216,12 @@ final class PartitionGroup extends ShardGroup {
                   && preview.feedsCaughtUp()
                   && preview.has(query.partition())
                   && preview.improvesOn(query, answer)) {
-                asked[0] = preview.ask(query, token, 0, true, reply);
+                // A preview can show an event, but knows less about the absence of one.
+                boolean absent = answer instanceof Answer.NotFound;
+                Consumer<Answer> choose =
+                    other ->
+                        reply.accept(absent && !(other instanceof Answer.Found) ? answer : other);
+                asked[0] = preview.ask(query, token, 0, true, choose);
               } else {
                 reply.accept(answer);
               }

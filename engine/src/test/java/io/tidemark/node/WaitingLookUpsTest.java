@@ -48,7 +48,7 @@ class WaitingLookUpsTest {
                   host,
                   clock,
                   (query, token, wait, reply) ->
-                      host.loop().schedule(0, () -> reply.accept(new Answer.NotFound())),
+                      host.loop().schedule(0, () -> reply.accept(new Answer.NotFound(0))),
                   partition -> Optional.of(feeds));
           return (from, message) -> {};
         });
@@ -69,7 +69,7 @@ class WaitingLookUpsTest {
 
     completeAsOf = ARRIVAL;
     world.runFor(100 * Micros.MILLI);
-    assertThat(answers).hasSize(1_000).containsOnly(new Answer.NotFound());
+    assertThat(answers).hasSize(1_000).containsOnly(new Answer.NotFound(0));
   }
 
   @Test
@@ -84,7 +84,7 @@ class WaitingLookUpsTest {
     withdrawn.cancel();
     frontier++;
     world.runFor(100 * Micros.MILLI);
-    assertThat(answers).containsExactly(new Answer.NotFound());
+    assertThat(answers).containsExactly(new Answer.NotFound(0));
 
     world.runFor(Query.FindEvent.CONFIRMATION_MICROS);
     assertThat(answers).hasSize(2).last().isInstanceOf(Answer.Unavailable.class);

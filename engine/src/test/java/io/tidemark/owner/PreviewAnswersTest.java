@@ -53,4 +53,16 @@ class PreviewAnswersTest {
     Query pairs = new Query.Pairs(partition, KEY, RESENT_IN, Grade.POSSIBLE, null, null, 10);
     assertThat(fixture.ask(pairs, Answer.PairPage.class).isFinal()).isFalse();
   }
+
+  @Test
+  void aFinalListIsNotReplacedByThePreviews() {
+    feedThePreview();
+    Query list = new Query.Events(partition, KEY, RESENT_IN, 10);
+    assertThat(fixture.ask(list, Answer.Events.class).events()).hasSize(1);
+
+    fixture.settle(ms(58_000));
+
+    assertThat(fixture.feeds).as("the preview is still open").hasSize(2);
+    assertThat(fixture.ask(list, 0)).isEqualTo(new Answer.Events(true, List.of()));
+  }
 }

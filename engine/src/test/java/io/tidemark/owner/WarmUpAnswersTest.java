@@ -6,6 +6,7 @@ import static io.tidemark.owner.EventFixtures.ms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
 import io.tidemark.history.SeriesId;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -14,6 +15,7 @@ import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.testkit.world.SimulatedDisk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,5 +75,19 @@ class WarmUpAnswersTest {
     Answer.Blocks listing = fixture.ask(new Query.Window(partition, WINDOW), Answer.Blocks.class);
 
     assertThat(listing.blocks().get(0).toList()).map(Result::totals).containsExactly(RIGHT);
+  }
+
+  @Test
+  void aListOfEventsIsTheStoredOneAndIsFinal() {
+    assertThat(fixture.ask(new Query.Events(partition, KEY, WINDOW, 10), 0))
+        .isEqualTo(new Answer.Events(true, List.of(STRADDLER)));
+  }
+
+  @Test
+  void aLookUpOfTheResendGivesTheFirstCopy() {
+    for (Long sent : Arrays.asList(null, ms(25_000), ms(70_000))) {
+      Query find = new Query.FindEvent(partition, KEY, Kind.AUTHORIZATION, "resent", sent);
+      assertThat(fixture.ask(find, Answer.Found.class).event()).isEqualTo(events().get(0));
+    }
   }
 }

@@ -25,10 +25,15 @@ public sealed interface Answer {
   /** The copy that counts. {@code pairs} is null for a signal. */
   record Found(Event event, boolean isFinal, @Nullable PairCounts pairs) implements Answer {}
 
-  /** The owner has every event that was saved before it was asked, and this is not among them. */
-  record NotFound() implements Answer {}
+  /**
+   * The owner has every event that was saved before it was asked, and found no copy of this one. It
+   * looked at those stamped from {@code lookedFromMicros} on: with {@code sent}, up to a horizon
+   * after that. Without {@code sent}, an older copy may have been saved.
+   */
+  record NotFound(long lookedFromMicros) implements Answer {}
 
-  record Events(List<Event> events) implements Answer {}
+  /** A list that is not final may still gain events, and lose them. */
+  record Events(boolean isFinal, List<Event> events) implements Answer {}
 
   /**
    * Covers the windows before {@code untilMicros}: none, if the first one asked for is not final

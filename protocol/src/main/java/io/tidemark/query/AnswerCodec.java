@@ -74,10 +74,10 @@ public final class AnswerCodec {
       if (found.pairs() != null) {
         writeCounts(out, found.pairs());
       }
-    } else if (answer instanceof Answer.NotFound) {
-      out.int8(NOT_FOUND);
+    } else if (answer instanceof Answer.NotFound absent) {
+      out.int8(NOT_FOUND).int64(absent.lookedFromMicros());
     } else if (answer instanceof Answer.Events events) {
-      out.int8(EVENTS).list(events.events(), AnswerCodec::writeEvent);
+      out.int8(EVENTS).list(events.events(), AnswerCodec::writeEvent).bool(events.isFinal());
     } else if (answer instanceof Answer.Unavailable unavailable) {
       out.int8(UNAVAILABLE).string(unavailable.detail());
     } else if (answer instanceof Answer.Removed removed) {
@@ -109,8 +109,11 @@ public final class AnswerCodec {
       case PAIR_PAGE ->
           new Answer.PairPage(in.bool(), in.list(AnswerCodec::readPair), in.optional());
       case FOUND -> new Answer.Found(readEvent(in), in.bool(), in.bool() ? readCounts(in) : null);
-      case NOT_FOUND -> new Answer.NotFound();
-      case EVENTS -> new Answer.Events(in.list(AnswerCodec::readEvent));
+      case NOT_FOUND -> new Answer.NotFound(in.int64());
+      case EVENTS -> {
+        List<Event> events = in.list(AnswerCodec::readEvent);
+        yield new Answer.Events(in.bool(), events);
+      }
       case UNAVAILABLE -> new Answer.Unavailable(in.string());
       case REMOVED -> new Answer.Removed(in.int64());
       case MISSING ->

@@ -32,7 +32,8 @@ final class AnswerRanking {
     boolean open =
         answer instanceof Answer.NotFound
             || (answer instanceof Answer.Found found && !found.isFinal())
-            || (answer instanceof Answer.PairPage page && !page.isFinal());
+            || (answer instanceof Answer.PairPage page && !page.isFinal())
+            || (answer instanceof Answer.Events list && !list.isFinal());
     return open ? Stage.PROVISIONAL : Stage.FINAL;
   }
 
@@ -45,6 +46,9 @@ final class AnswerRanking {
     }
     if (answer instanceof Answer.PairPage page) {
       return page.pairs().size();
+    }
+    if (answer instanceof Answer.Events list) {
+      return list.events().size();
     }
     return answer instanceof Answer.NotFound ? 0 : 1;
   }

@@ -83,12 +83,14 @@ public final class GetCommand implements Callable<Integer> {
     try {
       JsonNode found = node.get(path, window.waitMicros);
       options.out().println(options.json ? found : describe(found));
-      return found.at("/pairs/status").asText("final").equals("final");
+      return found.path("status").asText().equals("final");
     } catch (NodeHttp.Refused refused) {
       if (refused.status != NOT_FOUND) {
         throw refused;
       }
-      options.err().printf("%s has no event '%s'. For an old one, give --sent.%n", key, event);
+      options
+          .err()
+          .println(refused.getMessage().replace("?sent=", "--sent ").replace("?wait=", "--wait "));
       return false;
     }
   }
@@ -108,6 +110,7 @@ public final class GetCommand implements Callable<Integer> {
                 TextFormats.instant(event.get("earliest").asLong()),
                 TextFormats.instant(event.get("latest").asLong())));
     lines.add("window   " + TextFormats.instant(event.get("window").asLong()));
+    lines.add("status   " + event.path("status").asText());
     JsonNode pairs = event.get("pairs");
     if (pairs != null) {
       lines.add(

@@ -139,7 +139,7 @@ public final class PendingQueries {
 
   private void enqueue(PendingQuery pending) {
     stopSleeping(pending);
-    pending.queue = queueOf(pending, lineFor(pending.query));
+    pending.queue = queueOf(pending, lineFor(pending));
     pending.queue.waiting.add(pending);
     offerTurn(pending.queue);
   }
@@ -192,7 +192,7 @@ public final class PendingQueries {
   private void takeTurn(PendingQuery pending) {
     Runnable recheck = pending.recheck;
     pending.recheck = null;
-    if (pending.queue != queueOf(pending, lineFor(pending.query))) {
+    if (pending.queue != queueOf(pending, lineFor(pending))) {
       // What it asks for has left the memory since it was queued.
       enqueue(pending);
     } else if (recheck != null && !pending.waitIsOver) {
@@ -229,12 +229,14 @@ public final class PendingQueries {
   }
 
   /** The worker that a query may need. Null for a live stream's, which must wait for no job. */
-  private ShardJobs.@Nullable Line lineFor(Query query) {
+  private ShardJobs.@Nullable Line lineFor(PendingQuery pending) {
+    Query query = pending.query;
     if ((query instanceof Query.Finals finals && finals.fromMicros() >= state.inMemoryFromMicros())
         || (query instanceof Query.Changes since && !since.withPairs())) {
       return null;
     }
-    return query instanceof Query.FindEvent find && events.searches(find)
+    return query instanceof Query.FindEvent find
+            && (pending.searchesArchive || events.searches(find))
         ? ShardJobs.Line.SEARCH
         : ShardJobs.Line.QUERY;
   }
@@ -296,6 +298,16 @@ public final class PendingQueries {
   boolean putOffIdle(
       PendingQuery pending, ThresholdWaiters mark, long seen, BooleanSupplier hasNews) {
     return putOff(pending, () -> sleepIdleUntil(pending, mark, seen, hasNews));
+  }
+
+  /** Returns true, having queued it with its token's searches, if its turn was not among those. */
+  boolean putOffToSearch(PendingQuery pending) {
+    pending.searchesArchive = true;
+    boolean moves = pending.queue != queueOf(pending, ShardJobs.Line.SEARCH);
+    if (moves) {
+      enqueue(pending);
+    }
+    return moves;
   }
 
   private void sleepUntil(PendingQuery pending, ThresholdWaiters mark, long threshold) {

@@ -22,6 +22,9 @@ public final class PendingQuery {
   /** Once the wait is over, a provisional answer will do. */
   boolean waitIsOver;
 
+  /** Whether a look-up has turned out to need the archive, though it is for a recent copy. */
+  boolean searchesArchive;
+
   /** Withdraws it from the timer or watermark that it sleeps on. Null while it is not asleep. */
   @Nullable Cancellable sleep;
 

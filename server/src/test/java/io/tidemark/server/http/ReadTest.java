@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -111,8 +112,36 @@ class ReadTest {
     assertThat(counts(found.get("pairs"))).isEqualTo("final 1 2 3");
     assertThat(node.get(path + "s-likely" + sent + "&kind=signal").json().fieldNames())
         .toIterable()
-        .containsExactly("id", "key", "kind", "earliest", "latest", "window");
+        .containsExactly("id", "key", "kind", "earliest", "latest", "window", "status");
     assertThat(node.get(path + "s-likely" + sent).problem()).isEqualTo("404 not-found");
+  }
+
+  @Test
+  void aLookUpWithoutSentSaysHowFarBackItLooked() {
+    AtomicReference<HttpTestClient.Response> last = new AtomicReference<>();
+    // On a busy machine no owner may be up to date for a moment, which gives 503.
+    SharedClusters.await(
+        () -> last.updateAndGet(old -> node.get("/v1/keys/m42/events/never")).status() != 503);
+    JsonNode problem = last.get().json();
+
+    assertThat(problem.get("looked_from").asLong()).isLessThan(SharedClusters.now());
+    assertThat(problem.get("detail").asText())
+        .contains(problem.get("looked_from").asText(), "Older events were not searched");
+  }
+
+  @Test
+  void aListOfEventsSaysWhetherItIsFinal() {
+    long future = SavedEventsFixture.window() + 3_600 * Micros.SECOND;
+
+    assertThat(
+            node.get(SavedEventsFixture.path("m42") + "/events?wait=100s")
+                .json()
+                .path("status")
+                .asText())
+        .isEqualTo("final");
+    assertThat(
+            node.get("/v1/windows/" + future + "/keys/m42/events").json().path("status").asText())
+        .isEqualTo("provisional");
   }
 
   @Test

@@ -20,6 +20,7 @@ public final class Problem extends RuntimeException {
   private final String code;
   private final Map<String, String> headers = new LinkedHashMap<>();
   private @Nullable String field;
+  private @Nullable Long lookedFromMicros;
 
   public Problem(int status, String code, String detail) {
     super(detail, null, false, false);
@@ -75,6 +76,12 @@ public final class Problem extends RuntimeException {
     return this;
   }
 
+  /** For a look-up that found nothing: how far back it looked. */
+  public Problem lookedFrom(long timeMicros) {
+    lookedFromMicros = timeMicros;
+    return this;
+  }
+
   public ObjectNode toJson() {
     ObjectNode json =
         Json.object()
@@ -84,6 +91,9 @@ public final class Problem extends RuntimeException {
             .put("code", code)
             .put("detail", getMessage())
             .put("retry", status >= 500 || status == 429);
+    if (lookedFromMicros != null) {
+      json.put("looked_from", lookedFromMicros);
+    }
     return field == null ? json : json.put("field", field);
   }
 

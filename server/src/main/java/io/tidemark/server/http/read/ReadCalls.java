@@ -26,6 +26,8 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -132,9 +134,15 @@ public final class ReadCalls {
               if (answer instanceof Answer.Found found) {
                 return HttpReply.json(toJson(found));
               }
-              throw Problem.notFound(
-                  "Key '%s' has no %s '%s'. If it is new, add ?wait=5s; if old, ?sent=TIME."
-                      .formatted(key, settings.nameOf(kind), id));
+              long from = ((Answer.NotFound) answer).lookedFromMicros();
+              String event = "%s '%s' of key '%s'".formatted(settings.nameOf(kind), id, key);
+              String detail =
+                  sent == null
+                      ? "No %s is stamped at %d (%s) or later. Older events were not searched: add ?sent=TIME for one. If it is new, add ?wait=5s."
+                          .formatted(event, from, Instant.EPOCH.plus(from, ChronoUnit.MICROS))
+                      : "No %s is stamped within a horizon of %d. If it is new, add ?wait=5s."
+                          .formatted(event, sent);
+              throw Problem.notFound(detail).lookedFrom(from);
             });
   }
 
@@ -145,9 +153,10 @@ public final class ReadCalls {
         .ask(call, new Query.Events(layout.partitionOf(key), key, call.window(settings), limit))
         .thenApplyAsync(
             answer -> {
-              ObjectNode json = Json.object();
+              Answer.Events list = (Answer.Events) answer;
+              ObjectNode json = Json.object().put("status", ResultJson.status(list.isFinal()));
               ArrayNode events = json.putArray("events");
-              ((Answer.Events) answer).events().forEach(event -> events.add(toJson(event)));
+              list.events().forEach(event -> events.add(toJson(event)));
               return HttpReply.json(json);
             },
             JsonExecutor.of(call));
@@ -220,7 +229,7 @@ public final class ReadCalls {
   }
 
   private ObjectNode toJson(Answer.Found found) {
-    ObjectNode json = toJson(found.event());
+    ObjectNode json = toJson(found.event()).put("status", ResultJson.status(found.isFinal()));
     if (found.pairs() != null) {
       json.putObject("pairs")
           .put("status", ResultJson.status(found.isFinal()))

@@ -1,0 +1,90 @@
+package io.tidemark.owner;
+
+import static io.tidemark.owner.EventFixtures.KEY;
+import static io.tidemark.owner.EventFixtures.authorization;
+import static io.tidemark.owner.EventFixtures.ms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A look-up names one saved copy, and gets the copy that counts in its place. */
+class LookUpsTest {
+  private static final Event FIRST = authorization("a", 100, 1000, 1000);
+
+  @Test
+  void aRepeatLeadsToTheCopyThatCountsHoweverLongAgoThatWasSaved() {
+    OwnerFixture fixture =
+        new OwnerFixture(
+            LongStream.of(1000, 56_000, 116_000, 170_000)
+                .mapToObj(at -> authorization("a", 100, at, at))
+                .toList());
+
+    for (long repeat : new long[] {56_000, 116_000, 170_000}) {
+      fixture.settle(ms(repeat + 20_000));
+      assertFinal(find(fixture, ms(repeat)), FIRST);
+      assertFinal(find(fixture, null), FIRST);
+    }
+    fixture.settle(ms(400_000));
+    assertFinal(find(fixture, ms(170_000)), FIRST);
+  }
+
+  @Test
+  void aRepeatOfACopyThatKeepHasRemovedIsNotDenied() {
+    OwnerFixture fixture =
+        new OwnerFixture(List.of(FIRST, authorization("a", 100, 56_000, 56_000)));
+    fixture.settle(ms(100_000));
+    fixture.owner.removeBefore(ms(10_000));
+    fixture.settle(ms(100_000));
+
+    assertThat(find(fixture, ms(56_000))).isInstanceOf(Answer.Removed.class);
+    assertThat(find(fixture, null)).isInstanceOf(Answer.Removed.class);
+  }
+
+  @Test
+  void anotherEventOfTheSameIdIsNotGivenForTheOneThatWasSent() {
+    Event second = authorization("a", 200, 120_000, 120_000);
+    OwnerFixture fixture = new OwnerFixture(List.of(FIRST, second));
+
+    fixture.settle(ms(5000));
+    assertThat(find(fixture, ms(120_000))).isInstanceOf(Answer.NotFound.class);
+
+    fixture.settle(ms(125_000));
+    assertFinal(find(fixture, ms(1000)), FIRST);
+    assertFinal(find(fixture, ms(120_000)), second);
+    assertThat(find(fixture, ms(60_000))).isInstanceOf(Answer.NotFound.class);
+
+    fixture.owner.removeBefore(ms(50_000));
+    fixture.settle(ms(125_000));
+    assertThat(find(fixture, ms(1000))).isInstanceOf(Answer.Removed.class);
+  }
+
+  private static Answer find(OwnerFixture fixture, Long sent) {
+    return fixture.ask(
+        new Query.FindEvent(fixture.partitionOf(KEY), KEY, Kind.AUTHORIZATION, "a", sent), 0);
+  }
+
+  private static void assertFinal(Answer answer, Event counted) {
+    assertThat(answer)
+        .isInstanceOfSatisfying(
+            Answer.Found.class,
+            found -> {
+              assertThat(found.event()).isEqualTo(counted);
+              assertThat(found.isFinal()).isTrue();
+            });
+  }
+
+  @Test
+  void aDenialSaysHowFarBackItLooked() {
+    OwnerFixture fixture = new OwnerFixture(List.of(FIRST));
+    fixture.settle(ms(200_000));
+
+    assertThat(find(fixture, null)).isEqualTo(new Answer.NotFound(ms(140_000)));
+    assertThat(find(fixture, ms(100_000))).isEqualTo(new Answer.NotFound(ms(70_000)));
+  }
+}

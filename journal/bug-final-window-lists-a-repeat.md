@@ -1,0 +1,3 @@
+# During a preview, a final window listed a repeat as a counted event
+
+The cause, the fix and the tests are those of [event-list-not-marked-provisional](bug-event-list-not-marked-provisional.md).

@@ -1,0 +1,3 @@
+# A look-up with `sent` gave another event of the same id
+
+The cause, the fix and the tests are those of [lookup-404-after-late-repeat](bug-lookup-404-after-late-repeat.md).
