@@ -44,7 +44,10 @@ public final class ClientConfig {
     return this;
   }
 
-  /** For {@code https} addresses. By default, the JVM's own. */
+  /**
+   * With a context, every connection uses TLS, and {@code http} addresses are refused. Without,
+   * {@code https} addresses use the JVM's own.
+   */
   public ClientConfig tls(@Nullable SSLContext context) {
     tls = context;
     return this;

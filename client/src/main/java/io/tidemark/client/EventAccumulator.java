@@ -37,7 +37,7 @@ final class EventAccumulator {
           Refusal.MALFORMED,
           "An event needs a kind, and an id and a key of 1 to "
               + Event.MAX_NAME_LENGTH
-              + " characters; so does its device, if it has one.");
+              + " printable ASCII characters; so does its device, if it has one.");
     }
     if (!producer.reserve(MAX_EVENT_BYTES)) {
       return refuse(
@@ -80,8 +80,9 @@ final class EventAccumulator {
     }
   }
 
+  /** Checked before encoding, which would turn half a surrogate pair into a lawful '?'. */
   private static boolean fits(String name) {
-    return name != null && name.length() <= Event.MAX_NAME_LENGTH;
+    return name != null && Event.isName(name);
   }
 
   private static CompletableFuture<Receipt> refuse(Refusal refusal, String detail) {

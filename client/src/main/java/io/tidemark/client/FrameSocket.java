@@ -48,10 +48,21 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
     this.onBroken = onBroken;
   }
 
-  /** An {@code https} address uses {@code tls}, or the JVM's own context if that is null. */
+  /**
+   * With {@code tls}, nothing is sent outside it, and an address needs no scheme. Without, an
+   * {@code https} address uses the JVM's own context.
+   */
   void connect(String address, @Nullable SSLContext tls) {
     try {
-      URI uri = URI.create(address.contains("://") ? address : "http://" + address);
+      String usual = tls == null ? "http://" : "https://";
+      URI uri = URI.create(address.contains("://") ? address : usual + address);
+      if (!isSecure(uri) && (tls != null || !"http".equalsIgnoreCase(uri.getScheme()))) {
+        fail(
+            tls == null
+                ? "An address starts with http:// or https://"
+                : "An authority was given, so the address must start with https://");
+        return;
+      }
       var target = new InetSocketAddress(uri.getHost(), uri.getPort());
       if (target.isUnresolved()) {
         throw new IllegalArgumentException(uri.getHost());
@@ -126,7 +137,7 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel opened) throws NoSuchAlgorithmException {
-        if (address.getScheme().equals("https")) {
+        if (isSecure(address)) {
           opened
               .pipeline()
               .addLast(tlsHandler(address, tls != null ? tls : SSLContext.getDefault()));
@@ -148,6 +159,10 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
                 FrameSocket.this);
       }
     };
+  }
+
+  private static boolean isSecure(URI address) {
+    return "https".equalsIgnoreCase(address.getScheme());
   }
 
   /** The node's certificate must name the host that was dialled, as in HTTPS. */

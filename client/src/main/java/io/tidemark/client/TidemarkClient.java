@@ -197,6 +197,11 @@ public final class TidemarkClient implements AutoCloseable {
   /** Any query, answered as by {@link HedgedReads#ask}. */
   public CompletableFuture<Answer> ask(Query query, Duration wait) {
     require(nodes.rights().mayRead(), "read");
+    if (!namesIn(query).allMatch(Event::isName)) {
+      return CompletableFuture.completedFuture(
+          new Answer.Invalid(
+              "A key or an id has 1 to " + Event.MAX_NAME_LENGTH + " printable ASCII characters."));
+    }
     return onLoop(
         () -> {
           CompletableFuture<Answer> answer = new CompletableFuture<>();
@@ -264,6 +269,18 @@ public final class TidemarkClient implements AutoCloseable {
       future.completeExceptionally(new TidemarkException(CLOSED));
     }
     return future;
+  }
+
+  /** Encoding would turn half a surrogate pair in one of these into another's name. */
+  private static Stream<String> namesIn(Query query) {
+    if (query instanceof Query.FindEvent find) {
+      return Stream.of(find.key(), find.id());
+    } else if (query instanceof Query.Pairs pairs) {
+      return Stream.concat(Stream.of(pairs.key()), Stream.ofNullable(pairs.authorization()));
+    } else if (query instanceof Query.Events events) {
+      return Stream.of(events.key());
+    }
+    return query instanceof Query.KeyResult result ? Stream.of(result.key()) : Stream.empty();
   }
 
   private void require(boolean allowed, String right) {

@@ -240,6 +240,24 @@ class JavaClientTest {
   }
 
   @Test
+  void halfASurrogatePairIsMalformedRatherThanAQuestionMark() throws Exception {
+    String cut = "a" + Character.highSurrogate(0x1F600);
+    try (TidemarkClient client = connect(cluster.token())) {
+      for (Event event :
+          List.of(
+              Event.signal(cut, "cut"),
+              Event.signal("s", cut),
+              Event.signal("s", "cut").withDevice(cut))) {
+        assertThat(client.send(event.withSent(now())).get())
+            .hasFieldOrPropertyWithValue("refusal", Refusal.MALFORMED);
+      }
+      client.send(Event.signal("a?", "cut").withSent(now())).get();
+      assertThatThrownBy(() -> client.findEvent("cut", Kind.SIGNAL, cut, null, Duration.ZERO).get())
+          .hasMessageContaining("printable ASCII");
+    }
+  }
+
+  @Test
   void aStrangerIsToldWhyItIsNotLetIn() throws Exception {
     assertThatThrownBy(() -> connect("guess"))
         .isInstanceOf(IOException.class)

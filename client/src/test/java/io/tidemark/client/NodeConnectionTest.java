@@ -73,6 +73,29 @@ class NodeConnectionTest {
   }
 
   @Test
+  void withAnAuthorityTheTokenGoesThroughTlsHoweverTheAddressIsSpelt() throws Exception {
+    for (String scheme : List.of("", "HTTPS://")) {
+      try (ServerSocket node = listenWithCertificateFor("localhost")) {
+        NodeConnection connection = open(scheme + "localhost:" + node.getLocalPort());
+        try (Socket socket = node.accept()) {
+          socket.getOutputStream().write(welcome());
+          connection.welcome().join();
+        }
+      }
+    }
+  }
+
+  @Test
+  void withAnAuthorityAPlainAddressIsNotDialled() throws Exception {
+    try (ServerSocket node = listenWithCertificateFor("localhost")) {
+      for (String scheme : List.of("http://", "htps://")) {
+        assertThatThrownBy(open(scheme + "localhost:" + node.getLocalPort()).welcome()::join)
+            .hasMessageContaining("https://");
+      }
+    }
+  }
+
+  @Test
   void anotherKindOfServerIsNamedAsSuch() throws Exception {
     try (ServerSocket node = new ServerSocket(0, 1, LOOPBACK)) {
       NodeConnection connection = open("127.0.0.1:" + node.getLocalPort());

@@ -43,9 +43,11 @@ public record ClusterDirectory(Cluster founding, List<Proposal> history, List<St
     return directory;
   }
 
-  /** Differs between clusters that were founded to place keys or cut windows differently. */
-  public static long fingerprint(Cluster founding) {
-    WireWriter out = ClusterCodec.write(new WireWriter(), founding, founding.settings().binding());
+  /** Differs between any two clusters, even if only their ids do. */
+  public static long fingerprint(String clusterId, Cluster founding) {
+    WireWriter out =
+        ClusterCodec.write(
+            new WireWriter().string(clusterId), founding, founding.settings().binding());
     return KeyHash.hash(out.array(), 0, out.size());
   }
 }

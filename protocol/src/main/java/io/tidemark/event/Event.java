@@ -27,6 +27,16 @@ public record Event(
   /** Amounts are below this in size. */
   public static final long AMOUNT_LIMIT = 100_000_000_000L;
 
+  /** Whether it can be an id, a key or a device. */
+  public static boolean isName(String name) {
+    for (int i = 0; i < name.length(); i++) {
+      if (name.charAt(i) < ' ' || name.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return !name.isEmpty() && name.length() <= MAX_NAME_LENGTH;
+  }
+
   public static Event authorization(String id, String key, long cents) {
     return new Event(id, key, Kind.AUTHORIZATION, cents, null, null, null);
   }

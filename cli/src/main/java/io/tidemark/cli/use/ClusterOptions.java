@@ -49,7 +49,7 @@ final class ClusterOptions {
     if (dir != null) {
       LocalCluster local = LocalCluster.open(dir);
       return new ClusterAccess(
-          local.addresses(),
+          local.addresses().stream().map(this::normal).toList(),
           token != null ? token : local.token(),
           tls != null ? tls : local.sslContext());
     }
@@ -93,9 +93,14 @@ final class ClusterOptions {
   }
 
   private String normal(String url) {
-    String whole = (url.contains("://") ? url : "http://" + url).replaceFirst("/$", "");
+    String usual = authority == null ? "http://" : "https://";
+    String whole = (url.contains("://") ? url : usual + url).replaceFirst("/$", "");
     if (!whole.matches("https?://[\\w.:\\[\\]-]+")) {
       throw misspelt("'" + url + "' is not a node's address. Write it as http://HOST:PORT.");
+    }
+    if (authority != null && !whole.startsWith("https://")) {
+      throw misspelt(
+          "--ca asks for TLS, but '" + url + "' has none. Write it as https://HOST:PORT.");
     }
     return whole;
   }

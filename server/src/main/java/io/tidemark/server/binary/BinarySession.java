@@ -166,7 +166,8 @@ final class BinarySession extends ByteToMessageDecoder {
       return;
     }
     calls = new BinaryCalls(node, client, caller, scheduler);
-    long cluster = ClusterDirectory.fingerprint(node.host().layout().founding());
+    long cluster =
+        ClusterDirectory.fingerprint(node.host().clusterId(), node.host().layout().founding());
     var welcome =
         new Welcome(
             node.host().self(),
