@@ -17,6 +17,7 @@ import io.tidemark.cli.use.StatusCommand;
 import io.tidemark.cli.use.TailCommand;
 import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -67,11 +68,25 @@ public final class Main {
   }
 
   /** Parses and fails as every command does. */
+  @SuppressWarnings("DefaultCharset") // Only this constructor passes on checkError, in Java 17.
   public static CommandLine commandLine(Object root) {
     return new CommandLine(root)
+        // Unlike picocli's own writer, this one tells of the errors that System.out swallows.
+        .setOut(new PrintWriter(System.out, true))
+        .setExecutionStrategy(Main::runAndCheckOutput)
         .setUsageHelpWidth(100)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command));
+  }
+
+  private static int runAndCheckOutput(CommandLine.ParseResult parsed) {
+    int exit = new CommandLine.RunLast().execute(parsed);
+    CommandLine command = parsed.commandSpec().commandLine();
+    if (command.getOut().checkError()) {
+      command.getErr().println("The output could not be written, and is not complete.");
+      return 1;
+    }
+    return exit;
   }
 
   /** The user's mistakes get their message alone. Ours get a stack trace. */

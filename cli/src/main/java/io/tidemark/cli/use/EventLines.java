@@ -1,17 +1,15 @@
 package io.tidemark.cli.use;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.dataformat.csv.CsvMapper;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.server.http.ingest.EventFields;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -61,26 +59,30 @@ final class EventLines {
     }
   }
 
-  private void readCsv(BufferedReader in, long number) throws IOException {
-    MappingIterator<String[]> rows =
-        new CsvMapper()
-            .readerFor(String[].class)
-            .with(CsvParser.Feature.WRAP_AS_ARRAY)
-            .readValues(in);
-    List<String> header = Arrays.stream(rows.nextValue()).map(String::strip).toList();
+  private void readCsv(BufferedReader in, long skipped) throws IOException {
+    CsvRows rows = new CsvRows(in, skipped);
+    List<String> header = requireNonNull(rows.next()).cells().stream().map(String::strip).toList();
     if (!header.containsAll(List.of("id", "key", "kind"))) {
       throw new IllegalArgumentException(
           "The input is neither JSON objects, one to a line, nor CSV whose first line names the"
               + " columns id, key and kind. Nothing was sent.");
     }
     refuseUnknownColumns(header);
-    for (number += 2; rows.hasNextValue(); number++) {
-      String[] cells = rows.nextValue();
-      if (cells.length > header.size()) {
-        String fault = "The row has %s cells, and the header only %s. Quote cells with commas.";
-        taker.accept(new Line(number, null, null, fault.formatted(cells.length, header.size())));
-      } else if (!String.join("", cells).isBlank()) {
-        taker.accept(judge(number, toJson(header, cells).traverse()));
+    for (CsvRows.Row row; (row = rows.next()) != null; ) {
+      List<String> cells = row.cells();
+      if (row.fault() != null) {
+        taker.accept(new Line(row.line(), null, null, row.fault()));
+      } else if (cells.size() <= header.size() && String.join("", cells).isBlank()) {
+        continue;
+      } else if (cells.size() != header.size()) {
+        String fault =
+            cells.size() > header.size()
+                ? "The row has %s cells, and the header only %s. Quote cells with commas."
+                : "The row has only %s cells, and the header %s. Was it cut off? Give every cell, even if empty.";
+        taker.accept(
+            new Line(row.line(), null, null, fault.formatted(cells.size(), header.size())));
+      } else {
+        taker.accept(judge(row.line(), toJson(header, cells).traverse()));
       }
     }
   }
@@ -101,13 +103,13 @@ final class EventLines {
     }
   }
 
-  private static ObjectNode toJson(List<String> header, String[] cells) {
+  private static ObjectNode toJson(List<String> header, List<String> cells) {
     ObjectNode json = NodeHttp.JSON.createObjectNode();
-    for (int i = 0; i < cells.length; i++) {
-      if (NUMBERS.contains(header.get(i)) && cells[i].strip().matches("-?\\d{1,18}")) {
-        json.put(header.get(i), Long.parseLong(cells[i].strip()));
-      } else if (!cells[i].isEmpty()) {
-        json.put(header.get(i), cells[i]);
+    for (int i = 0; i < cells.size(); i++) {
+      if (NUMBERS.contains(header.get(i)) && cells.get(i).strip().matches("-?\\d{1,18}")) {
+        json.put(header.get(i), Long.parseLong(cells.get(i).strip()));
+      } else if (!cells.get(i).isEmpty()) {
+        json.put(header.get(i), cells.get(i));
       }
     }
     return json;

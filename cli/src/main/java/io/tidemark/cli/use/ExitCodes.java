@@ -7,7 +7,8 @@ final class ExitCodes {
   /** The cluster answered, but with no: not saved, not final, not ready or not found. */
   static final int NO = 3;
 
-  static final String USUAL = "1 if the cluster can't be reached; 2 for a bad option.";
+  static final String USUAL =
+      "1 if the cluster can't be reached or the output can't be written; 2 for a bad option.";
 
   private ExitCodes() {}
 }

@@ -2,7 +2,6 @@ package io.tidemark.cli.use;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.event.Receipt;
@@ -80,9 +79,6 @@ public final class SendCommand implements Callable<Integer> {
       return allSaved ? ExitCodes.OK : ExitCodes.NO;
     } catch (TidemarkException e) {
       throw new SetupException(String.valueOf(e.getMessage()), e);
-    } catch (JsonProcessingException e) {
-      throw new SetupException(
-          "The CSV is broken, and the rest was not sent: " + e.getMessage(), e);
     } finally {
       reporter.shutdown();
     }

@@ -9,6 +9,8 @@ import io.tidemark.server.http.SavedEventsFixture;
 import io.tidemark.server.http.SharedClusters;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -149,6 +151,39 @@ class CommandsTest {
     assertThat(runAlone("status", url, "--token=" + secure.token()).exit()).isEqualTo(1);
     assertThat(runAlone("status", url, authority, "--token=" + secure.token()).exit()).isZero();
     assertThat(runAlone("status", "--dir=" + secure.dir()).exit()).isZero();
+  }
+
+  @Test
+  void anAuthorityMeansTls() {
+    var secure = SharedClusters.secure();
+    String bare = secure.address(0).replace("https://", "");
+    String authority = "--ca=" + secure.file().security().authority();
+    String token = "--token=" + secure.token();
+
+    assertThat(runAlone("status", "--url=" + bare, authority, token).exit()).isZero();
+    assertThat(runAlone("status", "--url=http://" + bare, authority, token))
+        .matches(run -> run.exit() == 2 && run.err().contains("https://"));
+    assertThat(run("status", authority, token).exit()).isEqualTo(2);
+  }
+
+  @Test
+  void aCommandWhoseOutputIsLostEndsAndFails() throws IOException {
+    String dir = "--dir=" + SharedClusters.plain().dir();
+    String from = "--from=" + SavedEventsFixture.window();
+    OutputStream closed = OutputStream.nullOutputStream();
+    closed.close();
+    PrintStream real = System.out;
+    try {
+      for (String[] arguments : new String[][] {{"get", dir, window}, {"tail", dir, from}}) {
+        System.setOut(new PrintStream(closed));
+        var err = new StringWriter();
+
+        assertThat(Main.commandLine().setErr(new PrintWriter(err)).execute(arguments)).isOne();
+        assertThat(err.toString()).contains("output could not be written");
+      }
+    } finally {
+      System.setOut(real);
+    }
   }
 
   private static Run run(String... arguments) {

@@ -1,0 +1,11 @@
+# The commands never noticed that their output was lost
+
+**How it showed.** `tail | head -1` never ended, and `tail --count 3 > /dev/full` exited with 0.
+
+**Cause.** picocli's writer hides the errors that `System.out` swallows, so `checkError()` was never true.
+
+**Fix.** The commands get a writer that passes them on. Every command whose output failed says so, and exits with 1.
+
+**Test.** `CommandsTest.aCommandWhoseOutputIsLostEndsAndFails`.
+
+**Cost.** Nothing.
