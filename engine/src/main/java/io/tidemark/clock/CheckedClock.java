@@ -7,7 +7,6 @@ import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +45,7 @@ public final class CheckedClock implements Clock {
 
   private final ClockJumpGuard guard;
   private final Map<Integer, Sample> samples = new TreeMap<>();
+  private final SecondOpinion secondOpinion = new SecondOpinion();
   private ClockVoters voters;
   private Set<Integer> gone = Set.of();
   private long firstMajorityAtMicros = Micros.NEVER;
@@ -86,6 +86,11 @@ public final class CheckedClock implements Clock {
   /** Takes what a peer reported at some time since {@code askedAtMicros}. */
   public void sample(int peer, ClockReport report, long askedAtMicros) {
     long now = host.loop().nowMicros();
+    if (peer != host.self()) {
+      Stamp reading = isUsable(report.reading()) ? report.reading() : null;
+      var usable = new ClockReport(reading, report.believed(), report.steady());
+      secondOpinion.take(peer, usable, askedAtMicros, now, host.clock().read());
+    }
     if (peer != host.self() && now - askedAtMicros <= SLOWEST_ANSWER_MICROS) {
       Function<Stamp, OffsetBounds> bounds =
           time -> time == null ? null : OffsetBounds.of(time, askedAtMicros, now);
@@ -144,9 +149,11 @@ public final class CheckedClock implements Clock {
     if (agreed == null || guard.jumpMicros() != 0) {
       return false;
     }
-    return (voters().count() == 1 && voters().of(host.self()) != ClockVoters.NONE)
-        ? guard.isNear(own)
-        : agreed.carriedTo(own.takenAtMicros()).meets(own);
+    return votesAlone() ? guard.isNear(own) : agreed.carriedTo(own.takenAtMicros()).meets(own);
+  }
+
+  private boolean votesAlone() {
+    return voters().count() == 1 && voters().of(host.self()) != ClockVoters.NONE;
   }
 
   @Override
@@ -227,10 +234,22 @@ public final class CheckedClock implements Clock {
   public long passedMicros() {
     Stamp own = trusted();
     if (own != null) {
-      return own.earliest();
+      return confirmed(own.earliest());
     }
     long now = host.loop().nowMicros();
-    return agreed == null ? Micros.BEGINNING : now + agreed.carriedTo(now).lowMicros();
+    return agreed == null ? Micros.BEGINNING : vouchedFor(now + agreed.carriedTo(now).lowMicros());
+  }
+
+  @Override
+  public long confirmed(long passedMicros) {
+    return isChecked() ? passedMicros : vouchedFor(passedMicros);
+  }
+
+  private long vouchedFor(long passedMicros) {
+    return votesAlone()
+        ? passedMicros
+        : Math.min(
+            passedMicros, secondOpinion.latestMicros(host.loop().nowMicros(), host.clock().read()));
   }
 
   /** The middle of what most clocks agree on. Only for display: it promises nothing. */
@@ -262,7 +281,8 @@ public final class CheckedClock implements Clock {
     long now = clocks.takenAtMicros();
     firstMajorityAtMicros = Math.min(firstMajorityAtMicros, now);
     List<OffsetBounds> steadyTimes = List.copyOf(ofPeers(Sample::steady, now).values());
-    if (guard.judge(clocks, steadyTimes, hasHeardEnough(now))) {
+    boolean waitedEnough = now - firstMajorityAtMicros >= STARTING_WAIT_MICROS;
+    if (guard.judge(clocks, steadyTimes, hasHeardAll(), waitedEnough)) {
       agreed = clocks;
     } else if (guard.isStarted()) {
       keepUpWithPeers(now);
@@ -286,14 +306,14 @@ public final class CheckedClock implements Clock {
   }
 
   /** A starting node gives every voting group some time to say that it runs, and knows better. */
-  private boolean hasHeardEnough(long nowMicros) {
+  private boolean hasHeardAll() {
     long heard =
         Stream.concat(Stream.of(host.self()), samples.keySet().stream())
             .map(voters()::of)
             .filter(group -> group != ClockVoters.NONE)
             .distinct()
             .count();
-    return heard == voters().count() || nowMicros - firstMajorityAtMicros >= STARTING_WAIT_MICROS;
+    return heard == voters().count();
   }
 
   /**
@@ -306,7 +326,10 @@ public final class CheckedClock implements Clock {
     if (most != null && (agreed == null || !agreed.carriedTo(nowMicros).meets(most))) {
       agreed = most;
     } else if (agreed == null) {
-      agreed = Collections.min(beliefs.values(), Comparator.comparingLong(OffsetBounds::lowMicros));
+      // Two peers have overruled the clocks. The second latest is not one wrong node's own idea.
+      List<OffsetBounds> inOrder = new ArrayList<>(beliefs.values());
+      inOrder.sort(Comparator.comparingLong(OffsetBounds::lowMicros));
+      agreed = inOrder.get(inOrder.size() - 2);
     }
   }
 

@@ -30,4 +30,12 @@ public interface Clock {
    * is trusted, else what most peers' clocks say, else {@link Micros#BEGINNING}. It may step back.
    */
   long passedMicros();
+
+  /**
+   * Cuts the {@code earliest} of a trusted reading to what a second node vouches for, if most
+   * clocks have not agreed lately. A frontier never rests on one node's clocks alone.
+   */
+  default long confirmed(long passedMicros) {
+    return passedMicros;
+  }
 }

@@ -5,6 +5,7 @@ import io.tidemark.time.Stamp;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.OptionalLong;
 
 /**
  * Decides whether to believe the time that most clocks agree on.
@@ -16,6 +17,9 @@ import java.util.Comparator;
  * <p>They are also believed if they are within that limit of any peer's steady time, which this
  * node then takes over. That one rule serves a node that starts, a machine whose monotonic clock
  * stood still in a pause, and the spread of an operator's {@link #accept} from one node to all.
+ *
+ * <p>Any one node's monotonic clock may be wrong, so it takes two running peers to keep a starting
+ * node from believing the clocks.
  */
 final class ClockJumpGuard {
   /** A shorter horizon could not be told from the error of a sample. */
@@ -69,30 +73,30 @@ final class ClockJumpGuard {
    * Returns whether to believe what most clocks say now.
    *
    * @param peers the steady times of the peers that have one
-   * @param heardEnough whether a node that is starting has waited long enough for running peers
+   * @param heardAll whether every voting group has answered
+   * @param waitedEnough whether a node that is starting has waited long enough for running peers
    */
-  boolean judge(OffsetBounds clocks, Collection<OffsetBounds> peers, boolean heardEnough) {
+  boolean judge(
+      OffsetBounds clocks, Collection<OffsetBounds> peers, boolean heardAll, boolean waitedEnough) {
     if (isNear(clocks)) {
       long step = slackMicros(clocks.takenAtMicros());
       return believe(
           clocks, offset + Math.max(-step, Math.min(step, clocks.middleMicros() - offset)));
     }
-    for (OffsetBounds peer : peers) {
-      // A running node takes the less favourable edge, or two nodes could inch each other along.
-      long theirs =
-          started
-              ? peer.edgeFarthestFrom(clocks.middleMicros())
-              : peer.nearestTo(clocks.middleMicros());
-      if (clocks.distanceTo(theirs) <= limitMicros) {
-        return believe(clocks, theirs);
-      }
+    OptionalLong theirs = nearestSteadyTime(clocks, peers);
+    // A lone peer may be the one that is wrong, so its word leaves half the limit for real jumps.
+    long reachMicros = started || peers.size() > 1 ? limitMicros : limitMicros / 2;
+    if (theirs.isPresent() && clocks.distanceTo(theirs.getAsLong()) <= reachMicros) {
+      return believe(clocks, theirs.getAsLong());
     }
     if (!started) {
-      if (!heardEnough) {
-        return false;
+      if (peers.size() <= 1) {
+        // With one peer against the clocks, it gives a second all the time that there is.
+        return (waitedEnough || (heardAll && peers.isEmpty()))
+            && believe(clocks, clocks.middleMicros());
       }
-      if (peers.isEmpty()) {
-        return believe(clocks, clocks.middleMicros());
+      if (!heardAll && !waitedEnough) {
+        return false;
       }
       OffsetBounds surest =
           Collections.min(peers, Comparator.comparingLong(OffsetBounds::widthMicros));
@@ -102,6 +106,14 @@ final class ClockJumpGuard {
     jumpMicros = clocks.middleMicros() - offset;
     largestJumpMicros = Math.max(largestJumpMicros, Math.abs(jumpMicros));
     return false;
+  }
+
+  /** A running node takes the less favourable edge, or two nodes could inch each other along. */
+  private OptionalLong nearestSteadyTime(OffsetBounds clocks, Collection<OffsetBounds> peers) {
+    long middle = clocks.middleMicros();
+    return peers.stream()
+        .mapToLong(peer -> started ? peer.edgeFarthestFrom(middle) : peer.nearestTo(middle))
+        .reduce((one, other) -> clocks.distanceTo(other) < clocks.distanceTo(one) ? other : one);
   }
 
   /** Takes the operator's word that these clocks are right. */

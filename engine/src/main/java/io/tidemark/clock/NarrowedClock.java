@@ -110,7 +110,12 @@ public final class NarrowedClock implements Clock {
   @Override
   public long passedMicros() {
     Stamp now = trusted();
-    return now == null ? checked.passedMicros() : now.earliest();
+    return now == null ? checked.passedMicros() : confirmed(now.earliest());
+  }
+
+  @Override
+  public long confirmed(long passedMicros) {
+    return checked.confirmed(passedMicros);
   }
 
   /** A message is either a question or an answer. An answer repeats when its question was asked. */

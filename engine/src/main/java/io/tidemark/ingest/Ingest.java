@@ -288,8 +288,9 @@ public final class Ingest {
       return Micros.NEVER;
     }
     Clock.Reading now = clock.read();
-    long passed = now != null ? now.narrowed().earliest() : clock.passedMicros();
-    if (now != null && (furthest == null || passed > furthest.narrowed().earliest())) {
+    long passed = now != null ? clock.confirmed(now.narrowed().earliest()) : clock.passedMicros();
+    if (now != null
+        && (furthest == null || now.narrowed().earliest() > furthest.narrowed().earliest())) {
       furthest = now;
     }
     return Math.min(passed - host.layout().settings().graceMicros(), holds.limitMicros(passed));

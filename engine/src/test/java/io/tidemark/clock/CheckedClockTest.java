@@ -163,6 +163,77 @@ class CheckedClockTest {
     assertAllFollowMonotonicTime();
   }
 
+  /** Its monotonic clock alone is wrong, or both of its clocks are. */
+  @ParameterizedTest
+  @CsvSource({"60, false", "-3600, false", "60, true", "-3600, true"})
+  void oneNodeThatRanDoesNotOutvoteTheClocksOfThoseThatStart(long seconds, boolean wallToo) {
+    resize(6);
+    boot();
+    world.runFor(2 * SECOND);
+    IntStream.range(1, 6).forEach(node -> world.machine(node).crash());
+    spoilMonotonicClock(0, seconds * SECOND);
+    world.machine(0).clock().jump(wallToo ? seconds * SECOND : 0);
+
+    IntStream.range(1, 6).forEach(node -> world.machine(node).start());
+    assertNoTimePassesEarly(6, 10 * SECOND);
+
+    assertThat(Arrays.copyOfRange(clocks, wallToo ? 1 : 0, 6))
+        .allMatch(clock -> clock.trusted() != null);
+    assertThat(clocks).allMatch(clock -> clock.passedMicros() > world.nowMicros() - SECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void withoutAMajorityOneNodesFastClocksStillPassNoTimeEarly(boolean wallToo) {
+    resize(6);
+    boot();
+    world.runFor(2 * SECOND);
+    IntStream.range(3, 6).forEach(node -> world.machine(node).crash());
+    world.runFor(12 * SECOND);
+    world.machine(0).monotonic().slew(83_333, HOUR);
+    world.machine(0).clock().drift(wallToo ? 83_333 : 0);
+
+    world.runFor(120 * SECOND);
+
+    assertThat(Arrays.copyOf(clocks, 3))
+        .allMatch(clock -> Math.abs(clock.passedMicros() - world.nowMicros()) < SECOND);
+  }
+
+  @Test
+  void oneNodesSteadyTimeDoesNotUseUpTheOthersAllowanceForJumps() {
+    resize(6);
+    boot();
+    world.runFor(2 * SECOND);
+    IntStream.range(1, 6).forEach(node -> world.machine(node).crash());
+    spoilMonotonicClock(0, 29 * SECOND);
+    IntStream.range(1, 6).forEach(node -> world.machine(node).start());
+    world.runFor(10 * SECOND);
+
+    world.machines().forEach(machine -> machine.clock().jump(-5 * SECOND));
+    world.runFor(10 * SECOND);
+
+    assertAllAreTrusted();
+  }
+
+  private void spoilMonotonicClock(int node, long errorMicros) {
+    if (errorMicros > 0) {
+      world.machine(node).monotonic().slew(83_333, errorMicros);
+      world.runFor(12 * errorMicros);
+    } else {
+      world.machine(node).suspend();
+      world.skip(-errorMicros);
+      world.machine(node).resume();
+    }
+  }
+
+  private void assertNoTimePassesEarly(int nodes, long forMicros) {
+    for (long step = 0; step < forMicros; step += 10 * MILLI) {
+      world.runFor(10 * MILLI);
+      assertThat(Arrays.copyOf(clocks, nodes))
+          .allMatch(clock -> clock.passedMicros() < world.nowMicros() + SECOND);
+    }
+  }
+
   @Test
   void yearsOfHonestDriftAreNoJump() {
     world.machines().forEach(machine -> machine.monotonic().setRate(100));

@@ -1,0 +1,53 @@
+package io.tidemark.clock;
+
+import io.tidemark.host.Timing;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest time that any peer vouches for. Between two agreements of most clocks a node carries
+ * the time forward by itself, and this keeps a fault of its own clocks from moving frontiers.
+ */
+final class SecondOpinion {
+  /** A peer's time was at most {@code latestMicros} when this node's clocks read so. */
+  private record Answer(long latestMicros, long atMicros, @Nullable Stamp wall) {}
+
+  private final Map<Integer, Answer> byPeer = new HashMap<>();
+
+  /** Takes an answer, however slow. A peer vouches with whichever of its clocks is further on. */
+  void take(int peer, ClockReport report, long askedAtMicros, long nowMicros, @Nullable Stamp own) {
+    long latest = Math.max(latestOf(report.reading()), latestOf(report.believed()));
+    byPeer.values().removeIf(old -> isExpired(old, nowMicros) && latest != Micros.BEGINNING);
+    if (latest != Micros.BEGINNING) {
+      long journeyMicros = Math.min(nowMicros - askedAtMicros, Timing.ROUND_TRIP_MICROS);
+      byPeer.put(peer, new Answer(latest + journeyMicros, nowMicros, own));
+    }
+  }
+
+  /**
+   * An answer is carried forward by the slower of this node's two clocks, and only until it has
+   * expired. {@link Micros#BEGINNING} if there has been none.
+   */
+  long latestMicros(long nowMicros, @Nullable Stamp own) {
+    long latest = Micros.BEGINNING;
+    for (Answer answer : byPeer.values()) {
+      long elapsed = isExpired(answer, nowMicros) ? 0 : nowMicros - answer.atMicros();
+      if (own != null && answer.wall() != null) {
+        elapsed = Math.min(elapsed, Math.max(0, own.latest() - answer.wall().earliest()));
+      }
+      latest = Math.max(latest, answer.latestMicros() + elapsed);
+    }
+    return latest;
+  }
+
+  private static boolean isExpired(Answer answer, long nowMicros) {
+    return nowMicros - answer.atMicros() > Timing.EXPIRY_MICROS;
+  }
+
+  private static long latestOf(@Nullable Stamp time) {
+    return time == null ? Micros.BEGINNING : time.latest();
+  }
+}
