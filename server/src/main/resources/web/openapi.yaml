@@ -69,7 +69,10 @@ paths:
       summary: A result for each key that touches the window. 503 rather than a part of them.
       description: >-
         If every line's totals are final, no key is missing. No lines at all mean that the window
-        was idle, or that it is not yet due to be final.
+        was idle, or that it is not yet due to be final. The headers `Tidemark-Totals-Status` and
+        `Tidemark-Pairs-Status` tell which: each is `final` if that holds for the whole listing, and
+        else `provisional`. The body comes in chunks, or over HTTP/1.0 with a `Content-Length`, so
+        one that breaks off shows it.
       parameters:
         - $ref: "#/components/parameters/window"
         - $ref: "#/components/parameters/wait"

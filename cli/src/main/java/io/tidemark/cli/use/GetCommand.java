@@ -60,15 +60,25 @@ public final class GetCommand implements Callable<Integer> {
   private boolean showResults(NodeHttp node) throws IOException {
     String path = window.path(node) + (key == null ? "" : "/keys/" + NodeHttp.encode(key));
     var table = new ResultTable(options.out(), options.json);
+    boolean isFinal;
     try (var lines = node.open(path + "?" + window.waitParameter(), window.waitMicros, Map.of())) {
       for (String line; (line = lines.readLine()) != null; ) {
         table.add(line);
       }
+      isFinal =
+          table.rows() > 0
+              ? table.allFinal()
+              : "final".equals(lines.header("Tidemark-Pairs-Status"));
     }
     if (table.rows() == 0) {
-      options.err().println("No event touches that window.");
+      options
+          .err()
+          .println(
+              isFinal
+                  ? "No event touches that window."
+                  : "No event touches that window so far. That is provisional.");
     }
-    return table.allFinal();
+    return isFinal;
   }
 
   private boolean showEvent(NodeHttp node, String event) throws IOException {

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.server.runtime.SetupException;
 import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
@@ -13,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
 
 /** Reads over HTTP from whichever node answers, and stays with that one. */
 final class NodeHttp {
@@ -23,6 +26,40 @@ final class NodeHttp {
     Refused(int status, String detail) {
       super(detail);
       this.status = status;
+    }
+  }
+
+  /** An answer's body, with its headers. */
+  static final class Body extends BufferedReader {
+    private final HttpURLConnection request;
+
+    private Body(HttpURLConnection request) throws IOException {
+      super(new InputStreamReader(new WholeStream(request), StandardCharsets.UTF_8));
+      this.request = request;
+    }
+
+    @Nullable String header(String name) {
+      return request.getHeaderField(name);
+    }
+  }
+
+  /** Fails if the body ends before its declared length, which the JDK takes for its end. */
+  private static final class WholeStream extends FilterInputStream {
+    private long missingBytes;
+
+    WholeStream(HttpURLConnection request) throws IOException {
+      super(request.getInputStream());
+      missingBytes = request.getContentLengthLong();
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      int read = super.read(into, offset, length);
+      if (read < 0 && missingBytes > 0) {
+        throw new EOFException("The node's answer broke off. Ask again.");
+      }
+      missingBytes -= Math.max(0, read);
+      return read;
     }
   }
 
@@ -60,12 +97,11 @@ final class NodeHttp {
     }
   }
 
-  BufferedReader open(String path, long waitMicros, Map<String, String> headers) {
+  Body open(String path, long waitMicros, Map<String, String> headers) {
     return open("GET", path, waitMicros, headers);
   }
 
-  private BufferedReader open(
-      String method, String path, long waitMicros, Map<String, String> headers) {
+  private Body open(String method, String path, long waitMicros, Map<String, String> headers) {
     String first = null;
     for (int tried = 0; tried < access.urls().size(); tried++, moveOn()) {
       String url = access.urls().get(current);
@@ -104,11 +140,10 @@ final class NodeHttp {
     return request;
   }
 
-  private static BufferedReader read(HttpURLConnection request) throws IOException {
+  private static Body read(HttpURLConnection request) throws IOException {
     int status = request.getResponseCode();
     if (status == HttpURLConnection.HTTP_OK) {
-      return new BufferedReader(
-          new InputStreamReader(request.getInputStream(), StandardCharsets.UTF_8));
+      return new Body(request);
     }
     if (!"application/problem+json".equals(request.getContentType())) {
       throw new IOException("It answered " + status + ", and not as a Tidemark node would.");

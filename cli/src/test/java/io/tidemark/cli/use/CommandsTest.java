@@ -1,5 +1,6 @@
 package io.tidemark.cli.use;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.Main;
@@ -8,13 +9,20 @@ import io.tidemark.server.http.OnCluster;
 import io.tidemark.server.http.SavedEventsFixture;
 import io.tidemark.server.http.SharedClusters;
 import io.tidemark.time.Micros;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,6 +95,51 @@ class CommandsTest {
     assertThat(run("get", "--window=2200-01-01T00:00:00Z", "--wait=0", "m42").exit()).isEqualTo(3);
     assertThat(run("get", "m42", "--event=none", "--wait=0").exit()).isEqualTo(3);
     assertThat(run("get", "--window=noon").exit()).isEqualTo(2);
+  }
+
+  @Test
+  void getCallsAWindowWithoutKeysFinalOnlyIfItIs() {
+    Run open = run("get", "--window=2200-01-01T00:00:00Z", "--wait=0");
+
+    assertThat(open.exit()).isEqualTo(3);
+    assertThat(open.err()).contains("provisional");
+    assertThat(run("get", window, "--wait=100s").exit()).isZero();
+  }
+
+  @Test
+  void getFailsIfAListingEndsBeforeItsLength() throws Exception {
+    try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var served =
+          CompletableFuture.runAsync(
+              () -> breakOffAListing(proxy), task -> new Thread(task).start());
+      String url = "--url=http://127.0.0.1:" + proxy.getLocalPort();
+
+      Run get = runAlone("get", url, window, "--json");
+
+      assertThat(get.exit()).isEqualTo(1);
+      assertThat(get.err()).contains("broke off");
+      served.get();
+    }
+  }
+
+  /** Passes other calls on to a node. */
+  private static void breakOffAListing(ServerSocket proxy) {
+    for (boolean listing = false; !listing; ) {
+      try (Socket socket = proxy.accept()) {
+        var request = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+        String path =
+            request.lines().takeWhile(line -> !line.isEmpty()).toList().get(0).split(" ")[1];
+        listing = path.startsWith("/v1/windows/");
+        String body = listing ? "" : SharedClusters.node(0).get(path).body();
+        String head =
+            "HTTP/1.0 200 OK\r\nTidemark-Pairs-Status: final\r\nContent-Length: %d\r\n\r\n";
+        socket
+            .getOutputStream()
+            .write((head.formatted(listing ? 100 : body.length()) + body).getBytes(UTF_8));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   @Test

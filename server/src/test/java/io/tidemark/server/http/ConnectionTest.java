@@ -40,6 +40,17 @@ class ConnectionTest {
   }
 
   @Test
+  void overHttp10AWindowsListingHasALengthSoThatAPartOfItShows() throws IOException {
+    String reply =
+        node.raw(
+            "GET /v1/windows/%d?wait=100s HTTP/1.0\r\n\r\n".formatted(SavedEventsFixture.window()));
+
+    String body = reply.substring(reply.indexOf("\r\n\r\n") + 4);
+    assertThat(body.lines()).hasSizeGreaterThanOrEqualTo(SavedEventsFixture.KEYS.size());
+    assertThat(reply).containsIgnoringCase("Content-Length: " + body.length() + "\r\n");
+  }
+
+  @Test
   void aClientThatAsksFirstIsToldToGoOn() throws IOException {
     try (Socket socket = node.connect()) {
       BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream()));

@@ -2,6 +2,7 @@ package io.tidemark.server.http.call;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,14 @@ public record HttpReply(
   public interface Chunks {
     /** The next piece, or null at the end. Called again only once that has been sent. */
     CompletableFuture<byte[]> next();
+
+    /**
+     * The same body from its start, by which its length can be found before it is sent. Empty for a
+     * body that has no end.
+     */
+    default Optional<Chunks> again() {
+      return Optional.empty();
+    }
   }
 
   public static HttpReply of(int status, @Nullable String type, byte[] body) {
@@ -32,6 +41,10 @@ public record HttpReply(
 
   public static HttpReply stream(String type, Chunks chunks) {
     return new HttpReply(200, type, Map.of(), new byte[0], chunks);
+  }
+
+  public HttpReply withHeaders(Map<String, String> others) {
+    return new HttpReply(status, type, others, body, chunks);
   }
 
   public CompletableFuture<HttpReply> now() {

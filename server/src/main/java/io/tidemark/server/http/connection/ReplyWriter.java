@@ -1,5 +1,7 @@
 package io.tidemark.server.http.connection;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,6 +23,7 @@ import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.limits.ClientDeadline;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -84,6 +87,15 @@ final class ReplyWriter {
     if (ended) {
       return;
     }
+    boolean chunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
+    Optional<HttpReply.Chunks> rehearsal =
+        chunked
+            ? Optional.empty()
+            : Optional.ofNullable(reply.chunks()).flatMap(HttpReply.Chunks::again);
+    if (rehearsal.isPresent()) {
+      measure(reply, rehearsal.get(), 0);
+      return;
+    }
     begun = true;
     if (reply.chunks() == null && reply.body().length <= SLICE_BYTES) {
       finishWith(whole(reply, keepAlive));
@@ -96,10 +108,40 @@ final class ReplyWriter {
       sendSlices(reply.body(), 0);
       return;
     }
-    boolean chunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
     keepAlive &= chunked;
     HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     HttpUtil.setTransferEncodingChunked(head, chunked);
+    stream(head, reply);
+  }
+
+  /**
+   * Without chunks, only a length can tell a whole body from one that broke off. So the body is
+   * made twice, and the first time only counted.
+   */
+  private void measure(HttpReply reply, HttpReply.Chunks rehearsal, long bytes) {
+    rehearsal
+        .next()
+        .whenCompleteAsync(
+            (chunk, failure) -> {
+              if (ended || !context.channel().isActive()) {
+                return;
+              }
+              if (failure != null) {
+                write(Problem.of(failure).toReply());
+              } else if (chunk != null) {
+                measure(reply, rehearsal, bytes + chunk.length);
+              } else {
+                begun = true;
+                HttpResponse head =
+                    new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+                HttpUtil.setContentLength(head, bytes);
+                stream(head, reply);
+              }
+            },
+            context.executor());
+  }
+
+  private void stream(HttpResponse head, HttpReply reply) {
     context.writeAndFlush(withHeaders(head, reply, keepAlive));
     if (request.method().equals(HttpMethod.HEAD)) {
       finishWith(LastHttpContent.EMPTY_LAST_CONTENT);
@@ -112,7 +154,7 @@ final class ReplyWriter {
               .executor()
               .scheduleWithFixedDelay(this::comment, 0, COMMENT_SECONDS, TimeUnit.SECONDS);
     }
-    pull(reply.chunks());
+    pull(requireNonNull(reply.chunks()));
   }
 
   /** Closes the connection after this reply. An event stream ends at once, and says why. */

@@ -85,7 +85,8 @@ public final class ReadCalls {
         .thenApply(
             blocks -> {
               call.lease().take(Resource.REPLY_BYTES, ResultChunks.workingBytes(blocks));
-              return HttpReply.stream(NDJSON, new ResultChunks(blocks, ResultJson::writeLine));
+              return HttpReply.stream(NDJSON, new ResultChunks(blocks, ResultJson::writeLine))
+                  .withHeaders(WindowCollector.statusHeaders(blocks));
             });
   }
 

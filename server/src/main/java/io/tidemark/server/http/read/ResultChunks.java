@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Blocks as text, a little at a time. Within a block, results go in the order of their keys. */
@@ -23,12 +24,14 @@ final class ResultChunks implements HttpReply.Chunks {
     void write(JsonGenerator out, Result result, String computedBy) throws IOException;
   }
 
+  private final List<ComputedBlock> all;
   private final Iterator<ComputedBlock> blocks;
   private final Format format;
   private Iterator<Result> results = Collections.emptyIterator();
   private String computedBy = "";
 
   ResultChunks(List<ComputedBlock> blocks, Format format) {
+    this.all = blocks;
     this.blocks = blocks.iterator();
     this.format = format;
   }
@@ -48,6 +51,11 @@ final class ResultChunks implements HttpReply.Chunks {
     return isDone()
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.supplyAsync(() -> Json.write(4096, this::writeSome), JsonExecutor.POOL);
+  }
+
+  @Override
+  public Optional<HttpReply.Chunks> again() {
+    return Optional.of(new ResultChunks(all, format));
   }
 
   private void writeSome(JsonGenerator out) throws IOException {

@@ -5,6 +5,7 @@ import io.tidemark.result.Stage;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,6 +62,19 @@ final class WindowCollector {
     boolean looksWhole =
         listed.isEmpty() ? overdue : listed.stream().noneMatch(WindowCollector::isOpen);
     return looksWhole && parts.stream().anyMatch(WindowCollector::isOpen);
+  }
+
+  /** How much of the whole listing is final, which a listing without lines can't show. */
+  static Map<String, String> statusHeaders(List<ComputedBlock> parts) {
+    boolean totalsAreFinal = parts.stream().noneMatch(WindowCollector::isOpen);
+    boolean pairsAreFinal =
+        totalsAreFinal
+            && parts.stream()
+                .map(ComputedBlock::block)
+                .allMatch(block -> block.stage() == Stage.FINAL || block.bytes().length == 0);
+    return Map.of(
+        "Tidemark-Totals-Status", ResultJson.status(totalsAreFinal),
+        "Tidemark-Pairs-Status", ResultJson.status(pairsAreFinal));
   }
 
   /** Once its totals are final, a partition gains no more keys. */
