@@ -134,7 +134,7 @@ public final class ClientLimits {
   }
 
   /** One host commonly has a whole /64 of IPv6 addresses. */
-  private static Object networkOf(Channel channel) {
+  public static Object networkOf(Channel channel) {
     if (channel.remoteAddress() instanceof InetSocketAddress remote) {
       return remote.getAddress() instanceof Inet6Address six
           ? (Object) ByteBuffer.wrap(six.getAddress()).getLong()

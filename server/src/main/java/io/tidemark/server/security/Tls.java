@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.runtime.SetupException;
 import java.io.File;
@@ -30,8 +31,8 @@ public final class Tls {
   public static final Tls NONE = new Tls(null, null, null);
 
   // Apart, so that a flood on the client port delays no peer.
-  private static final Executor CLIENT_HANDSHAKES = threads("tls-clients");
-  private static final Executor PEER_HANDSHAKES = threads("tls-peers");
+  private static final HandshakeThreads CLIENT_HANDSHAKES = threads("tls-clients");
+  private static final HandshakeThreads PEER_HANDSHAKES = threads("tls-peers");
 
   private final @Nullable SslContext dialing;
   private final @Nullable SslContext accepting;
@@ -128,17 +129,20 @@ public final class Tls {
         && text.getString().equals(node);
   }
 
-  private static void accept(@Nullable SslContext context, Channel channel, Executor handshakes) {
+  private static void accept(
+      @Nullable SslContext context, Channel channel, HandshakeThreads threads) {
     if (context != null) {
+      Executor handshakes = threads.forNetwork(ClientLimits.networkOf(channel));
       channel
           .pipeline()
           .addLast(new OffLoopSslHandler(context.newEngine(channel.alloc()), handshakes));
     }
   }
 
-  private static Executor threads(String name) {
-    return Executors.newFixedThreadPool(
-        Math.max(1, Runtime.getRuntime().availableProcessors() / 8),
-        new DefaultThreadFactory(name, true));
+  private static HandshakeThreads threads(String name) {
+    return new HandshakeThreads(
+        Executors.newFixedThreadPool(
+            Math.max(1, Runtime.getRuntime().availableProcessors() / 8),
+            new DefaultThreadFactory(name, true)));
   }
 }
