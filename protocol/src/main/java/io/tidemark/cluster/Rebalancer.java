@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out the tables after one change, and moves as few copies as it can. Every node runs it on
@@ -16,8 +17,12 @@ import java.util.stream.IntStream;
  */
 final class Rebalancer {
 
-  /** One copy of a partition: {@code owners[partition][place]}. */
-  private record Copy(int partition, int place) {}
+  /** What moving one copy of a partition to a node of some region would do for that partition. */
+  private enum Effect {
+    GAINS_A_REGION,
+    HARMLESS,
+    HARMFUL
+  }
 
   private final LayoutTables before;
   private final List<MemberRecord> members;
@@ -31,6 +36,14 @@ final class Rebalancer {
   private int[] lanesHeld;
   private int[] partitionsOwned;
 
+  /** By node and column, how many of the column's partitions the node owns. */
+  private int[][] ownedInColumn;
+
+  private final int[] columns;
+
+  /** By partition, then by region and place. Each move looks at every copy, so these are kept. */
+  private @Nullable Effect[][] effects;
+
   private Rebalancer(LayoutTables before) {
     this.before = before;
     cluster = before.cluster();
@@ -38,6 +51,7 @@ final class Rebalancer {
     holders = new ArrayList<>(Arrays.asList(before.holders()));
     rows = new ArrayList<>(Arrays.asList(before.rows()));
     owners = before.owners().clone();
+    columns = IntStream.range(0, owners.length).map(before::columnOfPartition).toArray();
     count();
   }
 
@@ -124,7 +138,25 @@ final class Rebalancer {
     lanesHeld = new int[cluster.size()];
     holders.forEach(nodes -> IntStream.of(nodes).forEach(node -> lanesHeld[node]++));
     partitionsOwned = new int[cluster.size()];
-    Arrays.stream(owners).flatMapToInt(IntStream::of).forEach(node -> partitionsOwned[node]++);
+    ownedInColumn = new int[cluster.size()][before.columnStarts().length];
+    effects = new Effect[owners.length][cluster.regions().names().size() * cluster.replicas()];
+    for (int partition = 0; partition < owners.length; partition++) {
+      countOwners(partition, 1);
+    }
+  }
+
+  private void countOwners(int partition, int sign) {
+    for (int node : owners[partition]) {
+      partitionsOwned[node] += sign;
+      ownedInColumn[node][columns[partition]] += sign;
+    }
+  }
+
+  private void setOwners(int partition, int[] nodes) {
+    countOwners(partition, -1);
+    owners[partition] = nodes;
+    countOwners(partition, 1);
+    Arrays.fill(effects[partition], null);
   }
 
   /** Into the shortest row of its region, or a new one if that is long already. */
@@ -234,10 +266,10 @@ final class Rebalancer {
   /** Gives each partition its number of owners, and keeps those that are still active. */
   private void repairOwners() {
     for (int partition = 0; partition < owners.length; partition++) {
-      owners[partition] = IntStream.of(owners[partition]).filter(this::isActive).toArray();
+      setOwners(partition, IntStream.of(owners[partition]).filter(this::isActive).toArray());
       while (owners[partition].length < cluster.replicas()) {
         int[] chosen = owners[partition];
-        int column = before.columnOfPartition(partition);
+        int column = columns[partition];
         int best =
             IntStream.of(active)
                 .boxed()
@@ -248,58 +280,71 @@ final class Rebalancer {
                         .thenComparingLong(node -> farthestReader(with(chosen, node)))
                         .thenComparing(node -> !isFedBy(node, column)))
                 .orElseThrow();
-        owners[partition] = with(chosen, best);
-        partitionsOwned[best]++;
+        setOwners(partition, with(chosen, best));
       }
     }
   }
 
-  /** Moves one copy to a new node from an owner with more, if one can be spared. */
+  /**
+   * Moves one copy to a new node from an owner with more, if one can be spared: the first from the
+   * busiest owner, then from the node's own region, then in a column that already feeds the node.
+   */
   private boolean takePartition(int node) {
-    Optional<Copy> best =
-        IntStream.range(0, owners.length)
-            .boxed()
-            .flatMap(p -> IntStream.range(0, owners[p].length).mapToObj(at -> new Copy(p, at)))
-            .filter(copy -> isWorthMoving(copy, node))
-            .min(
-                Comparator.<Copy>comparingInt(copy -> -partitionsOwned[sourceOf(copy)])
-                    .thenComparing(copy -> cluster.region(sourceOf(copy)) != cluster.region(node))
-                    .thenComparing(
-                        copy -> !isFedBy(node, before.columnOfPartition(copy.partition()))));
-    best.ifPresent(
-        copy -> {
-          partitionsOwned[sourceOf(copy)]--;
-          partitionsOwned[node]++;
-          owners[copy.partition()] = replaced(owners[copy.partition()], copy.place(), node);
-        });
-    return best.isPresent();
+    int region = cluster.region(node);
+    int bestPartition = -1;
+    int bestPlace = -1;
+    int bestMerit = -1;
+    for (int partition = 0; partition < owners.length; partition++) {
+      for (int place = 0; place < owners[partition].length; place++) {
+        int donor = owners[partition][place];
+        int merit =
+            4 * partitionsOwned[donor]
+                + (cluster.region(donor) == region ? 2 : 0)
+                + (isFedBy(node, columns[partition]) ? 1 : 0);
+        if (merit > bestMerit && isWorthMoving(partition, place, node)) {
+          bestPartition = partition;
+          bestPlace = place;
+          bestMerit = merit;
+        }
+      }
+    }
+    if (bestPartition >= 0) {
+      setOwners(bestPartition, replaced(owners[bestPartition], bestPlace, node));
+    }
+    return bestPartition >= 0;
   }
 
   /**
    * A move must bring a partition into one more region, or else even out the load without costing
    * it a region or leaving a reader much further from it.
    */
-  private boolean isWorthMoving(Copy copy, int node) {
-    int[] old = owners[copy.partition()];
+  private boolean isWorthMoving(int partition, int place, int node) {
+    int[] old = owners[partition];
     if (contains(old, node)) {
       return false;
     }
-    int[] next = replaced(old, copy.place(), node);
-    long gained = regionsOf(next) - regionsOf(old);
-    return gained > 0
-        || (gained == 0
-            && partitionsOwned[sourceOf(copy)] > partitionsOwned[node] + 1
-            && farthestReader(next) <= farthestReader(old) * 5 / 4);
+    int at = cluster.region(node) * cluster.replicas() + place;
+    if (effects[partition][at] == null) {
+      effects[partition][at] = effect(old, replaced(old, place, node));
+    }
+    return effects[partition][at] == Effect.GAINS_A_REGION
+        || (effects[partition][at] == Effect.HARMLESS
+            && partitionsOwned[old[place]] > partitionsOwned[node] + 1);
   }
 
-  private int sourceOf(Copy copy) {
-    return owners[copy.partition()][copy.place()];
+  private Effect effect(int[] old, int[] next) {
+    long gained = regionsOf(next) - regionsOf(old);
+    if (gained > 0) {
+      return Effect.GAINS_A_REGION;
+    }
+    return gained == 0 && farthestReader(next) <= farthestReader(old) * 5 / 4
+        ? Effect.HARMLESS
+        : Effect.HARMFUL;
   }
 
   /** Whether the node already has the feeds of a column, so that one more partition adds none. */
   private boolean isFedBy(int node, int column) {
-    return IntStream.range(before.columnStarts()[column], before.columnStarts()[column + 1])
-        .anyMatch(partition -> contains(owners[partition], node));
+    return ownedInColumn[node][column] > 0;
   }
 
   /** The longest round trip from any active node to the nearest of these. */
