@@ -27,10 +27,10 @@ def snapshots(faults, node):
 
 
 def save_copies(faults, what, node, keys, name, **fields):
-    """Saves an event of this name for each key, and returns the last of their windows. Without `sent`, an attempt in doubt is one more repeat."""
-    events = [{"id": name, "key": key, "kind": "authorization", **fields} for key in keys]
-
+    """Saves an event of this name for each key, and returns the last of their windows. Each attempt has a new `sent`, so one in doubt is one more repeat."""
     def attempt():
+        sent = {} if "earliest" in fields else {"sent": now()}
+        events = [{"id": name, "key": key, "kind": "authorization", **sent, **fields} for key in keys]
         receipts = faults.client.post(node, events)
         return all(receipt["status"] == "saved" for receipt in receipts) and max(receipt["window"] for receipt in receipts)
 
@@ -48,7 +48,7 @@ def ask_itself(faults, node, keys, windows, **marks):
 def repeat_after_snapshot(faults):
     """An owner misses some events, first by losing its disk and then in a long pause. It catches up, and they are sent again with another amount.
 
-    The repeat has no `sent` and a later stamp, so an owner that lacks the first copy would count it in a later window.
+    The repeat has a later `sent` and a later stamp, so an owner that lacks the first copy would count it in a later window.
     """
     cluster, (node,) = faults.cluster, faults.one()
     faults.settle()

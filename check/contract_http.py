@@ -16,7 +16,7 @@ ODD_NAMES = ["x", "y" * 64, " ", "a b", "a/b", "a+b", "%2F", "?#&=", '"\\', ".",
 def events(v):
     t = now()
     bad = [v.event(**{field: name}) for field in ("id", "key", "device") for name in BAD_NAMES]
-    bad += [v.event(**{field: None}) for field in ("id", "key", "kind", "amount")]
+    bad += [v.event(**{field: None}) for field in ("id", "key", "kind", "amount", "sent")]
     bad += [v.event(amount=amount) for amount in (10**11, -(10**11), 2**63, -(2**63), 10**30, 1.5, 1.0, 1e20, "1", True, [1])]
     bad += [v.event(kind=kind) for kind in ("refund", "Authorization", "", 1)] + [v.event(kind="signal", amount=5)]
     bad += [v.event(earliest=t), v.event(latest=t), v.event(earliest=t, latest=t - 1), v.event(earliest=str(t), latest=t),
@@ -29,6 +29,7 @@ def events(v):
     for event, receipt, wanted in zip(batch, reply.body, ["malformed", "saved"] * len(bad)):
         yield same(event, outcome(receipt), wanted)
     yield same("a refusal's id", v.send(v.event(id="mine", amount="x"))["id"], "mine")
+    yield same("an event with no time is told what to add", '"sent"' in v.send(v.event(sent=None)).get("detail", ""), True)
     for event in (v.event(amount=10**11 - 1), v.event(amount=1 - 10**11), v.event(amount=0), v.signal(device="d" * 64)):
         yield same(event, set(v.send(event)) >= {"id", "status", "earliest", "latest", "window"}, True)
     for body in (b"", b"{}", b"null", b"5", b'"x"', b"[", b'[{"id":"a"},', b"[] x", b"[][]", b"\xff\xfe\x00", b"[1,]", b"[" * 100_000):

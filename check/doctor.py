@@ -26,7 +26,8 @@ def final(line):
 
 
 def stamped_by_node(line):
-    return saved(line) and "sent" in line["events"][0]
+    """A batch of the load: a probe has one event, or one id."""
+    return saved(line) and "sent" in line["events"][0] and line["events"][0]["id"] != line["events"][-1]["id"]
 
 
 def add(path, amount):

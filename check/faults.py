@@ -87,7 +87,7 @@ class Faults:
     def probe(self, nodes):
         """Sends a new event, with a key of its own, to one of these nodes. Returns its key and receipt."""
         name = f"probe{next(self.probes)}"
-        event = {"id": name, "key": name, "kind": "authorization", "amount": 1}
+        event = {"id": name, "key": name, "kind": "authorization", "amount": 1, "sent": now()}
         return name, self.client.post(self.random.choice(nodes), [event])[0]
 
     def save(self, nodes):

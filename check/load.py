@@ -95,14 +95,14 @@ class Role:
             spawn(self.client, self.client.event, self.any_node(), self.event(sent=now()), never_sent=True)
 
     def misbehave(self):
-        """Bad events among good ones. These have no `sent`, so only a node's own checks guard their stamps."""
+        """Bad events among good ones. Those with stamps have no `sent`, so only a node's own checks guard their stamps."""
         while not self.plan.stop.wait(0.2):
             t, far = now(), self.rules.horizon + 60 * SECOND
-            cases = [("malformed", {"id": "x" * 65}), ("malformed", {"kind": "authorization", "amount": 10**11}),
+            cases = [("malformed", {"id": "x" * 65, "sent": t}), ("malformed", {"kind": "authorization", "amount": 10**11, "sent": t}),
                      ("malformed", {"earliest": t, "latest": t - 1}), ("past-horizon", {"sent": t - far}),
                      ("too-uncertain", {"earliest": t, "latest": t + self.rules.max_uncertainty + 1}),
                      ("past-horizon", {"earliest": t - far, "latest": t - far}), ("in-the-future", {"sent": t + far}),
-                     ("in-the-future", {"earliest": t + far, "latest": t + far}), (None, {}), (None, {})]
+                     ("in-the-future", {"earliest": t + far, "latest": t + far}), ("malformed", {}), (None, {"sent": t}), (None, {"sent": t})]
             self.random.shuffle(cases)
             batch = [self.event(**fields) for _, fields in cases]
             spawn(self.client, self.client.post, self.any_node(), batch, bad=[code for code, _ in cases])

@@ -85,7 +85,7 @@ def stays_out(faults, node, disk, what):
     config, faults.client.urls[node["name"]] = disk
     with faults.cluster.by_hand(node["name"], config) as process:
         def stopped():
-            event = {"id": f"late{next(faults.probes)}", "key": "late", "kind": "authorization", "amount": 1}
+            event = {"id": f"late{next(faults.probes)}", "key": "late", "kind": "authorization", "amount": 1, "sent": web.now()}
             faults.client.post(node["name"], [event], replaced=True)
             return process.poll() is not None
         web.eventually(stopped, PATIENCE)

@@ -9,8 +9,9 @@ from web import SECOND, now
 
 def commands(v):
     cluster, file = v.cluster, v.cluster.folder / "events.ndjson"
-    file.write_text(f"{json.dumps(v.event(id='a'))}\n{json.dumps(v.signal(id='s'))}\n")
+    file.write_text(f"{json.dumps(v.event(id='a', sent=None))}\n{json.dumps(v.signal(id='s', sent=None))}\n")
     yield exits("send", cluster.command("send", file), 0)
+    yield exits("a late repeat with --sent", cluster.command("send", file, "--sent", now() - 2 * v.rules.horizon), 3)
     window = v.get("keys", "k", "events", "a", wait="60s").body["window"]
     wanted = v.result("k", window, wait="60s")
     for arguments in (["get", "k", "--window", window], ["tail", "k", "--from", window, "--count", 1]):

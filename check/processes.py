@@ -27,7 +27,7 @@ def terminate(faults, choose):
 
     def send(node):
         while not done.is_set():
-            event = {"id": f"handover{next(faults.probes)}", "key": "handover", "kind": "authorization", "amount": 1}
+            event = {"id": f"handover{next(faults.probes)}", "key": "handover", "kind": "authorization", "amount": 1, "sent": now()}
             if client.post(node, [event], timeout=PATIENCE, handover=True)[0]["status"] != "saved":
                 time.sleep(0.05)
 
@@ -68,7 +68,7 @@ def replace(faults, far_side):
     config, client.urls[old] = cluster.elsewhere(node, old_disk)
 
     def try_old(window):
-        event = {"id": f"late{next(faults.probes)}", "key": "late", "kind": "authorization", "amount": 1}
+        event = {"id": f"late{next(faults.probes)}", "key": "late", "kind": "authorization", "amount": 1, "sent": now()}
         client.post(old, [event], timeout=PATIENCE, replaced=True)
         client.result(old, "late", window, timeout=PATIENCE)
 

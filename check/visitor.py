@@ -27,8 +27,9 @@ class Visitor:
         self.node, self.turns, self.ids = cluster.names[0], itertools.cycle(cluster.names), itertools.count()
 
     def event(self, key="k", **fields):
-        """An authorization, but for the fields given; None leaves one out."""
-        event = {"id": f"e{next(self.ids)}", "key": key, "kind": "authorization", "amount": 100, **fields}
+        """An authorization, but for the fields given; None leaves one out. It is `sent` now, unless it has its own stamp."""
+        sent = None if {"earliest", "latest"} <= set(fields) else now()
+        event = {"id": f"e{next(self.ids)}", "key": key, "kind": "authorization", "amount": 100, "sent": sent, **fields}
         return {name: value for name, value in event.items() if value is not None}
 
     def signal(self, key="k", **fields):

@@ -4,10 +4,12 @@
 set -eu
 node=${1:?Give the address of a node, such as http://127.0.0.1:7400}
 key=shop-$(date +%s)-$$
+# The time of the first attempt, in microseconds. Keep it for a resend, which then can't count twice.
+sent=$(date +%s000000)
 
 receipts=$(curl --fail-with-body -sS "$node/v1/events" -H 'Content-Type: application/json' -d '[
-  {"id": "a1", "key": "'"$key"'", "kind": "authorization", "amount": 1200},
-  {"id": "s1", "key": "'"$key"'", "kind": "signal"}
+  {"id": "a1", "key": "'"$key"'", "kind": "authorization", "amount": 1200, "sent": '"$sent"'},
+  {"id": "s1", "key": "'"$key"'", "kind": "signal", "sent": '"$sent"'}
 ]')
 echo "$receipts"
 

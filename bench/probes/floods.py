@@ -59,7 +59,8 @@ class Cluster:
         """Saves 30 batches of 20,000 keys each, and returns the first window."""
         windows = []
         for batch in range(30):
-            events = [{"id": f"h{batch}", "key": f"merchant-with-a-long-name-{key}", "kind": "authorization", "amount": key} for key in range(20_000)]
+            sent = time.time_ns() // 1000
+            events = [{"id": f"h{batch}", "key": f"merchant-with-a-long-name-{key}", "kind": "authorization", "amount": key, "sent": sent} for key in range(20_000)]
             windows += [receipt["window"] for receipt in json.loads(self.call("/v1/events", events)[1])[:1] if "window" in receipt]
             time.sleep(0.7)
         return windows[0]
@@ -154,7 +155,7 @@ def suffer(cluster, flood):
     while cluster.files() and time.monotonic() < (ended or started + 60) + 15:
         ended = ended or (None if attack.is_alive() else time.monotonic())
         before = time.monotonic()
-        status, receipts = cluster.call("/v1/events", [{"id": f"p{before}", "key": "honest", "kind": "authorization", "amount": 1}])
+        status, receipts = cluster.call("/v1/events", [{"id": f"p{before}", "key": "honest", "kind": "authorization", "amount": 1, "sent": time.time_ns() // 1000}])
         status, result = cluster.call(f"/v1/windows/{json.loads(receipts)[0]['window']}/keys/honest?wait=8s") if status == 200 else (status, receipts)
         if status == 200 and json.loads(result)["pairs"]["status"] == "final":
             seconds.append(time.monotonic() - before)

@@ -27,7 +27,7 @@ paths:
         content:
           application/json:
             schema: {type: array, items: {$ref: "#/components/schemas/Event"}}
-            example: [{id: a1, key: m42, kind: authorization, amount: 1200}]
+            example: [{id: a1, key: m42, kind: authorization, amount: 1200, sent: 1799080172000000}]
       responses:
         "200": {$ref: "#/components/responses/Receipts"}
         "207": {$ref: "#/components/responses/Receipts"}
@@ -494,7 +494,9 @@ components:
 
     Event:
       type: object
+      description: It needs `sent` or its own stamp. With neither it is `malformed`, since a resend could count twice.
       required: [id, key, kind]
+      anyOf: [{required: [sent]}, {required: [earliest, latest]}]
       additionalProperties: false
       dependentRequired: {earliest: [latest], latest: [earliest]}
       properties:
@@ -503,7 +505,7 @@ components:
         kind: {type: string, description: "`authorization` or `signal`, unless the settings rename them."}
         amount: {type: integer, format: int64, exclusiveMinimum: -100000000000, exclusiveMaximum: 100000000000, description: "An authorization has one, and a signal none."}
         device: {$ref: "#/components/schemas/Name"}
-        sent: {$ref: "#/components/schemas/Time", description: "The time of the first attempt, the same on every resend."}
+        sent: {$ref: "#/components/schemas/Time", description: "The time of the first attempt, the same on every resend. It must be within a horizon of the present."}
         earliest: {$ref: "#/components/schemas/Time"}
         latest: {$ref: "#/components/schemas/Time"}
 

@@ -214,7 +214,7 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
 
   private BatchOutcomes outcomes() {
     if (outcomes == null) {
-      outcomes = new BatchOutcomes(count);
+      outcomes = new BatchOutcomes(run, count);
     }
     return outcomes;
   }

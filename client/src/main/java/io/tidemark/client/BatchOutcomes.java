@@ -1,8 +1,10 @@
 package io.tidemark.client;
 
+import io.tidemark.event.EventCursor;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
+import io.tidemark.wire.MalformedException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What is known of each event of a batch, from all its attempts together. */
 final class BatchOutcomes {
+  private final byte[] run;
   private final int count;
   private final Receipt[] known;
 
@@ -20,7 +23,8 @@ final class BatchOutcomes {
   /** In an attempt that ended without saying whether it saved them. */
   private final BitSet doubtful = new BitSet();
 
-  BatchOutcomes(int count) {
+  BatchOutcomes(byte[] run, int count) {
+    this.run = run;
     this.count = count;
     this.known = new Receipt[count];
     wanted.set(0, count);
@@ -71,10 +75,11 @@ final class BatchOutcomes {
 
   /** {@code trouble} is why the last attempt without receipts failed. */
   Receipts outcome(String trouble) {
-    Receipt usual = outcome(0, trouble);
+    EventCursor events = new EventCursor(run);
+    Receipt usual = outcome(0, nextSent(events), trouble);
     Map<Integer, Receipt> exceptions = new HashMap<>();
     for (int position = 1; position < count; position++) {
-      Receipt receipt = outcome(position, trouble);
+      Receipt receipt = outcome(position, nextSent(events), trouble);
       if (!receipt.equals(usual)) {
         exceptions.put(position, receipt);
       }
@@ -82,7 +87,16 @@ final class BatchOutcomes {
     return new Receipts(usual, exceptions);
   }
 
-  private Receipt outcome(int position, String trouble) {
+  /** A run that was given to {@code trySend} may be broken, and must still get its outcome. */
+  private static @Nullable Long nextSent(EventCursor events) {
+    try {
+      return events.next() && events.hasSent() ? events.sent() : null;
+    } catch (MalformedException e) {
+      return null;
+    }
+  }
+
+  private Receipt outcome(int position, @Nullable Long sent, String trouble) {
     Receipt receipt = known[position];
     if (doubtful.get(position) && !isCertain(position)) {
       String last =
@@ -90,8 +104,11 @@ final class BatchOutcomes {
               ? "Another was refused: " + refused.detail()
               : trouble;
       return new Receipt.Unknown(
-          "A copy may have been saved; look the event up, or send it again with the same 'sent'. "
-              + last);
+          "A copy may have been saved; look the event up, or send it again with the same "
+              + (sent == null ? "stamp" : "'sent', " + sent)
+              + ". "
+              + last,
+          sent);
     }
     return receipt != null
         ? receipt

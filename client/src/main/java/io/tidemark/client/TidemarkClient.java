@@ -103,7 +103,9 @@ public final class TidemarkClient implements AutoCloseable {
 
   /**
    * Sends the event with others, and again to other nodes until it is saved, refused for good or
-   * out of time. It counts once however often it is sent. Blocks while too much is in flight.
+   * out of time. It counts once however often it is sent with the same {@code sent}. If it has
+   * none, it gets the present, which an {@code Unknown} receipt gives back. Blocks while too much
+   * is in flight.
    */
   public CompletableFuture<Receipt> send(Event event) {
     return send(homeNode(), event);

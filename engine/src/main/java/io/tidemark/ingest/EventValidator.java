@@ -56,6 +56,15 @@ final class EventValidator {
     if (event.hasStamp() && event.latest() < event.earliest()) {
       return refuse(Refusal.MALFORMED, "'latest' is before 'earliest'. Swap them.");
     }
+    if (!event.hasSent() && !event.hasStamp()) {
+      // Ids are remembered for two horizons, and nothing could tell a later resend from a new
+      // event.
+      return refuse(
+          Refusal.MALFORMED,
+          "The event has no time, so a resend could count twice. Add \"sent\": the time of the first"
+              + " attempt in microseconds since the Unix epoch, as from `date +%%s000000`, and keep"
+              + " it the same on every resend.");
+    }
     return null;
   }
 

@@ -22,7 +22,7 @@ class EventValidatorTest {
 
   @Test
   void namesAreOneTo64PrintableCharacters() {
-    assertThat(judge(Event.signal(" ~", "k".repeat(64)))).isNull();
+    assertThat(judge(Event.signal(" ~", "k".repeat(64)).withSent(NOW))).isNull();
     for (String bad :
         List.of(
             "",
@@ -33,9 +33,9 @@ class EventValidatorTest {
             "1234567\u001f",
             "\u007f2345678",
             "123456789\u00e9")) {
-      assertThat(judge(Event.signal(bad, "m1"))).isEqualTo(Refusal.MALFORMED);
-      assertThat(judge(Event.signal("s1", bad))).isEqualTo(Refusal.MALFORMED);
-      assertThat(judge(EVENT.withDevice(bad))).isEqualTo(Refusal.MALFORMED);
+      assertThat(judge(Event.signal(bad, "m1").withSent(NOW))).isEqualTo(Refusal.MALFORMED);
+      assertThat(judge(Event.signal("s1", bad).withSent(NOW))).isEqualTo(Refusal.MALFORMED);
+      assertThat(judge(EVENT.withDevice(bad).withSent(NOW))).isEqualTo(Refusal.MALFORMED);
     }
   }
 
@@ -54,10 +54,12 @@ class EventValidatorTest {
 
   @Test
   void amountsAreBelowTheLimitInSize() {
-    assertThat(judge(Event.authorization("a1", "m1", 1 - Event.AMOUNT_LIMIT))).isNull();
-    assertThat(judge(Event.authorization("a1", "m1", Event.AMOUNT_LIMIT)))
+    assertThat(judge(Event.authorization("a1", "m1", 1 - Event.AMOUNT_LIMIT).withSent(NOW)))
+        .isNull();
+    assertThat(judge(Event.authorization("a1", "m1", Event.AMOUNT_LIMIT).withSent(NOW)))
         .isEqualTo(Refusal.MALFORMED);
-    assertThat(judge(Event.authorization("a1", "m1", Long.MIN_VALUE))).isEqualTo(Refusal.MALFORMED);
+    assertThat(judge(Event.authorization("a1", "m1", Long.MIN_VALUE).withSent(NOW)))
+        .isEqualTo(Refusal.MALFORMED);
   }
 
   @Test
@@ -78,6 +80,13 @@ class EventValidatorTest {
     assertThat(judge(EVENT.withSent(NOW + 30 * SECOND + 1))).isEqualTo(Refusal.IN_THE_FUTURE);
     assertThat(judge(stamped(NOW - 20 * SECOND, 0).withSent(NOW + 11 * SECOND)))
         .isEqualTo(Refusal.IN_THE_FUTURE);
+  }
+
+  @Test
+  void anEventNeedsSentOrItsOwnStamp() {
+    assertThat(judge(EVENT)).isEqualTo(Refusal.MALFORMED);
+    assertThat(judge(EVENT.withSent(NOW))).isNull();
+    assertThat(judge(stamped(NOW, 0))).isNull();
   }
 
   private static Event stamped(long earliest, long width) {

@@ -119,7 +119,7 @@ final class RouteFixture {
     int node = world.random().nextInt(sinks.length);
     Event event = Event.authorization("a" + sent++, "m" + world.random().nextInt(1000), 1);
     EventWriter run = new EventWriter(64);
-    run.add(event);
+    run.add(event.withSent(world.nowMicros()));
     if (world.machine(node).isUp()) {
       world
           .machine(node)

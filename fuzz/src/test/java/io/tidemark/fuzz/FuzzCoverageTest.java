@@ -19,7 +19,10 @@ class FuzzCoverageTest {
     assertThat(http.send("GET /v1/windows/" + SeedSamples.WINDOW + "/keys/m0\n"))
         .contains("\"final\"")
         .doesNotContain("\"possible\":0");
-    assertThat(http.send("POST /v1/events\n[{\"id\":\"s\",\"key\":\"k\",\"kind\":\"signal\"}]"))
+    assertThat(
+            http.send(
+                "POST /v1/events\n[{\"id\":\"s\",\"key\":\"k\",\"kind\":\"signal\",\"sent\":%d}]"
+                    .formatted(SeedSamples.WINDOW + 4 * Micros.SECOND)))
         .contains("\"saved\"");
   }
 

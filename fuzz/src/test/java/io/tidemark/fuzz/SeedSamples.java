@@ -57,9 +57,10 @@ public final class SeedSamples {
   static byte[] events(long now) {
     EventWriter run = new EventWriter(64);
     run.add(Event.authorization("a1", KEY, 1200).withSent(now));
-    run.add(Event.authorization("a" + now % 997, KEY, -300).withDevice("d1"));
+    run.add(Event.authorization("a" + now % 997, KEY, -300).withDevice("d1").withSent(now));
     run.add(Event.signal("s" + now % 997, KEY).withStamp(new Stamp(now, now + 50_000)));
-    run.add(Event.signal("s" + now % 997, "m1"));
+    run.add(Event.signal("s" + now % 997, "m1").withSent(now));
+    run.add(Event.signal("timeless", KEY));
     return run.toBytes();
   }
 

@@ -144,7 +144,8 @@ final class RecoveryCheck {
     if (haveSaved.get(node)) {
       return;
     }
-    List<Event> fresh = List.of(Event.signal("last-" + world.nowMicros(), key));
+    List<Event> fresh =
+        List.of(Event.signal("last-" + world.nowMicros(), key).withSent(world.nowMicros()));
     nodes.submit(
         node,
         fresh,

@@ -32,7 +32,9 @@ class CutOffLeaderTest {
             10 * MILLI,
             () ->
                 nodes.submit(
-                    0, List.of(Event.signal("s" + world.nowMicros(), "m")), receipts -> {}));
+                    0,
+                    List.of(Event.signal("s" + world.nowMicros(), "m").withSent(world.nowMicros())),
+                    receipts -> {}));
     world.runFor(SECOND);
   }
 

@@ -96,7 +96,7 @@ class DiskTroubleTest {
     for (int step = 0; step < 500; step++) {
       for (Node node : nodes) {
         EventWriter events = new EventWriter(64);
-        events.add(Event.authorization("event-" + sent++, "m", 100));
+        events.add(Event.authorization("event-" + sent++, "m", 100).withSent(world.nowMicros()));
         node.submit(events.array(), 0, events.size(), receipts -> {});
       }
       world.runFor(20 * Micros.MILLI);
@@ -247,7 +247,8 @@ class DiskTroubleTest {
         world.runFor(100 * Micros.MILLI)) {
       EventWriter events = new EventWriter(64);
       for (int i = 0; i < batch; i++) {
-        events.add(Event.authorization("event-" + sent++, "m" + i, 100));
+        events.add(
+            Event.authorization("event-" + sent++, "m" + i, 100).withSent(world.nowMicros()));
       }
       nodes[node].submit(
           events.array(),

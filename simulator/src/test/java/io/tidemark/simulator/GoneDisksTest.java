@@ -253,7 +253,7 @@ class GoneDisksTest {
   /** Returns the window of the event. */
   private long save(int node, String id, long amount) {
     var events = new EventWriter(64);
-    events.add(Event.authorization(id, KEY, amount));
+    events.add(Event.authorization(id, KEY, amount).withSent(world.nowMicros()));
     List<Receipts> receipts = new ArrayList<>();
     nodes[node].submit(events.toBytes(), 0, events.size(), receipts::add);
     world.runUntil(() -> !receipts.isEmpty(), 10 * SECOND);

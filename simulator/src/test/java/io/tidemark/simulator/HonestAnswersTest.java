@@ -139,7 +139,8 @@ class HonestAnswersTest {
     int acknowledged = 0;
     for (int node = 1; node < size; node++) {
       String key = KEY + node;
-      if (submit(node, Event.authorization("after", key, 42)) instanceof Receipt.Saved saved) {
+      if (submit(node, Event.authorization("after", key, 42).withSent(world.nowMicros()))
+          instanceof Receipt.Saved saved) {
         acknowledged++;
         world.runFor(2 * SECOND);
         int partition = world.layout().partitionOf(key);
@@ -214,7 +215,8 @@ class HonestAnswersTest {
   }
 
   private Receipt.Saved save(int node, String id) {
-    return (Receipt.Saved) submit(node, Event.authorization(id, KEY, 42));
+    return (Receipt.Saved)
+        submit(node, Event.authorization(id, KEY, 42).withSent(world.nowMicros()));
   }
 
   private Receipt submit(int via, Event event) {

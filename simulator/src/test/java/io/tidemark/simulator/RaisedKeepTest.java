@@ -204,7 +204,7 @@ class RaisedKeepTest {
         world.nowMicros() < end;
         world.runFor(100 * Micros.MILLI)) {
       EventWriter events = new EventWriter(64);
-      events.add(Event.authorization("event-" + sent++, KEY, 100));
+      events.add(Event.authorization("event-" + sent++, KEY, 100).withSent(world.nowMicros()));
       nodes[sent % nodes.length].submit(events.array(), 0, events.size(), receipts -> {});
     }
   }

@@ -154,7 +154,10 @@ class ReplayStallsTest {
     for (long end = world.nowMicros() + micros; world.nowMicros() < end; world.runFor(20 * MILLI)) {
       List<Event> batch =
           IntStream.range(0, 5)
-              .mapToObj(i -> Event.signal("x".repeat(50) + sent++, "busy-" + sent % 400))
+              .mapToObj(
+                  i ->
+                      Event.signal("x".repeat(50) + sent++, "busy-" + sent % 400)
+                          .withSent(world.nowMicros()))
               .toList();
       nodes.submit(LANE, batch, receipts -> {});
     }

@@ -221,7 +221,7 @@ class UnreadableLogsTest {
 
   private List<Receipt> submit(int node, String id) {
     EventWriter events = new EventWriter(64);
-    events.add(Event.authorization(id, KEY, 1_200));
+    events.add(Event.authorization(id, KEY, 1_200).withSent(world.nowMicros()));
     List<Receipt> receipts = new ArrayList<>();
     onLoop(
         node,

@@ -256,7 +256,9 @@ class WayOutOfStallsTest {
     List<Receipt> receipts = new ArrayList<>();
     for (Node node : running()) {
       EventWriter events = new EventWriter(64);
-      events.add(Event.signal(node.status().node() + "-" + world.nowMicros(), "key"));
+      events.add(
+          Event.signal(node.status().node() + "-" + world.nowMicros(), "key")
+              .withSent(world.nowMicros()));
       node.submit(events.array(), 0, events.size(), batch -> receipts.add(batch.get(0)));
     }
     world.runFor(2 * SECOND);

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.time.Micros;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,7 +36,9 @@ import picocli.CommandLine.Parameters;
       "Sends events, and resends them to other nodes until each is saved or refused.",
       "The input is JSON objects, one to a line, or CSV with a header. The fields are id, key,"
           + " kind and amount (in cents), and if you like device, sent, earliest and latest.",
-      "Any other is an error, unless --ignore names it."
+      "Any other is an error, unless --ignore names it.",
+      "An event with neither sent nor earliest gets the present as its sent. So to send any of the"
+          + " input again, give --sent, or else it may count twice."
     },
     footer = {
       "%nExamples:",
@@ -55,6 +60,18 @@ public final class SendCommand implements Callable<Integer> {
       description = "Leaves out this column or member. Repeat it for several.")
   private Set<String> ignored = Set.of();
 
+  @Option(
+      names = "--sent",
+      paramLabel = "TIME",
+      converter = TextFormats.TimeConverter.class,
+      description =
+          "For events with no time of their own. To repeat an input, give the time that the first"
+              + " run printed, or when it began. A horizon after that, they are refused.")
+  private @Nullable Long sent;
+
+  /** No {@code sent} that this run gave to an event is earlier. */
+  private long firstSent = Micros.NEVER;
+
   private final Semaphore room = new Semaphore(MAX_UNREPORTED);
 
   @Override
@@ -75,7 +92,7 @@ public final class SendCommand implements Callable<Integer> {
         new EventLines(client.layout().settings(), ignored, send).read(in);
       } finally {
         room.acquireUninterruptibly(MAX_UNREPORTED);
-        allSaved = report.finish();
+        allSaved = report.finish(firstSent);
       }
       return allSaved ? ExitCodes.OK : ExitCodes.NO;
     } catch (TidemarkException e) {
@@ -100,11 +117,19 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private static CompletableFuture<Receipt> send(TidemarkClient client, EventLines.Line line) {
-    return line.event() != null
-        ? client.send(line.event())
-        : CompletableFuture.completedFuture(
-            new Receipt.Refused(Refusal.MALFORMED, requireNonNull(line.fault())));
+  private CompletableFuture<Receipt> send(TidemarkClient client, EventLines.Line line) {
+    Event event = line.event();
+    if (event == null) {
+      return CompletableFuture.completedFuture(
+          new Receipt.Refused(Refusal.MALFORMED, requireNonNull(line.fault())));
+    }
+    if (event.sent() != null || event.stamp() != null) {
+      return client.send(event);
+    }
+    // Without --sent the client reads the clock itself, once it has waited for room.
+    firstSent =
+        Math.min(firstSent, sent != null ? sent : System.currentTimeMillis() * Micros.MILLI);
+    return client.send(sent != null ? event.withSent(sent) : event);
   }
 
   private TidemarkClient connect() {

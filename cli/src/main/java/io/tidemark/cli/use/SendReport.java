@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Receipt;
 import io.tidemark.server.http.ingest.ReceiptJson;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -53,11 +54,19 @@ final class SendReport {
     progress.tick(lines, "events");
   }
 
-  /** Returns whether every event was saved. */
-  boolean finish() {
+  /**
+   * Returns whether every event was saved.
+   *
+   * @param firstSent {@code NEVER} if every event had a time of its own. Only the first is safe for
+   *     all lines: a later one may be over two horizons after a copy that was saved.
+   */
+  boolean finish(long firstSent) {
     PrintWriter out = options.json ? options.err() : options.out();
     out.printf("Saved %s of %s events.%n", TextFormats.count(saved), TextFormats.count(lines));
     notSaved.forEach((code, count) -> out.printf("  %9s  %s%n", TextFormats.count(count), code));
+    if (firstSent != Micros.NEVER) {
+      out.printf("To send this input again and count nothing twice, add --sent %s%n", firstSent);
+    }
     if (lastKey != null && !options.json) {
       out.printf(
           "Read the last one's window: ./tidemark get %s --window %s '%s'%n",

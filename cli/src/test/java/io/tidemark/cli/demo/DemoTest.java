@@ -41,7 +41,8 @@ class DemoTest {
     }
 
     String paid =
-        "[{'id': 'a1', 'key': 'corner-cafe', 'kind': 'authorization', 'amount': 4200}]"
+        "[{'id': 'a1', 'key': 'corner-cafe', 'kind': 'authorization', 'amount': 4200, 'sent': %d}]"
+            .formatted(System.currentTimeMillis() * 1000)
             .replace('\'', '"');
     var send =
         HttpRequest.newBuilder(URI.create(curl.split("'")[1]).resolve("/v1/events"))

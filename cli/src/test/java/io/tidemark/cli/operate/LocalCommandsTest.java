@@ -87,7 +87,8 @@ class LocalCommandsTest {
 
     assertThat(tidemark("clock", "accept", "--dir", dir).out()).contains("Accepted a jump of 3,");
     calls.awaitReady(local.address(2));
-    assertThat(calls.send(local.address(2), "s", 0).path("earliest").asLong() / 1_000)
+    long jumped = (System.currentTimeMillis() + 3_600_000) * 1_000;
+    assertThat(calls.send(local.address(2), "s", 0, jumped).path("earliest").asLong() / 1_000)
         .isGreaterThan(System.currentTimeMillis() + 3_000_000);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.cli.Main;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -83,9 +84,13 @@ final class OperatorCalls {
 
   /** Sends an authorization for the key {@code m}, and returns its receipt. */
   JsonNode send(String node, String id, long amount) throws Exception {
+    return send(node, id, amount, System.currentTimeMillis() * Micros.MILLI);
+  }
+
+  JsonNode send(String node, String id, long amount, long sent) throws Exception {
     String event =
-        "[{\"id\": \"%s\", \"key\": \"m\", \"kind\": \"authorization\", \"amount\": %d}]"
-            .formatted(id, amount);
+        "[{\"id\": \"%s\", \"key\": \"m\", \"kind\": \"authorization\", \"amount\": %d, \"sent\": %d}]"
+            .formatted(id, amount, sent);
     return JSON.readTree(call("POST", node + "/v1/events", event).body()).path(0);
   }
 

@@ -75,6 +75,23 @@ class CommandsTest {
   }
 
   @Test
+  void sendSaysHowToRepeatItsInputAndALateRepeatIsRefused(@TempDir Path folder) throws IOException {
+    String csv = "id,key,kind\ns1,repeated,signal\n";
+    String file = Files.writeString(folder.resolve("rows.csv"), csv).toString();
+    long began = System.currentTimeMillis() * Micros.MILLI;
+
+    Run first = run("send", file);
+
+    long sent = Long.parseLong(first.out().replaceAll("(?s).*add --sent (\\d+).*", "$1"));
+    assertThat(sent).isBetween(began, SharedClusters.now());
+    assertThat(run("send", file, "--sent=" + sent).out())
+        .contains("Saved 1 of 1", "--sent " + sent);
+    Run late = run("send", file, "--sent=" + (sent - 600 * Micros.SECOND));
+    assertThat(late.exit()).isEqualTo(3);
+    assertThat(late.err()).contains("Line 2: past-horizon");
+  }
+
+  @Test
   void getShowsATableOrJsonAndTellsFinalFromProvisional() {
     assertThat(run("get", window, "..").out())
         .containsPattern("\\.\\. +final +2 +47.00 +3 +final +1 +2 +3");

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CutOffNodeTest {
   private static final String PAYMENT =
-      "[{\"id\": \"a1\", \"key\": \"shop\", \"kind\": \"authorization\", \"amount\": 4200}]";
+      "[{\"id\": \"a1\", \"key\": \"shop\", \"kind\": \"authorization\", \"amount\": 4200, \"sent\": %d}]";
 
   @Test
   void itSaysThatItCannotKnowAndItsReadersMoveOn(@TempDir Path dir) throws Exception {
@@ -43,7 +43,9 @@ class CutOffNodeTest {
       HttpTestClient healthy = new HttpTestClient(cluster.address(1), null);
       CompletableFuture<Long> subscribed = firstSum(client);
       cluster.faults().cut(Set.of(0));
-      SharedClusters.await(() -> healthy.post("/v1/events", PAYMENT).status() == 200);
+      SharedClusters.await(
+          () ->
+              healthy.post("/v1/events", PAYMENT.formatted(SharedClusters.now())).status() == 200);
 
       CompletableFuture<String> tailed = CompletableFuture.supplyAsync(() -> tail(cluster));
       assertThat(cutOff.get("/v1/keys/shop/events/a1").problem()).isEqualTo("503 unavailable");

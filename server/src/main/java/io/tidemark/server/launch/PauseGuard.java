@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Closes, unread, the client connections that were open or waiting during a pause longer than the
- * horizon. An event without {@code sent} that lay in one might otherwise count twice.
+ * horizon. Their senders have given up, and the events that lay in them are too old to be saved.
  */
 final class PauseGuard {
   /** Connections accepted this soon after a pause were made during it. */

@@ -12,9 +12,10 @@ import org.junit.jupiter.api.Test;
 
 @OnCluster
 class IngestTest {
-  private static final String SIGNAL = "{\"id\":\"s\",\"key\":\"ingest\",\"kind\":\"signal\"}";
-
   private final HttpTestClient node = SharedClusters.node(1);
+  private final long sent = SharedClusters.now();
+  private final String signal =
+      "{\"id\":\"s\",\"key\":\"ingest\",\"kind\":\"signal\",\"sent\":" + sent + "}";
 
   @Test
   void eachMisshapenEventIsRefusedAloneAndCounted() {
@@ -42,13 +43,14 @@ class IngestTest {
                 "'kind':'signal','sent':true",
                 "'kind':'signal','earliest':5",
                 "'kind':'signal','earliest':5,'latest':4")
+            .map(fields -> fields.contains("'sent'") ? fields : fields + ",'sent':" + sent)
             .map(fields -> ("{'key':'ingest'," + fields + ",'id':'bad'}").replace('\'', '"'))
             .toList();
     long before = malformedSoFar();
 
     var response =
         node.post(
-            "/v1/events", "[null,[" + SIGNAL + "],7," + String.join(",", bad) + "," + SIGNAL + "]");
+            "/v1/events", "[null,[" + signal + "],7," + String.join(",", bad) + "," + signal + "]");
 
     assertThat(response.status()).isEqualTo(207);
     List<JsonNode> receipts = response.json().valueStream().toList();
@@ -60,6 +62,17 @@ class IngestTest {
         .allMatch(r -> r.get("id").asText().equals("bad"));
     assertThat(receipts.get(receipts.size() - 1).get("status").asText()).isEqualTo("saved");
     assertThat(malformedSoFar() - before).isEqualTo(refused.size());
+  }
+
+  @Test
+  void anEventWithNoTimeIsRefusedAndToldWhatToAdd() {
+    String timeless = "{\"id\":\"timeless\",\"key\":\"ingest\",\"kind\":\"signal\"}";
+
+    JsonNode receipts = node.post("/v1/events", "[" + timeless + "," + signal + "]").json();
+
+    assertThat(receipts.findValuesAsText("status")).containsExactly("refused", "saved");
+    assertThat(receipts.at("/0/code").asText()).isEqualTo("malformed");
+    assertThat(receipts.at("/0/detail").asText()).contains("Add \"sent\"", "date +%s000000");
   }
 
   @Test
@@ -83,7 +96,7 @@ class IngestTest {
   @Test
   void aBodyThatIsNoArrayFailsAsAWhole() {
     for (String body :
-        List.of("", "{}", SIGNAL, "[" + SIGNAL, "[" + SIGNAL + ",]", "[] x", "[][]")) {
+        List.of("", "{}", signal, "[" + signal, "[" + signal + ",]", "[] x", "[][]")) {
       assertThat(node.post("/v1/events", body).problem()).as(body).isEqualTo("400 malformed");
     }
     assertThat(node.post("/v1/events", "[]").status()).isEqualTo(200);
@@ -95,9 +108,7 @@ class IngestTest {
     for (int i = 0; i < 40_000; i++) {
       ObjectNode event = events.addObject().put("id", "s" + i).put("key", "bulk-" + i % 7);
       event.put("kind", i % 1_000 == 0 ? "wrong" : "signal");
-      if (i % 1_000 == 1) {
-        event.put("sent", 0);
-      }
+      event.put("sent", i % 1_000 == 1 ? 0 : sent);
     }
 
     JsonNode receipts = node.post("/v1/events", events).json();

@@ -95,7 +95,9 @@ class OpenApiTest {
   private static String bodyOf(OpenApiDescription.Operation operation) {
     var peer = SharedClusters.plain().file().node(1);
     return switch (operation.id()) {
-      case "sendEvents" -> "[{\"id\": \"s\", \"key\": \"described\", \"kind\": \"signal\"}, 7]";
+      case "sendEvents" ->
+          "[{\"id\": \"s\", \"key\": \"described\", \"kind\": \"signal\", \"sent\": %d}, 7]"
+              .formatted(SharedClusters.now());
       case "placeHold" -> "{\"from\": " + (SharedClusters.now() + 60 * Micros.SECOND) + "}";
       case "moveNode" ->
           "{\"peer\": \"%s\", \"client\": \"%s\"}".formatted(peer.peer(), peer.client());

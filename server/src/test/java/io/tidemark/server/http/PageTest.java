@@ -97,7 +97,8 @@ class PageTest {
               .addObject()
               .put("id", "s" + System.nanoTime())
               .put("key", key)
-              .put("kind", "signal");
+              .put("kind", "signal")
+              .put("sent", SharedClusters.now());
           node.post("/v1/events", events);
           return text("#busiest").contains(key);
         });

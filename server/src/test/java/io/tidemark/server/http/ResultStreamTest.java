@@ -80,7 +80,12 @@ class ResultStreamTest {
     String everything = "/v1/results?from=" + (SharedClusters.now() - Micros.SECOND);
     ArrayNode events = HttpTestClient.JSON.createArrayNode();
     for (int i = 0; i < MORE_THAN_BUFFERS_HOLD; i++) {
-      events.addObject().put("id", "s").put("key", "stuck-" + i).put("kind", "signal");
+      events
+          .addObject()
+          .put("id", "s")
+          .put("key", "stuck-" + i)
+          .put("kind", "signal")
+          .put("sent", SharedClusters.now());
     }
 
     try (Stream<SentEvent> stuck = node.events(everything)) {

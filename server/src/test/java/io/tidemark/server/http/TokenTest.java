@@ -50,8 +50,10 @@ class TokenTest {
   void kindsGoByTheirConfiguredNames() {
     String events =
         """
-        [{"id": "o1", "key": "k", "kind": "order", "amount": 5}, {"id": "s1", "key": "k", "kind": "signal"}]
-        """;
+        [{"id": "o1", "key": "k", "kind": "order", "amount": 5, "sent": %d},
+         {"id": "s1", "key": "k", "kind": "signal", "sent": %1$d}]
+        """
+            .formatted(SharedClusters.now());
 
     JsonNode receipts = node.post("/v1/events", events, bearer(Permission.SEND)).json();
 

@@ -23,7 +23,7 @@ public enum Promise {
   TRUE_STAMPS,
   /** A frontier never falls, and no event is saved behind it. */
   FRONTIER_KEPT,
-  /** An event with {@code sent}, or with its own stamp, counts at most once. */
+  /** An event counts at most once, however often it is sent with the same {@code sent}. */
   COUNTED_ONCE,
   /** Nothing is final until every lane's frontier has passed it, nor before its time. */
   NOT_EARLY,

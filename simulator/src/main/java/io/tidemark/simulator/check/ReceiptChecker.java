@@ -43,6 +43,12 @@ public final class ReceiptChecker {
   private final List<Copy> saved = new ArrayList<>();
   private final Map<Copy, Integer> undecided = new HashMap<>();
   private final Set<Oracle.Identity> withSent = new LinkedHashSet<>();
+  private final Map<Oracle.Identity, Long> firstSent = new HashMap<>();
+
+  /**
+   * Ids that came again with another {@code sent}, which makes another event after two horizons.
+   */
+  private final Set<Oracle.Identity> reused = new HashSet<>();
 
   public ReceiptChecker(World world, ReplicationChecker replication, FaultAllowances allowances) {
     this.world = world;
@@ -57,6 +63,7 @@ public final class ReceiptChecker {
     Stamp own = world.machine(node).clock().read();
     boolean mayBeWrong = mayStampWrongly(node);
     batch.forEach(event -> undecided.merge(new Copy(node, event).unstamped(), 1, Integer::sum));
+    batch.forEach(this::noteSent);
     return receipts -> {
       for (int i = 0; i < batch.size(); i++) {
         Copy copy = new Copy(node, batch.get(i));
@@ -96,7 +103,16 @@ public final class ReceiptChecker {
                 copy));
     for (Oracle.Identity identity : withSent) {
       List<Event> counted = oracle.counted(identity);
-      Promise.COUNTED_ONCE.require(counted.size() == 1, "%s counts as %s", identity, counted);
+      Promise.COUNTED_ONCE.require(
+          counted.size() == 1 || reused.contains(identity), "%s counts as %s", identity, counted);
+    }
+  }
+
+  private void noteSent(Event event) {
+    Oracle.Identity identity = Oracle.Identity.of(event);
+    Long sent = event.sent();
+    if (sent != null && !firstSent.computeIfAbsent(identity, unused -> sent).equals(sent)) {
+      reused.add(identity);
     }
   }
 
@@ -178,7 +194,8 @@ public final class ReceiptChecker {
   }
 
   private static boolean isWellFormed(Event event) {
-    return isName(event.id())
+    return (event.sent() != null || event.stamp() != null)
+        && isName(event.id())
         && isName(event.key())
         && (event.device() == null || isName(event.device()))
         && Math.abs(event.amount()) < 100_000_000_000L;

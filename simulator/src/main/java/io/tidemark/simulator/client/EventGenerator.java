@@ -93,9 +93,14 @@ public final class EventGenerator {
     return new Event(first.id(), first.key(), first.kind(), amount, device, first.sent(), null);
   }
 
-  /** One of a few ids that come without {@code sent}, and so count again after a long silence. */
+  /**
+   * One of a few ids that get a new {@code sent} each time, and so count again after a long
+   * silence. It is read from some node's clock, so a node whose clock is far off saves events too.
+   */
   Event careless() {
-    return Event.authorization("c" + draws.below(30), keys.get(0), amount());
+    int id = draws.below(30);
+    Stamp clock = world.machine(id % world.machines().size()).clock().read();
+    return Event.authorization("c" + id, keys.get(0), amount()).withSent(clock.midpoint());
   }
 
   /** An event that must be refused. */
@@ -103,14 +108,16 @@ public final class EventGenerator {
     long now = world.nowMicros();
     long far = settings.horizonMicros() + Micros.SECOND;
     Event event = Event.authorization("bad" + now, key(), 1);
-    return switch (draws.below(8)) {
-      case 0 -> Event.signal("", key());
-      case 1 -> Event.signal("long", "k".repeat(Event.MAX_NAME_LENGTH + 1));
-      case 2 -> event.withDevice("line\nbreak");
-      case 3 -> Event.authorization("huge", key(), draws.pick(1, -1) * Event.AMOUNT_LIMIT);
+    return switch (draws.below(9)) {
+      case 0 -> Event.signal("", key()).withSent(now);
+      case 1 -> Event.signal("long", "k".repeat(Event.MAX_NAME_LENGTH + 1)).withSent(now);
+      case 2 -> event.withDevice("line\nbreak").withSent(now);
+      case 3 ->
+          Event.authorization("huge", key(), draws.pick(1, -1) * Event.AMOUNT_LIMIT).withSent(now);
       case 4 -> event.withStamp(new Stamp(now, now + settings.maxUncertaintyMicros() + 1));
       case 5 -> event.withStamp(new Stamp(now - far, now - far));
       case 6 -> event.withStamp(new Stamp(now + 1000 * far, now + 1000 * far));
+      case 7 -> event;
       default -> event.withSent(now + draws.pick(1000, -1) * far);
     };
   }

@@ -54,7 +54,9 @@ public final class ProvisionalWatcher implements Subscription.Listener {
       for (int bit = 0; bit < AUTHORIZATIONS; bit++) {
         long delayMicros = world.random().nextLong(periodMicros);
         watcher.sentAtMicros[bit] = world.nowMicros() + delayMicros;
-        Event event = Event.authorization(key + "-" + bit, key, 1L << bit);
+        Event event =
+            Event.authorization(key + "-" + bit, key, 1L << bit)
+                .withSent(watcher.sentAtMicros[bit]);
         world
             .loop()
             .schedule(

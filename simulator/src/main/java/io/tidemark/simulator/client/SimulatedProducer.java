@@ -98,7 +98,8 @@ public final class SimulatedProducer {
 
   /**
    * Sends an id, a repeat of it, and then, just over two horizons later, a copy that counts again.
-   * It looks that copy up at once, while its owners may be reading the repeat from their disks.
+   * Each has its own {@code sent}. It looks that copy up at once, while its owners may be reading
+   * the repeat from their disks.
    */
   private void reuseAnId() {
     Settings settings = nodes.world().layout().settings();
@@ -107,9 +108,13 @@ public final class SimulatedProducer {
     long repeatAt = draws.between(0, 2 * settings.horizonMicros());
     long againAt =
         repeatAt + 2 * settings.horizonMicros() + draws.between(0, settings.windowMicros() / 4);
-    nodes.submit(node, List.of(event), receipts -> {});
-    later(repeatAt, () -> nodes.submit(node, List.of(event), receipts -> {}));
-    later(againAt, () -> nodes.submit(node, List.of(event), receipts -> lookUp(event)));
+    nodes.submit(node, sentNow(event), receipts -> {});
+    later(repeatAt, () -> nodes.submit(node, sentNow(event), receipts -> {}));
+    later(againAt, () -> nodes.submit(node, sentNow(event), receipts -> lookUp(event)));
+  }
+
+  private List<Event> sentNow(Event event) {
+    return List.of(event.withSent(loop.nowMicros()));
   }
 
   private void lookUp(Event event) {

@@ -28,7 +28,7 @@ class LateReceiptTest {
   void saveAnEvent() {
     nodes.boot(1 << 10);
     world.runFor(3 * Micros.SECOND);
-    nodes.submit(0, List.of(Event.signal("id", "key")), receipts -> {});
+    nodes.submit(0, List.of(Event.signal("id", "key").withSent(world.nowMicros())), receipts -> {});
     world.runFor(500 * Micros.MILLI);
     saved = nodes.replication().events(0).get(0);
   }

@@ -75,8 +75,12 @@ public final class ReceiptJson {
       out.writeStringField("code", refused.refusal().code());
       out.writeStringField("detail", refused.detail());
     } else {
+      var unknown = (Receipt.Unknown) receipt;
       out.writeStringField("status", "unknown");
-      out.writeStringField("detail", ((Receipt.Unknown) receipt).detail());
+      if (unknown.sent() != null) {
+        out.writeNumberField("sent", unknown.sent());
+      }
+      out.writeStringField("detail", unknown.detail());
     }
     out.writeEndObject();
   }
