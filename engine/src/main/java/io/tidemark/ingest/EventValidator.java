@@ -60,8 +60,7 @@ final class EventValidator {
       return refuse(Refusal.MALFORMED, "'latest' is before 'earliest'. Swap them.");
     }
     if (!event.hasSent() && !event.hasStamp()) {
-      // Ids are remembered for two horizons, and nothing could tell a later resend from a new
-      // event.
+      // Ids are remembered for two horizons, so a later resend would pass for a new event.
       return refuse(
           Refusal.MALFORMED,
           "The event has no time, so a resend could count twice. Add \"sent\": the time of the first"

@@ -81,7 +81,7 @@ final class Demo {
 
         See it live:    %s/
         Read a result:  curl '%3$s/v1/windows/%s/keys/%s?wait=5s'
-        Send an event:  curl %3$s/v1/events -d '[{"id":"s1","key":"my-shop","kind":"signal","sent":'$(date +%%s000000)'}]'
+        Send an event:  curl %3$s/v1/events -d '[{"id":"s'$(date +%%s)'","key":"my-shop","kind":"signal","sent":'$(date +%%s000000)'}]'
         Look around:    ./tidemark status --dir %s
 
         To break something, type its letter and Enter:

@@ -35,7 +35,7 @@ class IncompleteFoldersTest {
     world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
     world.runFor(5 * Micros.SECOND);
     EventWriter events = new EventWriter(64);
-    events.add(Event.authorization("paid", "shop", 1_200));
+    events.add(Event.authorization("paid", "shop", 1_200).withSent(world.nowMicros()));
     world
         .machine(0)
         .host()

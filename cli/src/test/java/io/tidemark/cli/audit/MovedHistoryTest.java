@@ -56,7 +56,7 @@ class MovedHistoryTest {
         host -> {
           Node node = Node.open(host, 16 << 10);
           NODES.put(host.self(), node);
-          host.loop().every(200 * MILLI, () -> submit(node));
+          host.loop().every(200 * MILLI, () -> submit(node, WORLD.nowMicros()));
           return node::receive;
         });
     WORLD.runFor(3 * SECOND);
@@ -147,10 +147,10 @@ class MovedHistoryTest {
         .allMatch(status -> status.ready() && status.whole());
   }
 
-  private static void submit(Node node) {
+  private static void submit(Node node, long nowMicros) {
     if (sending) {
       EventWriter events = new EventWriter(64);
-      events.add(Event.authorization("a" + sent, "m" + sent++ % 5, 100));
+      events.add(Event.authorization("a" + sent, "m" + sent++ % 5, 100).withSent(nowMicros));
       node.submit(
           events.array(),
           0,

@@ -40,7 +40,7 @@ class TrimmedLogsTest {
     world.boot(
         host -> {
           Node node = Node.open(host, 16 << 10);
-          host.loop().every(100 * Micros.MILLI, () -> submit(node));
+          host.loop().every(100 * Micros.MILLI, () -> submit(node, world.nowMicros()));
           return node::receive;
         });
     world.runFor(60 * Micros.SECOND);
@@ -153,10 +153,10 @@ class TrimmedLogsTest {
   }
 
   /** Each id comes again and again, so its first copy is soon removed and its repeats are not. */
-  private static void submit(Node node) {
+  private static void submit(Node node, long nowMicros) {
     EventWriter events = new EventWriter(64);
-    events.add(Event.authorization("again-" + sent % 7, "m1", 100));
-    events.add(Event.authorization("once-" + sent, "m1", sent));
+    events.add(Event.authorization("again-" + sent % 7, "m1", 100).withSent(nowMicros));
+    events.add(Event.authorization("once-" + sent, "m1", sent).withSent(nowMicros));
     sent += events.count();
     node.submit(events.array(), 0, events.size(), receipts -> {});
   }
