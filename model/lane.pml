@@ -72,6 +72,13 @@
 #ifndef FORCE /* 1: the operator may accept the loss, at any time */
 #define FORCE 0
 #endif
+/*
+ * 1: the last loss comes after the forced change, once every node has been whole again. Its backup
+ * is from after the other losses, and term 1 lasts until the change, which makes the search far smaller.
+ */
+#ifndef AFTER_FORCE
+#define AFTER_FORCE 0
+#endif
 
 #ifdef WITHOUT_ACCEPTED_LOSS
 #define GENERATIONS 2
@@ -459,7 +466,14 @@ inline findSettled(p) {
 #ifdef WITHOUT_FIXED_FORCER
 #define mayForce(p) (lossAccepted && P[p].disk.generation == 0 && !has(named, P[p].node))
 #else
-#define mayForce(p) (lossAccepted && P[p].disk.generation == 0 && self(p) == lowest(EVERY_NODE & ~named))
+#define mayForce(p) (lossAccepted && !(AFTER_FORCE && losses == LOSSES) && P[p].disk.generation == 0 && self(p) == lowest(EVERY_NODE & ~named))
+#endif
+
+/* An old disk may show a majority as gone that has long come back. Any of them would say so. */
+#ifdef WITHOUT_HEARING_SOME
+#define hasHeardAll(p) ((voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0)
+#else
+#define hasHeardAll(p) ((voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0 && quorum(p, P[p].heard | self(p)))
 #endif
 
 /* Admission. A voter hears from all the others, and any other node from a quorum. */
@@ -468,7 +482,7 @@ inline admitIfHeard(p) {
 #ifdef WITHOUT_HEARING_ALL
   n = quorum(p, P[p].heard | self(p));
 #else
-  n = (isVoter(p) -> (voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0 : quorum(p, P[p].heard));
+  n = (isVoter(p) -> hasHeardAll(p) : quorum(p, P[p].heard));
 #endif
   n = n && (isVoter(p) && !P[p].asLearner || passesHomePoll(p));
 #ifndef WITHOUT_STRANDING
@@ -537,7 +551,7 @@ inline takeReport(p, q) {
 inline claimIfDiscovered(p) {
   if
   :: !takesPart(p) && isVoter(p) && mayClaim(p) &&
-     (!RESTARTS || (voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0) -> claim(p)
+     (!RESTARTS || hasHeardAll(p)) -> claim(p)
   :: else
   fi
 }
@@ -711,6 +725,7 @@ inline force(p, newHolders) {
   /* Invariant 3: a generation has one forced configuration. */
   assert(!forced);
   findNewestConfiguration();
+  awaited = (AFTER_FORCE -> EVERY_NODE : awaited);
   forced = true; historyEnded = !quorum(newest, EVERY_NODE & ~unsound);
   P[p].disk.holders = newHolders; P[p].disk.next = 0;
   P[p].disk.generation = 1; P[p].disk.stamp = 0; P[p].disk.version = 1; P[p].told = 0;
@@ -752,6 +767,7 @@ inline findSurvivors(p) {
 
 /* A term gets its owner when it is first used. */
 #define FENCE(t, m) :: d_step { t <= TERMS && m < NODES && admitted(p) && t > P[p].disk.term && has(voters(p), m) \
+                                && (forced || !AFTER_FORCE) \
                                 && (owner[t % (TERMS + 1)] == m || owner[t % (TERMS + 1)] == NOBODY) -> \
                                 owner[t % (TERMS + 1)] = m; fence(p, t) }
 #define FENCES(t) FENCE(t, 0) FENCE(t, 1) FENCE(t, 2) FENCE(t, 3) FENCE(t, 4)
@@ -777,6 +793,7 @@ inline findSurvivors(p) {
                             awaited = awaited | (awaited != 0 && p < NODES -> bit(p) : 0) }
 
 #define BACK_UP(loss) :: d_step { has(RESTORED, loss) && losses <= loss && p < NODES && alive(p) && mayStrike(loss, p) \
+                                  && (losses == loss || !AFTER_FORCE) \
                                   && backupOf[place(loss, RESTORED)] == NOBODY -> \
                                   n = place(loss, RESTORED); backupOf[n] = p; copyDisk(backup[n], P[p].disk) }
 #if KEEPS_BACKUPS
@@ -850,7 +867,8 @@ proctype Node(byte p) {
   :: d_step { p < NODES && alive(p) && restarts < RESTARTS && has(RESTARTING, p) -> restarts++; stop(p); start(p) }
 
   :: d_step {
-       p < NODES && alive(p) && losses < LOSSES && mayStrike(losses, p) && awaited == 0 && !forced && hasBackup(p) ->
+       p < NODES && alive(p) && losses < LOSSES && mayStrike(losses, p) && awaited == 0 && hasBackup(p) &&
+       forced == (AFTER_FORCE && losses == LOSSES - 1) ->
        loseDisk(p)
      }
 
@@ -878,7 +896,7 @@ proctype Node(byte p) {
 
 #if FORCE
   /* The operator accepts the loss, and names the absent nodes, or the emptied ones as well. */
-  :: d_step { p < 2 && losses == LOSSES && !lossAccepted -> lossAccepted = true; named = (p == 0 -> absent : unsound) }
+  :: d_step { p < 2 && losses == LOSSES - AFTER_FORCE && !lossAccepted -> lossAccepted = true; named = (p == 0 -> absent : unsound) }
 
   /*
    * It forces the lane. The holders are the survivors, itself, and then any other nodes. Of those, the

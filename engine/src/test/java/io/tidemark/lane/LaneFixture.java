@@ -120,6 +120,12 @@ final class LaneFixture {
     history.forEach(Map::clear);
   }
 
+  /** After an accepted loss, only what is confirmed from now on must be kept. */
+  void forgetEntries() {
+    forgetHistories();
+    confirmed.forEach(Set::clear);
+  }
+
   /** As {@code keep} would, on every node. */
   void removeAllSoFar() {
     long time = serial;
