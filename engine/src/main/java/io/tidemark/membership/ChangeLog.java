@@ -12,9 +12,11 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -28,6 +30,11 @@ import org.slf4j.LoggerFactory;
  * has passed its time, this node has every earlier proposal too, and judges them in order against
  * the layout so far. The verdicts depend only on the lanes, so a node may as well take them from
  * any peer that is further on, which is how one that was away or is new catches up.
+ *
+ * <p>An accepted loss takes entries out of a lane, and some nodes may have had a proposal from
+ * them. So before any is accepted, the members {@linkplain #notSharingProposals pool} their
+ * undecided proposals. Should two nodes' lists of changes differ all the same, both stop their
+ * frontiers.
  *
  * <p>Use it on the node's loop.
  */
@@ -60,6 +67,18 @@ public final class ChangeLog {
     }
   }
 
+  /** Why a message of {@link MessageTopic#CHANGES} is sent. */
+  private enum Purpose {
+    NEWS,
+    QUESTION,
+    ANSWER
+  }
+
+  private static final Purpose[] PURPOSES = Purpose.values();
+
+  /** What a peer had, once it had taken a question that was asked at that time. */
+  private record Shown(long askedAtMicros, int version, List<Proposal> undecided) {}
+
   private final Host host;
   private final StateSaver<SavedChanges> saver;
   private final LostHistory lostHistory;
@@ -67,6 +86,17 @@ public final class ChangeLog {
   private final Map<Proposal, Consumer<ChangeOutcome>> awaited = new TreeMap<>(Proposal.ORDER);
   private long knownBeforeMicros = Micros.BEGINNING;
   private SavedChanges saved;
+  private final Map<Integer, Long> askedAtMicros = new HashMap<>();
+  private final Map<Integer, Shown> shown = new HashMap<>();
+
+  /** The peers whose lists of changes neither extend this node's nor are extended by it. */
+  private final Set<Integer> differing = new TreeSet<>();
+
+  /** Whether an undecided proposal may be in no lane any more, so that peers must be told of it. */
+  private boolean pooling;
+
+  /** Tells answers to this run from answers to an earlier one. Drawn at the first question. */
+  private long run;
 
   /** Blocks while it reads the disk, and gives the host the newest layout that it finds there. */
   public ChangeLog(Host host) throws IOException {
@@ -78,7 +108,7 @@ public final class ChangeLog {
             .orElse(new SavedChanges(new Layout(host.layout().founding()), Micros.BEGINNING));
     learn(saved.layout().history(), saved.knownBeforeMicros());
     host.loop().every(Timing.REFRESH_MICROS, this::saveIfDue);
-    host.loop().every(host.layout().settings().paced(Timing.REFRESH_MICROS), this::spreadLosses);
+    host.loop().every(host.layout().settings().paced(Timing.REFRESH_MICROS), this::spread);
   }
 
   /** What the lanes have lost for good, which may include proposals. */
@@ -98,7 +128,7 @@ public final class ChangeLog {
 
   /** No lane that the host's layout does not count can hold anything earlier than this. */
   public long lanesKnownBeforeMicros() {
-    return knownBeforeMicros == Micros.BEGINNING
+    return knownBeforeMicros == Micros.BEGINNING || !differing.isEmpty()
         ? Micros.BEGINNING
         : knownBeforeMicros + Layout.ACTIVATION_DELAY_MICROS;
   }
@@ -126,6 +156,9 @@ public final class ChangeLog {
    * more lanes; the caller then looks at the new layout, and calls again.
    */
   public void complete(long fromMicros, long untilMicros) {
+    if (!differing.isEmpty()) {
+      return;
+    }
     if (fromMicros > knownBeforeMicros || untilMicros <= knownBeforeMicros) {
       return;
     }
@@ -173,43 +206,151 @@ public final class ChangeLog {
             host.layout().settings().paced(Timing.GIVE_UP_MICROS), () -> tell(proposal, STALLED));
   }
 
-  /** Adds to a gossip message how far this node has come. */
-  public void writeSummary(WireWriter out) {
-    out.varint(host.layout().version()).int64(knownBeforeMicros);
+  /**
+   * Those of the nodes that have not shown, within that time, that they have the same changes and
+   * undecided proposals as this one. It swaps them with each, so call it until none is left.
+   */
+  public List<Integer> notSharingProposals(List<Integer> nodes, long withinMicros) {
+    long sinceMicros = host.loop().nowMicros() - withinMicros;
+    List<Integer> left = nodes.stream().filter(node -> !shares(node, sinceMicros)).toList();
+    left.forEach(this::ask);
+    return left;
   }
 
-  /** Takes a peer's summary, and sends it the changes if it lacks some. */
+  /** Runs the action once those nodes share this one's proposals, unless that takes too long. */
+  public void afterPooling(List<Integer> nodes, Runnable action) {
+    awaitPooling(nodes, host.loop().nowMicros(), action);
+  }
+
+  private void awaitPooling(List<Integer> nodes, long sinceMicros, Runnable action) {
+    long waitedMicros = host.loop().nowMicros() - sinceMicros;
+    if (notSharingProposals(nodes, waitedMicros).isEmpty()) {
+      action.run();
+    } else if (waitedMicros < host.layout().settings().paced(Timing.GIVE_UP_MICROS)) {
+      host.loop().schedule(Timing.TICK_MICROS, () -> awaitPooling(nodes, sinceMicros, action));
+    }
+  }
+
+  private boolean shares(int node, long sinceMicros) {
+    Shown theirs = shown.get(node);
+    return node == host.self()
+        || (theirs != null
+            && theirs.askedAtMicros() >= sinceMicros
+            && theirs.version() == host.layout().version()
+            && theirs.undecided().containsAll(undecided));
+  }
+
+  private void ask(int node) {
+    long now = host.loop().nowMicros();
+    if (now - askedAtMicros.getOrDefault(node, Micros.BEGINNING) >= Timing.ROUND_TRIP_MICROS) {
+      askedAtMicros.put(node, now);
+      run = run == 0 ? host.random().nextLong() | 1 : run;
+      pooling = !undecided.isEmpty();
+      send(node, Purpose.QUESTION, run, now);
+    }
+  }
+
+  /** Why this node gives no further finals, if its list of changes differs from a peer's. */
+  public Optional<String> disagreement() {
+    return differing.stream()
+        .findFirst()
+        .map(host.layout().cluster()::name)
+        .map(
+            peer ->
+                "Its list of members differs from that of %s, so it gives no more finals. Empty the disks of the nodes on the smaller side, one at a time, or declare them gone."
+                    .formatted(peer));
+  }
+
+  /** Takes an operator's word that those nodes' disks, and so their lists of changes, are lost. */
+  public void forgetListsOf(Set<Integer> gone) {
+    differing.removeAll(gone);
+  }
+
+  /** Adds to a gossip message how far this node has come. */
+  public void writeSummary(WireWriter out) {
+    int version = host.layout().version();
+    out.varint(version).int32(digest(version)).int64(knownBeforeMicros);
+  }
+
+  /** Takes a peer's summary, and sends it the changes if it may lack some. */
   public void mergeSummary(int peer, WireReader in) {
     int version = in.natural();
+    int digest = in.int32();
     long theirKnownBeforeMicros = timeMicros(in);
-    if (version <= host.layout().version()) {
+    if (version <= host.layout().version() && compare(peer, digest == digest(version))) {
       advance(theirKnownBeforeMicros);
     }
-    if (version < host.layout().version()) {
+    if (version < host.layout().version() || pooling) {
       sendHistory(peer);
     }
   }
 
-  /** Sends the accepted changes, and the accepted losses with them. */
-  public void sendHistory(int peer) {
-    WireWriter out = MessageTopic.CHANGES.message().int64(knownBeforeMicros);
-    out.list(host.layout().history(), (to, one) -> one.writeTo(to));
-    host.network().send(peer, lostHistory.writeTo(out));
+  /** Of the first so many accepted changes. Their ids are random. */
+  private int digest(int version) {
+    int digest = 0;
+    for (Proposal accepted : host.layout().history().subList(0, version)) {
+      digest = 31 * digest + Long.hashCode(accepted.id() ^ accepted.timeMicros());
+    }
+    return digest;
   }
 
-  /** Tells one member in each round, so that new and emptied nodes learn of the losses too. */
-  private void spreadLosses() {
+  /** Notes whether a peer's list fits this node's, and returns that. */
+  private boolean compare(int peer, boolean fits) {
+    if (fits) {
+      differing.remove(peer);
+    } else if (host.layout().isMember(peer) && differing.add(peer)) {
+      LOG.error("{}", disagreement().orElseThrow());
+    }
+    return fits;
+  }
+
+  /** Sends the accepted changes, and the accepted losses with them. */
+  public void sendHistory(int peer) {
+    send(peer, Purpose.NEWS, 0, 0);
+  }
+
+  private void send(int peer, Purpose purpose, long askersRun, long askedAt) {
+    WireWriter out = MessageTopic.CHANGES.message().int64(knownBeforeMicros);
+    out.list(host.layout().history(), (to, one) -> one.writeTo(to));
+    lostHistory.writeTo(out);
+    out.list(pooling ? List.copyOf(undecided) : List.<Proposal>of(), (to, one) -> one.writeTo(to));
+    host.network().send(peer, out.varint(purpose.ordinal()).int64(askersRun).int64(askedAt));
+  }
+
+  /**
+   * Tells one member in each round, so that new and emptied nodes learn of the losses too. Peers
+   * whose lists differed are asked again, since they may have been emptied.
+   */
+  private void spread() {
     if (!lostHistory.isEmpty()) {
       int[] members = host.layout().members();
       sendHistory(members[host.random().nextInt(members.length)]);
     }
+    differing.removeIf(peer -> !host.layout().isMember(peer));
+    differing.forEach(this::ask);
   }
 
   /** Takes a message of {@link MessageTopic#CHANGES}. */
-  public void receive(WireReader in) {
+  public void receive(int from, WireReader in) {
     long theirKnownBeforeMicros = timeMicros(in);
-    learn(in.list(Proposal::read), theirKnownBeforeMicros);
-    lostHistory.addAll(LostHistory.read(in));
+    List<Proposal> history = in.list(Proposal::read);
+    List<LostHistory.Item> losses = LostHistory.read(in);
+    List<Proposal> theirUndecided = in.list(Proposal::read);
+    Purpose purpose = in.oneOf(PURPOSES);
+    long askersRun = in.int64();
+    long askedAt = in.int64();
+    if (compare(from, host.layout().fits(history))) {
+      learn(history, theirKnownBeforeMicros);
+      lostHistory.addAll(losses);
+      theirUndecided.forEach(this::add);
+      pooling |= !undecided.isEmpty() && (purpose == Purpose.QUESTION || !theirUndecided.isEmpty());
+      if (purpose == Purpose.ANSWER && askersRun == run) {
+        shown.put(from, new Shown(askedAt, history.size(), theirUndecided));
+      }
+    }
+    if (purpose == Purpose.QUESTION && host.layout().isMember(from)) {
+      send(from, Purpose.ANSWER, askersRun, askedAt);
+    }
   }
 
   private void adopt(Layout layout) {
@@ -228,6 +369,7 @@ public final class ChangeLog {
     while (!undecided.isEmpty() && isDecided(undecided.first())) {
       undecided.pollFirst();
     }
+    pooling &= !undecided.isEmpty();
     if (!awaited.isEmpty()) {
       awaited.keySet().stream().filter(this::isDecided).toList().forEach(p -> tell(p, verdict(p)));
     }

@@ -172,6 +172,8 @@ final class RowMerge {
   }
 
   private void passOn(Proposal proposal) {
+    // If its lane loses it, an owner may still get it from this relay, so all others must too.
+    context.changes().add(proposal);
     int before = pendingProposals.size();
     PartitionSections.write(pendingProposals, proposal);
     pendingBytes += pendingProposals.size() - before;

@@ -82,6 +82,12 @@ public final class Layout {
     return new Layout(founding, List.copyOf(longer), Rebalancer.apply(tables, proposal));
   }
 
+  /** Whether another node's {@link #history} is the start of this one, or goes on from it. */
+  public boolean fits(List<Proposal> other) {
+    int shared = Math.min(other.size(), history.size());
+    return other.subList(0, shared).equals(history.subList(0, shared));
+  }
+
   /**
    * This layout, brought up to another node's {@link #history} if that is longer.
    *
@@ -89,7 +95,7 @@ public final class Layout {
    */
   public Layout upTo(List<Proposal> other) {
     int shared = Math.min(other.size(), history.size());
-    if (!other.subList(0, shared).equals(history.subList(0, shared))) {
+    if (!fits(other)) {
       throw new MalformedException("The changes to the members differ from those known here.");
     }
     Layout layout = this;

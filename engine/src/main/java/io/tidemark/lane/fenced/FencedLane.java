@@ -44,7 +44,8 @@ final class FencedLane implements Lane {
       Availability available,
       IntPredicate defers,
       MembershipPolls polls,
-      LaneDirectory directory) {
+      LaneDirectory directory,
+      ForcingGate gate) {
 
     LaneHello.Copy blankCopy() {
       if (directory.wasDamaged()) {
@@ -95,7 +96,7 @@ final class FencedLane implements Lane {
     discovery = new HolderDiscovery(shared, holders);
     reporter = new HolderReporter(this);
     role = new LaneRole.Starting(this);
-    forcedChange = new ForcedChange(host, holders, shared.polls());
+    forcedChange = new ForcedChange(host, holders, shared.polls(), shared.gate());
     uncommitted = new UncommittedAppends(clock);
     reporter.hint(HolderReport.DEFERS, shared.defers().test(id));
     replica.onCommit(() -> uncommitted.confirm(log));

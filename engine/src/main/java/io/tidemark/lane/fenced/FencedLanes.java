@@ -34,6 +34,7 @@ public final class FencedLanes {
   private int layoutVersion = -1;
   private boolean replicaDiskFull;
   private boolean stopping;
+  private ForcingGate gate = ForcingGate.OPEN;
 
   /**
    * Reads the disk.
@@ -58,10 +59,23 @@ public final class FencedLanes {
     LaneDirectory directory = new LaneDirectory(host, polls, available, this);
     shared =
         new FencedLane.Shared(
-            host, store, clock, passedMicros, available, defers, polls, directory);
+            host,
+            store,
+            clock,
+            passedMicros,
+            available,
+            defers,
+            polls,
+            directory,
+            (nodes, withinMicros) -> gate.awaited(nodes, withinMicros));
     home = open(host.self());
     followLayout();
     host.loop().every(Timing.TICK_MICROS, this::tick);
+  }
+
+  /** From now on, this node forces no lane before every member that was not named has passed. */
+  public void forceOnlyAfter(ForcingGate gate) {
+    this.gate = gate;
   }
 
   /** The lanes that need this node: those in which it votes, or ought to. They come and go. */

@@ -53,9 +53,13 @@ public record PeerHello(
     return new WireWriter().list(layout.history(), (out, change) -> change.writeTo(out)).toBytes();
   }
 
-  /** The layout with a peer's newer changes too. It keeps its own settings. */
+  /**
+   * The layout with a peer's newer changes too. It keeps its own settings. A peer whose changes
+   * differ is heard all the same, since only then can both engines find that out, and stop.
+   */
   static Layout withHistory(Layout layout, byte[] history) {
-    return layout.upTo(new WireReader(history).list(Proposal::read));
+    List<Proposal> theirs = new WireReader(history).list(Proposal::read);
+    return layout.fits(theirs) ? layout.upTo(theirs) : layout;
   }
 
   /** They cover the founders only, so they stay the same as nodes come and go. */

@@ -1,0 +1,115 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.ChangeOutcome;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Member;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Regions;
+import io.tidemark.cluster.Settings;
+import io.tidemark.node.DiskLoss;
+import io.tidemark.node.Node;
+import io.tidemark.testkit.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Whole nodes without load or checks, for stories about the members. All times are simulated. */
+final class BareCluster {
+  final World world;
+  private final Map<Integer, Node> nodes = new HashMap<>();
+
+  /** One node in each of these regions. It returns once all are whole. */
+  BareCluster(int... regions) {
+    List<Member> members = new ArrayList<>();
+    for (int region : regions) {
+      members.add(new Member("node-" + members.size(), region));
+    }
+    world = new World(1, new Cluster(members, Regions.STANDARD, Settings.DEFAULTS));
+    world.boot(
+        host -> {
+          Node node = Node.open(host);
+          nodes.put(host.self(), node);
+          return node::receive;
+        });
+    awaitWhole();
+    world.runFor(12 * SECOND);
+  }
+
+  static MemberChange join(int... regions) {
+    return new MemberChange.Join(
+        IntStream.of(regions)
+            .mapToObj(region -> new MemberChange.Joiner("new-" + region, region, Map.of()))
+            .toList());
+  }
+
+  Node node(int number) {
+    return Objects.requireNonNull(nodes.get(number));
+  }
+
+  List<Integer> running() {
+    return IntStream.of(world.layout().members())
+        .filter(node -> world.machine(node).isUp())
+        .boxed()
+        .toList();
+  }
+
+  void on(int node, Consumer<Node> call) {
+    world.machine(node).host().loop().execute(() -> call.accept(node(node)));
+  }
+
+  void agree(MemberChange change) {
+    List<ChangeOutcome> outcome = new ArrayList<>();
+    on(0, node -> node.propose(change, outcome::add));
+    await("a verdict", () -> !outcome.isEmpty());
+    assertThat(outcome.get(0)).isInstanceOf(ChangeOutcome.Accepted.class);
+  }
+
+  /** Tells every running node, as the command does, and returns their answers. */
+  List<DiskLoss> tellAll(Set<Integer> gone, DiskLoss.Declaration word) {
+    List<DiskLoss> answers = new ArrayList<>();
+    running().forEach(told -> on(told, node -> node.considerGone(gone, word, true, answers::add)));
+    await("all answers", () -> answers.size() == running().size());
+    return answers;
+  }
+
+  /** Gives those nodes empty disks, all at once, and starts them again. */
+  void empty(Set<Integer> lost) {
+    for (int node : lost.stream().sorted().toList()) {
+      world.machine(node).crash();
+      world.machine(node).disk().wipe();
+      world.machine(node).start();
+    }
+  }
+
+  boolean finalsFlow() {
+    return running().stream()
+        .allMatch(node -> node(node).status().frontier() > world.nowMicros() - 2 * SECOND);
+  }
+
+  void awaitWhole() {
+    await("whole nodes", () -> running().stream().allMatch(node -> node(node).status().whole()));
+  }
+
+  void await(String what, BooleanSupplier done) {
+    for (int step = 0; step < 4 * 60 && !done.getAsBoolean(); step++) {
+      world.runFor(SECOND / 4);
+    }
+    assertThat(done.getAsBoolean())
+        .withFailMessage(
+            () -> "Waited for " + what + ": " + running().stream().map(this::lacks).toList())
+        .isTrue();
+  }
+
+  private String lacks(int node) {
+    return node + " " + node(node).status().notReady() + node(node).status().copies().missing();
+  }
+}

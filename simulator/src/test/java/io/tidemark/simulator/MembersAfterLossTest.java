@@ -1,0 +1,119 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.node.DiskLoss;
+import io.tidemark.node.DiskLoss.Declaration;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** An accepted loss ends, and leaves all nodes with the same members. */
+@Tag("slow")
+class MembersAfterLossTest {
+  @Test
+  void aChangeInTheLostTailIsTakenByAllNodes() {
+    var cluster = new BareCluster(0, 1, 2, 3, 4, 5);
+    World world = cluster.world;
+    assertThat(world.layout().holders(0)).containsExactlyInAnyOrder(0, 1, 2);
+    // A hold keeps finals back, so changes are saved but not yet judged.
+    cluster.on(4, node -> node.hold("producer", node.promisedMicros(), "token"));
+    world.runFor(SECOND / 2);
+    Cancellable cut = world.network().isolate(2);
+    cluster.on(0, node -> node.propose(BareCluster.join(5), outcome -> {}));
+    world.runFor(3 * SECOND / 2);
+    for (int lost : List.of(0, 1)) {
+      world.machine(lost).crash();
+      world.machine(lost).disk().wipe();
+    }
+    cut.cancel();
+    world.runFor(3 * SECOND);
+    cluster.on(3, node -> node.propose(new MemberChange.Leave(List.of(0)), outcome -> {}));
+    world.runFor(5 * SECOND);
+    world.machine(1).start();
+
+    acceptLoss(cluster, Set.of(0, 1));
+    world.runFor(20 * SECOND);
+
+    assertThat(world.layout().history().get(0).change()).isInstanceOf(MemberChange.Join.class);
+    assertThat(world.layout().state(0)).isNotEqualTo(MemberState.ACTIVE);
+    for (int node : cluster.running()) {
+      assertThat(world.machine(node).host().layout().history()).isEqualTo(world.layout().history());
+    }
+  }
+
+  @Test
+  void nodesWhoseListsDifferGiveNoFinalsAndSaySoUntilOneSideIsEmptied() {
+    var cluster = new BareCluster(0, 1, 2, 3);
+    World world = cluster.world;
+    Layout before = world.layout();
+    long partedAtMicros = world.nowMicros();
+    for (int node : cluster.running()) {
+      Layout own = before.after(new Proposal(partedAtMicros, node / 3, BareCluster.join(5)));
+      cluster.on(node, one -> one.learn(own));
+    }
+    world.runFor(20 * SECOND);
+
+    for (int node : cluster.running()) {
+      assertThat(cluster.node(node).status().frontier()).isLessThan(partedAtMicros + 2 * SECOND);
+      assertThat(cluster.node(node).status().notReady())
+          .anyMatch(why -> why.contains("list of members differs"));
+    }
+
+    cluster.empty(Set.of(3));
+    cluster.await("finals", cluster::finalsFlow);
+  }
+
+  @Test
+  void aLaneWhoseHoldersAllCameBackEmptyIsNoLongerAtRiskOnceItRuns() {
+    var cluster = new BareCluster(0, 1, 2, 3);
+    Set<Integer> lost = holdersOfFirstLane(cluster);
+    cluster.empty(lost);
+    cluster.world.runFor(5 * SECOND);
+
+    acceptLoss(cluster, lost);
+    cluster.awaitWhole();
+    cluster.world.runFor(20 * SECOND);
+
+    assertThat(cluster.tellAll(lost, Declaration.DRY_RUN)).flatMap(DiskLoss::tails).isEmpty();
+  }
+
+  @Test
+  void aNodeThatWasRemovedEarlierNeedNotBeNamed() {
+    var cluster = new BareCluster(0, 1, 2, 3, 4);
+    cluster.agree(new MemberChange.Leave(List.of(1)));
+    cluster.await("the removal", () -> cluster.world.layout().state(1) == MemberState.REMOVED);
+    cluster.world.machine(1).kill();
+    cluster.awaitWhole();
+    Set<Integer> lost = holdersOfFirstLane(cluster);
+    cluster.empty(lost);
+    cluster.world.runFor(5 * SECOND);
+
+    assertThat(cluster.tellAll(lost, Declaration.DRY_RUN))
+        .flatMap(DiskLoss::tails)
+        .anyMatch(tail -> tail.lane() == 0);
+    acceptLoss(cluster, lost);
+  }
+
+  private static Set<Integer> holdersOfFirstLane(BareCluster cluster) {
+    return IntStream.of(cluster.world.layout().holders(0)).boxed().collect(Collectors.toSet());
+  }
+
+  private static void acceptLoss(BareCluster cluster, Set<Integer> lost) {
+    for (int round = 0; round < 30 && !cluster.finalsFlow(); round++) {
+      cluster.tellAll(lost, Declaration.ACCEPT_LOSS);
+      cluster.world.runFor(SECOND);
+    }
+    cluster.await("finals", cluster::finalsFlow);
+  }
+}
