@@ -69,6 +69,17 @@ public record DiskLoss(
         copies.values().stream().flatMap(lane -> onNoDisk(lane, accepted).stream()).toList());
   }
 
+  /** The lanes of which some node that answered is a voter, and has entries. */
+  static Set<Integer> lanesWithAVotersCopy(Collection<PeerStatus> survey) {
+    return survey.stream()
+        .flatMap(
+            one ->
+                one.copies().lanes().stream()
+                    .filter(copy -> copy.committed() > 0 && copy.holders().contains(one.node())))
+        .map(ReplicaStatus.HeldLane::lane)
+        .collect(Collectors.toSet());
+  }
+
   /** Whether a node acts on that word. */
   public boolean allows(Declaration word) {
     return intact.isEmpty()

@@ -202,7 +202,12 @@ public final class FencedLanes {
    *     accepted, nothing has changed
    */
   public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
-    List<String> atRisk = atRiskWithout(nodes);
+    return declareGone(nodes, acceptLoss, Set.of());
+  }
+
+  /** The same, after a survey has shown which lanes have a voter that runs and has its copy. */
+  public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss, Set<Integer> held) {
+    List<String> atRisk = atRiskWithout(nodes, held);
     if (atRisk.isEmpty() || acceptLoss) {
       byNumber.values().forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss));
     }
@@ -210,7 +215,7 @@ public final class FencedLanes {
   }
 
   /** What {@link #declareGone} would return. It declares nothing. */
-  public List<String> atRiskWithout(Set<Integer> nodes) {
+  public List<String> atRiskWithout(Set<Integer> nodes, Set<Integer> held) {
     Layout layout = host.layout();
     for (int lane = 0; lane < layout.cluster().size(); lane++) {
       if (!isAbandoned(lane) && ForcedChange.forcer(layout, lane, nodes) == host.self()) {
@@ -218,7 +223,7 @@ public final class FencedLanes {
       }
     }
     return byNumber.values().stream()
-        .filter(lane -> lane.forcedChange.risksLossWithout(nodes))
+        .filter(lane -> lane.forcedChange.risksLossWithout(nodes, held.contains(lane.id())))
         .map(lane -> layout.cluster().name(lane.id()))
         .toList();
   }
