@@ -115,6 +115,12 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
           changes.deliveredFromMicros(fromMicros, removedBeforeMicros), complete.micros());
     } while (followed != host.layout());
     frontier = frontier.max(complete.min(new Frontier(changes.lanesKnownBeforeMicros())));
+    for (Row row : rows) {
+      if (row.frontier.isClosed()) {
+        // It has no feed to say so. It can gain a lane again, but none that is counted earlier.
+        context.progress().rowReached(row.number, frontier.micros());
+      }
+    }
   }
 
   private Frontier slowestRow() {

@@ -87,11 +87,17 @@ final class LaneDirectory {
         .filter(lane -> get(lane).configuration().hasVoter(host.self()));
   }
 
-  /** The lanes that it has not learnt since the node started. */
+  /**
+   * The lanes that it has not learnt since the node started. A joining node's lane is asked about,
+   * but counts only once it is known to have run.
+   */
   IntStream unlearnt() {
     Layout layout = host.layout();
     return IntStream.range(0, layout.cluster().size())
-        .filter(lane -> !learnt.get(lane) && layout.holders(lane).length > 0);
+        .filter(lane -> !learnt.get(lane) && layout.holders(lane).length > 0)
+        .filter(
+            lane ->
+                layout.state(lane) != MemberState.JOINING || get(lane).configuration().hasRun());
   }
 
   /** Whether this node had once learnt every lane, but could not read that at its start. */

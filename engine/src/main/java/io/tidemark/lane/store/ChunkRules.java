@@ -1,6 +1,7 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.history.Coverage;
 import io.tidemark.history.History;
 import io.tidemark.history.NodeConditions;
@@ -87,6 +88,11 @@ final class ChunkRules implements SeriesRules {
     LaneLog log = logs.apply(lane);
     boolean isProper = IntStream.of(properNodes(lane)).anyMatch(node -> node == host.self());
     String copy = "Its copy of " + host.layout().cluster().name(lane) + "'s lane ";
+    if (log.committed() == 0
+        && lane != host.self()
+        && host.layout().state(lane) == MemberState.JOINING) {
+      return Optional.empty();
+    }
     if (isProper && (!log.isHeldHere() || log.committed() == 0)) {
       return Optional.of(copy + "has not joined the lane's holders yet.");
     }

@@ -57,6 +57,8 @@ final class MembersReport {
             .put(
                 "whole",
                 IntStream.of(layout.members())
+                    .filter(
+                        one -> seen.containsKey(one) || layout.state(one) != MemberState.JOINING)
                     .allMatch(one -> seen.containsKey(one) && seen.get(one).copies().whole()));
     json.set("regions", Json.tree(layout.cluster().regions().names()));
     json.putArray("nodes").addAll(IntStream.of(layout.members()).mapToObj(this::describe).toList());
