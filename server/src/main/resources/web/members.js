@@ -10,7 +10,7 @@ export function showMembers(cluster) {
   } else {
     const names = points.map((point) => point.node);
     const reasons = points.map((point) => `${point.node}: ${point.reasons[0]}`);
-    show("fatal", some(names, 2) || "none", points.length > 0 ? "bad" : "good", reasons);
+    show("fatal", some(names, 2) || "none", points.length > 0 ? "bad" : "good", [...reasons, ...cluster.warnings]);
   }
 
   const missing = cluster.missing_copies;

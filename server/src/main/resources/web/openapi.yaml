@@ -620,7 +620,7 @@ components:
         seen_from: {type: string}
         version: {type: integer, description: How many changes to the members there have been.}
         replicas: {type: integer, description: How many voters each lane has.}
-        whole: {type: boolean, description: Whether every node answered and is whole.}
+        whole: {type: boolean, description: "Whether every node answered and is whole, but for joining nodes that do not answer."}
         regions: {type: array, items: {type: string}}
         nodes:
           type: array
@@ -646,6 +646,7 @@ components:
         removed: {type: array, items: {type: string}}
         missing_copies: {type: array, items: {type: string}}
         stalls: {type: array, items: {type: string}, description: Why finals stand still already.}
+        warnings: {type: array, items: {type: string}, description: What to know before a node is restarted.}
         single_points_of_failure:
           type: array
           description: The nodes whose failure alone would stall finals.

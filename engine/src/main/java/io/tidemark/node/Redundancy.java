@@ -22,8 +22,9 @@ import java.util.stream.IntStream;
  * What a survey says of the cluster's safety margin: which copies are missing, and which single
  * failure would now stall finals. A node that did not answer counts as down.
  *
- * <p>Finals need three things: a voting majority of every open lane's holders, an owner of every
- * partition, and a running clock in a majority of the seats.
+ * <p>Finals need three things: a voting majority of every open lane's holders, one among them that
+ * knows the time, and an owner of every partition. A node that starts learns the time from a
+ * majority of the clocks' voting groups.
  */
 public final class Redundancy {
   private final Layout layout;
@@ -31,6 +32,7 @@ public final class Redundancy {
   private final Map<Integer, Map<Integer, ReplicaStatus.HeldLane>> copiesByLane = new TreeMap<>();
   private final List<String> missingCopies = new ArrayList<>();
   private final List<String> stalls = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
   private final SortedMap<Integer, List<String>> singlePoints = new TreeMap<>();
 
   public Redundancy(Layout layout, Collection<PeerStatus> peerStatuses) {
@@ -67,6 +69,11 @@ public final class Redundancy {
     return stalls;
   }
 
+  /** What an operator should know before restarting a node, in words. */
+  public List<String> warnings() {
+    return warnings;
+  }
+
   /** The nodes whose failure alone would stall finals, each with the reasons. */
   public SortedMap<Integer, List<String>> singlePointsOfFailure() {
     return singlePoints;
@@ -76,14 +83,21 @@ public final class Redundancy {
     List<Integer> holders = holders(lane);
     List<Integer> voters = holders.stream().filter(node -> votes(node, lane)).toList();
     if (voters.size() < layout.cluster().replicas()) {
-      List<Integer> absent = holders.stream().filter(node -> !voters.contains(node)).toList();
+      List<Integer> waiting =
+          holders.stream().filter(node -> !voters.contains(node) && stores(node, lane)).toList();
+      List<Integer> absent =
+          holders.stream().filter(n -> !voters.contains(n) && !waiting.contains(n)).toList();
       missingCopies.add(
-          "The lane of %s has %d of %d copies%s."
+          "The lane of %s has %d of %d copies%s.%s"
               .formatted(
                   name(lane),
-                  voters.size(),
+                  voters.size() + waiting.size(),
                   layout.cluster().replicas(),
-                  absent.isEmpty() ? "" : ", and none on " + names(absent)));
+                  absent.isEmpty() ? "" : ", and none on " + names(absent, " or "),
+                  waiting.isEmpty()
+                      ? ""
+                      : " Those on %s do not vote yet: they are catching up, or wait to hear from the other holders."
+                          .formatted(names(waiting, " and "))));
     }
     judge(
         voters,
@@ -123,16 +137,30 @@ public final class Redundancy {
             .filter(nodes -> !nodes.isEmpty())
             .toList();
     if (heard.size() < majorityOf(voters.count())) {
-      stalls.add(
+      String few =
           "Only %d of %d regions are there to agree on the time."
-              .formatted(heard.size(), voters.count()));
+              .formatted(heard.size(), voters.count());
+      if (IntStream.of(layout.nodes(MemberState.ACTIVE)).allMatch(this::knowsTheTime)) {
+        warnings.add(few + " A node that restarts now could not check its clock.");
+      } else {
+        stalls.add(few);
+      }
     } else if (heard.size() == majorityOf(voters.count())) {
-      for (List<Integer> nodes : heard) {
-        if (nodes.size() == 1) {
-          addSinglePoint(nodes.get(0), "Too few regions would be left to agree on the time.");
-        }
+      List<Integer> last = heard.stream().filter(n -> n.size() == 1).map(n -> n.get(0)).toList();
+      if (!last.isEmpty()) {
+        warnings.add(
+            "Without %s, too few regions would be left for a starting node to check its clock."
+                .formatted(names(last, " or ")));
       }
     }
+  }
+
+  /** Nodes that run carry the last agreement of the clocks forward. */
+  private boolean knowsTheTime(int lane) {
+    return copiesByLane.getOrDefault(lane, Map.of()).entrySet().stream()
+        .anyMatch(
+            copy ->
+                copy.getValue().leads() || requireNonNull(seen.get(copy.getKey())).clockTrusted());
   }
 
   /** The absent nodes that every node that answered has been told are gone. */
@@ -182,12 +210,17 @@ public final class Redundancy {
     return copy != null && copy.votes();
   }
 
+  private boolean stores(int node, int lane) {
+    PeerStatus status = seen.get(node);
+    return status != null && status.copies().stored().stream().anyMatch(one -> one.lane() == lane);
+  }
+
   private static int majorityOf(int count) {
     return count / 2 + 1;
   }
 
-  private String names(List<Integer> nodes) {
-    return nodes.stream().map(this::name).collect(Collectors.joining(" or "));
+  private String names(List<Integer> nodes, String between) {
+    return nodes.stream().map(this::name).collect(Collectors.joining(between));
   }
 
   private String name(int node) {

@@ -68,6 +68,44 @@ class RedundancyTest {
         .noneMatch(why -> why.contains("time"));
   }
 
+  @Test
+  void nodesThatRunNeedNoMajorityOfClocks() {
+    for (int regions : List.of(3, 4)) {
+      IntPredicate up = node -> node % 6 < regions;
+      var left =
+          new Redundancy(
+              layout,
+              IntStream.range(0, 12).filter(up).mapToObj(n -> peerStatus(n, up::test)).toList());
+
+      assertThat(left.stalls()).isEmpty();
+      assertThat(left.warnings().toString().contains("restarts now")).isEqualTo(regions == 3);
+    }
+  }
+
+  @Test
+  void aCopyThatDoesNotVoteYetIsStillACopy() {
+    int[] holders = layout.holders(0);
+    var waiting =
+        new ReplicaStatus(
+            0,
+            List.of(
+                new ReplicaStatus.HeldLane(
+                    0, false, false, IntStream.of(holders).boxed().toList(), 9, 0, 0)),
+            List.of(),
+            List.of(),
+            List.of(),
+            true,
+            List.of(new StoredLane(0, 0, 9, 0, List.of())));
+    var seen =
+        IntStream.of(holders[0], holders[1])
+            .mapToObj(node -> new PeerStatus(node, null, null, 0, 0, waiting, List.of()))
+            .toList();
+
+    assertThat(new Redundancy(layout, seen).missingCopies().get(0))
+        .contains("has 2 of 3 copies, and none on " + layout.cluster().name(holders[2]) + ".")
+        .contains("not vote yet");
+  }
+
   private Redundancy firstThreeKnowingGone(List<List<Integer>> gone) {
     return new Redundancy(
         layout,

@@ -168,6 +168,11 @@ final class ClientPort {
     }
 
     @Override
+    public HostPort peerAddress(int number) {
+      return HostPort.loopback(2);
+    }
+
+    @Override
     public Caller caller(String token) {
       return token == null ? Caller.ANYONE : new Caller("read", Set.of(Permission.READ));
     }

@@ -90,9 +90,14 @@ final class MembersAddCommand implements Callable<Integer> {
     List<NewNode> nodes = described.stream().map(NewNode::parse).toList();
     MembersClient client = MembersCommand.connect(options);
     // Fails at once if no node answers.
-    client.list();
+    List<String> removed = client.list().removed();
     var addition = new AddMembers(client, options.err());
     ObjectNode wouldMove = addition.dryRun(nodes);
+    if (folder.isPresent()) {
+      Path path = folder.get().dir().resolve(ClusterFile.NAME);
+      // Refused now, before the names are used up.
+      withEntries(path, nodes, removed).loadableText(path);
+    }
     if (dryRun) {
       return wouldMove;
     }
@@ -110,6 +115,7 @@ final class MembersAddCommand implements Callable<Integer> {
     }
     ObjectNode outcome = addition.agree(nodes);
     if (folder.isPresent() && folder.get().file().simulated()) {
+      folder.get().forget(removed);
       Cluster cluster = folder.get().cluster();
       folder
           .get()
@@ -123,7 +129,8 @@ final class MembersAddCommand implements Callable<Integer> {
               Set.of());
     } else {
       if (folder.isPresent()) {
-        enterInFile(folder.get().dir().resolve(ClusterFile.NAME), nodes);
+        Path path = folder.get().dir().resolve(ClusterFile.NAME);
+        withEntries(path, nodes, removed).write(path);
       }
       nodes.forEach(
           node ->
@@ -156,11 +163,16 @@ final class MembersAddCommand implements Callable<Integer> {
     }
   }
 
-  private static void enterInFile(Path path, List<NewNode> nodes) throws IOException {
-    ClusterFile file = ClusterFile.read(path);
+  /** A removal through {@code --url} is not noted in the file, which then keeps its addresses. */
+  private static ClusterFile withEntries(Path path, List<NewNode> nodes, List<String> removed) {
+    ClusterFile before = ClusterFile.read(path);
+    ClusterFile file =
+        before.withRemoved(removed.stream().filter(one -> before.entry(one).isPresent()).toList());
+    ClockSpec clock = file.simulated() ? ClockSpec.EXACT : null;
     for (NewNode node : nodes) {
-      file = NodeRegistration.enter(file, node.memberOf(file.cluster()), node.addresses(), null);
+      file =
+          NodeRegistration.withEntry(file, node.memberOf(file.cluster()), node.addresses(), clock);
     }
-    file.write(path);
+    return file;
   }
 }

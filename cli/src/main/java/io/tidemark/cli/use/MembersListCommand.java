@@ -55,6 +55,7 @@ final class MembersListCommand implements Runnable {
         "Missing copies:",
         MembersResponse.texts(json.get("missing_copies")),
         "No copy is missing.");
+    section("Before you restart a node:", MembersResponse.texts(json.path("warnings")), null);
     section("Work under way:", members.work(), null);
     section(
         "One failure would now stall finals:",

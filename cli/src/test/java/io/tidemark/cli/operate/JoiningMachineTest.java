@@ -11,6 +11,8 @@ import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.runtime.RemovalMark;
 import io.tidemark.server.security.Credentials;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +74,60 @@ class JoiningMachineTest {
 
     processes.get(0).toHandle().destroy();
     assertThat(processes.get(0).waitFor()).isZero();
+  }
+
+  @Test
+  void noAddLeavesAClusterFileThatDoesNotLoad() throws Exception {
+    int port = Ports.findFree(8);
+    succeed("init", "--dir", dir, "--clock-bound", "20ms", "--port", port);
+    Path path = dir.resolve(ClusterFile.NAME);
+    ClusterFile file = ClusterFile.read(path);
+    String token = new Credentials(dir).token(Permission.ADMINISTER);
+    OperatorCalls admin =
+        new OperatorCalls(Credentials.trusting(file.security().authority()), token);
+    for (Member member : file.cluster().members()) {
+      node(member.name());
+    }
+    for (int node = 0; node < 3; node++) {
+      admin.awaitReady(file.clientUrl(node));
+    }
+
+    String atPeerPort = "clash@tokyo=" + file.node(2).peer();
+    assertThat(
+            OperatorCalls.tidemark(
+                    "members",
+                    "add",
+                    "--dry-run",
+                    "--url",
+                    file.clientUrl(0),
+                    "--ca",
+                    file.security().authority(),
+                    "--token",
+                    token,
+                    atPeerPort)
+                .err())
+        .contains("is the address of " + file.cluster().name(2));
+
+    // The removal is not noted in the file, and the machine is then used again.
+    for (String name : List.of("first", "second")) {
+      String described = name + "@tokyo=127.0.0.1:" + (port + 6);
+      var adding =
+          CompletableFuture.supplyAsync(
+              () -> OperatorCalls.tidemark("members", "add", "--dir", dir, described),
+              task -> new Thread(task).start());
+      OperatorCalls.until(() -> adding.isDone() || mentions(path, name));
+      assertThat(ClusterFile.read(path).entry(name)).isPresent();
+      assertThat(members(file, token, "remove", name).exit()).isZero();
+      assertThat(adding.get().err()).contains("was removed by another command");
+    }
+  }
+
+  private static boolean mentions(Path file, String name) {
+    try {
+      return Files.readString(file).contains("\"" + name + "\"");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static OperatorCalls.Outcome members(

@@ -215,6 +215,11 @@ final class RunningNode implements NodeContext {
   }
 
   @Override
+  public HostPort peerAddress(int node) {
+    return setup.addresses().peer(node);
+  }
+
+  @Override
   public Caller caller(@Nullable String token) {
     return tokens.caller(token);
   }

@@ -19,11 +19,17 @@ public final class NodeRegistration {
   public static ClusterFile enter(
       ClusterFile file, Member member, NodeAddresses addresses, @Nullable ClockSpec clock)
       throws IOException {
+    if (file.entry(member.name()).isEmpty() && file.security() != null) {
+      certify(file.security(), member.name(), addresses.client().host());
+    }
+    return withEntry(file, member, addresses, clock);
+  }
+
+  /** As {@link #enter}, but makes no certificate. */
+  public static ClusterFile withEntry(
+      ClusterFile file, Member member, NodeAddresses addresses, @Nullable ClockSpec clock) {
     if (file.entry(member.name()).isPresent()) {
       return file;
-    }
-    if (file.security() != null) {
-      certify(file.security(), member.name(), addresses.client().host());
     }
     return file.withJoined(
         member,
@@ -31,10 +37,15 @@ public final class NodeRegistration {
             addresses.peer(), addresses.client(), null, file.dataFolderFor(member.name()), clock));
   }
 
-  /** Returns whether the node has a certificate now. Making one takes the authority's key. */
+  /**
+   * Returns whether the node has a certificate now. Making one takes the authority's key. One that
+   * an interrupted command made for another host is replaced.
+   */
   public static boolean certify(SecurityConfig security, String name, String host)
       throws IOException {
-    if (!Files.exists(security.certificate(name)) && Files.exists(security.key("ca"))) {
+    if (Files.exists(security.key("ca"))
+        && (!Files.exists(security.certificate(name))
+            || CertificateAuthority.wasIssuedForAnotherHost(security.certificate(name), host))) {
       CertificateAuthority.load(security).issue(name, host);
     }
     return Files.exists(security.certificate(name));

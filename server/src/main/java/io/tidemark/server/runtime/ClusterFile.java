@@ -73,9 +73,24 @@ public record ClusterFile(
     }
   }
 
+  /** Fails by {@link SetupException}, and writes nothing, if no node could start from it. */
   public void write(Path path) throws IOException {
-    AtomicFile.write(
-        path, ClusterFileWriter.format(this, requireNonNull(path.toAbsolutePath().getParent())));
+    AtomicFile.write(path, loadableText(path));
+  }
+
+  /** What {@link #write} would write. It fails as that does. */
+  public String loadableText(Path path) {
+    Path folder = requireNonNull(path.toAbsolutePath().getParent());
+    String text = ClusterFileWriter.format(this, folder);
+    try {
+      ClusterFileReader.parse(text, folder);
+    } catch (IllegalArgumentException e) {
+      throw new SetupException(
+          "No node could start from %s after this, so it is not written. %s"
+              .formatted(path, e.getMessage()),
+          e);
+    }
+    return text;
   }
 
   /**

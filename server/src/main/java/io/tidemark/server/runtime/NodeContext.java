@@ -15,6 +15,9 @@ public interface NodeContext {
   /** Where clients reach a node, such as {@code http://127.0.0.1:7400}. Both protocols use it. */
   String clientAddress(int node);
 
+  /** Where the other nodes reach a node. */
+  HostPort peerAddress(int node);
+
   /** Whom the token, which may be null, stands for. */
   Caller caller(@Nullable String token);
 

@@ -97,6 +97,16 @@ public final class CertificateAuthority {
     }
   }
 
+  /** Whether a cluster's own authority made that certificate, and not for this host. */
+  public static boolean wasIssuedForAnotherHost(Path file, String host) throws IOException {
+    X509CertificateHolder issued = read(file, X509CertificateHolder.class);
+    GeneralNames names =
+        GeneralNames.fromExtensions(issued.getExtensions(), Extension.subjectAlternativeName);
+    return issued.getIssuer().equals(NAME)
+        && names != null
+        && !List.of(names.getNames()).containsAll(List.of(hostNames(host).getNames()));
+  }
+
   /** Only a node that is itself on loopback may pass for localhost. */
   private static GeneralNames hostNames(String host) {
     List<String> loopback = List.of("localhost", "127.0.0.1");

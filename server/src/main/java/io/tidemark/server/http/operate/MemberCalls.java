@@ -201,9 +201,10 @@ public final class MemberCalls {
 
   private void requireFreeAddresses(Layout layout, List<MemberChange.Joiner> joiners) {
     Map<HostPort, String> users = new HashMap<>();
-    IntStream.of(layout.members())
-        .forEach(
-            one -> users.put(HostPort.parse(node.clientAddress(one)), layout.cluster().name(one)));
+    for (int member : layout.members()) {
+      users.put(HostPort.parse(node.clientAddress(member)), layout.cluster().name(member));
+      users.put(node.peerAddress(member), layout.cluster().name(member));
+    }
     for (MemberChange.Joiner joiner : joiners) {
       NodeAddresses addresses = NodeAddresses.of(joiner.details());
       for (HostPort address : List.of(addresses.peer(), addresses.client())) {

@@ -68,6 +68,7 @@ final class MembersReport {
     var redundancy = new Redundancy(layout, seen.values());
     json.set("missing_copies", Json.tree(redundancy.missingCopies()));
     json.set("stalls", Json.tree(redundancy.stalls()));
+    json.set("warnings", Json.tree(redundancy.warnings()));
     ArrayNode points = json.putArray("single_points_of_failure");
     redundancy
         .singlePointsOfFailure()
