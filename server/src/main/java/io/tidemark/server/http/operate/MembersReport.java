@@ -57,6 +57,8 @@ final class MembersReport {
             .put(
                 "whole",
                 IntStream.of(layout.members())
+                    .filter(
+                        one -> seen.containsKey(one) || layout.state(one) != MemberState.JOINING)
                     .allMatch(one -> seen.containsKey(one) && seen.get(one).copies().whole()));
     json.set("regions", Json.tree(layout.cluster().regions().names()));
     json.putArray("nodes").addAll(IntStream.of(layout.members()).mapToObj(this::describe).toList());
@@ -66,6 +68,7 @@ final class MembersReport {
     var redundancy = new Redundancy(layout, seen.values());
     json.set("missing_copies", Json.tree(redundancy.missingCopies()));
     json.set("stalls", Json.tree(redundancy.stalls()));
+    json.set("warnings", Json.tree(redundancy.warnings()));
     ArrayNode points = json.putArray("single_points_of_failure");
     redundancy
         .singlePointsOfFailure()
