@@ -7,7 +7,9 @@ import io.tidemark.time.Micros;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** What the faults have done that a promise's own wording makes allowance for. */
 public final class FaultAllowances {
@@ -54,6 +56,12 @@ public final class FaultAllowances {
     damage.put(node, new Object());
     notYetWhole.set(node);
     everDamaged.set(node);
+  }
+
+  /** Tells whether the node's latest damage is still the one that it has now. */
+  public BooleanSupplier hasNoNewDamage(int node) {
+    Object soFar = damage.get(node);
+    return () -> Objects.equals(damage.get(node), soFar);
   }
 
   boolean wasDamaged(int node) {

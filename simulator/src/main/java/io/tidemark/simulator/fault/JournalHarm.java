@@ -11,6 +11,7 @@ import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,15 +74,23 @@ final class JournalHarm {
             ? 2 * disk.size(segment) / machine.host().tuning().get(SizeLimit.SCRUB_STEP_BYTES)
             : 0;
     if (isOnlyDamage) {
-      watch(machine, machine.host(), PASS_MICROS + steps * STEP_MICROS);
+      watch(
+          machine,
+          machine.host(),
+          nodes.allowances().hasNoNewDamage(node),
+          PASS_MICROS + steps * STEP_MICROS);
     }
   }
 
   /** The time is counted in the process's own timers, while nothing holds up its reads. */
-  private void watch(SimulatedMachine machine, Host process, long leftMicros) {
+  private void watch(
+      SimulatedMachine machine, Host process, BooleanSupplier isStillAlone, long leftMicros) {
     int node = machine.node();
     Runnable look =
         () -> {
+          if (!isStillAlone.getAsBoolean()) {
+            return;
+          }
           if (isSound(machine.disk())) {
             nodes.expectRepairWithoutRestart(node);
             return;
@@ -89,7 +98,7 @@ final class JournalHarm {
           boolean counts = machine.disk().isPrompt() && nodes.status(node).whole();
           Promise.WHOLE_HAS_A_JOURNAL.require(
               !counts || leftMicros > 0, "node %d stays whole without a sound journal", node);
-          watch(machine, process, leftMicros - (counts ? WATCH_MICROS : 0));
+          watch(machine, process, isStillAlone, leftMicros - (counts ? WATCH_MICROS : 0));
         };
     process.loop().schedule(WATCH_MICROS, look);
   }
