@@ -10,6 +10,7 @@ import java.util.Set;
  */
 final class JobQueue {
   final Set<PendingQuery> waiting = new LinkedHashSet<>();
+  final int maxRunning;
   int running;
 
   /** Of answers that the node's loop has not taken yet. */
@@ -17,4 +18,8 @@ final class JobQueue {
 
   /** How long it takes to recheck all of its idle polls once, at the pace that a token may have. */
   long recheckRoundMicros;
+
+  JobQueue(int maxRunning) {
+    this.maxRunning = maxRunning;
+  }
 }

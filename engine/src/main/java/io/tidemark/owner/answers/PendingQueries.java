@@ -240,12 +240,15 @@ public final class PendingQueries {
   }
 
   private JobQueue queueOf(PendingQuery pending, ShardJobs.@Nullable Line line) {
-    return queues.computeIfAbsent(new QueueKey(pending.token, line), key -> new JobQueue());
+    // Searches go one at a time, so that those that come meanwhile can share the next.
+    int maxRunning = line == ShardJobs.Line.SEARCH ? 1 : size(SizeLimit.QUERY_JOBS_BY_TOKEN);
+    return queues.computeIfAbsent(
+        new QueueKey(pending.token, line), key -> new JobQueue(maxRunning));
   }
 
   private boolean canBegin(JobQueue queue) {
     return !queue.waiting.isEmpty()
-        && queue.running < size(SizeLimit.QUERY_JOBS_BY_TOKEN)
+        && queue.running < queue.maxRunning
         && queue.untakenBytes < 2L * size(SizeLimit.ANSWER_BYTES);
   }
 
@@ -374,6 +377,20 @@ public final class PendingQueries {
 
   void answerBy(PendingQuery pending, ShardJobs.Reading<Answer> reading) {
     compute(pending, ShardJobs.Line.QUERY, reading, pending::answer);
+  }
+
+  /** One search for several look-ups of one queue. They are queued again even if it fails. */
+  <T> void prepare(List<PendingQuery> sharing, ShardJobs.Reading<T> reading, Consumer<T> done) {
+    JobQueue queue = sharing.get(0).queue();
+    queue.running++;
+    sharing.forEach(queue.waiting::remove);
+    Runnable again = () -> sharing.stream().filter(each -> !each.hasEnded()).forEach(this::enqueue);
+    jobs.tryToRead(
+        ShardJobs.Line.SEARCH,
+        reading,
+        ending(queue, done.andThen(value -> again.run())),
+        ending(queue, damage -> again.run()),
+        ending(queue, error -> again.run()));
   }
 
   <T> void compute(

@@ -34,6 +34,9 @@ public final class PendingQuery {
   /** Where it last took its turn, or waits for it. */
   @Nullable JobQueue queue;
 
+  /** What a search that it shared with other look-ups has shown. Null until it has been in one. */
+  SharedSearch.@Nullable Outcome searched;
+
   Cancellable timer = Cancellable.NOTHING;
   Runnable onEnd = () -> {};
   Consumer<Answer> afterAnswer = answer -> {};

@@ -1,0 +1,100 @@
+package io.tidemark.owner;
+
+import static io.tidemark.owner.EventFixtures.KEY;
+import static io.tidemark.owner.EventFixtures.ms;
+import static io.tidemark.owner.EventFixtures.steady;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Kind;
+import io.tidemark.host.Disk;
+import io.tidemark.host.Host;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.time.Micros;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Many look-ups of old events at once, as from a producer that is back after an outage. */
+class SharedSearchTest {
+  private int reads;
+  private final OwnerFixture fixture =
+      new OwnerFixture(
+          1, Settings.DEFAULTS, 64 << 20, steady(300, 2), host -> counting(Host.class, host));
+
+  @Test
+  void lookUpsThatWaitTogetherReadTheArchiveTogether() {
+    fixture.settle(ms(300_000));
+    reads = 0;
+    fixture.ask(find("absent", 100_000), Answer.NotFound.class);
+    int readsForOne = reads;
+
+    reads = 0;
+    List<Answer> answers =
+        askTogether(IntStream.range(0, 500).mapToObj(n -> find("x" + n, 100_000 + 5 * n)).toList());
+
+    assertThat(answers).hasSize(500).containsOnly(new Answer.NotFound());
+    assertThat(reads).isBetween(1, 3 * readsForOne);
+  }
+
+  @Test
+  void eachGetsTheAnswerThatItWouldHaveGotAlone() {
+    fixture.removedBefore = ms(10_000);
+    fixture.settle(ms(300_000));
+    List<Query> queries = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      int number = fixture.random.nextInt(600);
+      long offsetMillis = List.of(0, 30_000, 30_001, -30_000, -30_001, 12_345).get(i % 6);
+      queries.add(find("a" + number, number * 500L + offsetMillis));
+    }
+    List<Answer> alone = queries.stream().map(query -> fixture.ask(query, 0)).toList();
+
+    assertThat(askTogether(queries)).isEqualTo(alone);
+    assertThat(alone)
+        .hasAtLeastOneElementOfType(Answer.Found.class)
+        .hasAtLeastOneElementOfType(Answer.NotFound.class)
+        .hasAtLeastOneElementOfType(Answer.Missing.class);
+  }
+
+  private Query find(String id, long sentMillis) {
+    return new Query.FindEvent(
+        fixture.partitionOf(KEY), KEY, Kind.AUTHORIZATION, id, ms(sentMillis));
+  }
+
+  private List<Answer> askTogether(List<Query> queries) {
+    List<List<Answer>> answers = queries.stream().map(one -> fixture.askLater(one, 0)).toList();
+    fixture.world.runUntil(() -> answers.stream().noneMatch(List::isEmpty), 60 * Micros.SECOND);
+    return answers.stream().flatMap(List::stream).toList();
+  }
+
+  /** Counts the reads of all files that are reached through it. */
+  private <T> T counting(Class<T> type, Object real) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (self, method, arguments) -> {
+              reads += method.getName().equals("read") ? 1 : 0;
+              try {
+                return wrap(method.invoke(real, arguments));
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            }));
+  }
+
+  private Object wrap(Object value) {
+    if (value instanceof Optional<?> optional) {
+      return optional.map(this::wrap);
+    }
+    if (value instanceof Disk) {
+      return counting(Disk.class, value);
+    }
+    return value instanceof Disk.File ? counting(Disk.File.class, value) : value;
+  }
+}
