@@ -11,6 +11,7 @@ import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -69,6 +70,15 @@ final class ClusterMetadata {
     return seed.call(Frame.DESCRIBE, new WireWriter(), ClusterDirectory::read)
         .thenCombine(
             seed.welcome(), (directory, welcome) -> new Bootstrap(address, welcome, directory))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    seed.hasWrongSettings()
+                        ? new WrongSettingsException(
+                            String.valueOf(
+                                Objects.requireNonNullElse(failure.getCause(), failure)
+                                    .getMessage()))
+                        : failure))
         .whenComplete((introduction, failure) -> seed.close("Done"));
   }
 

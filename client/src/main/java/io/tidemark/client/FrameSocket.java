@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteOrder;
 import java.security.NoSuchAlgorithmException;
+import java.security.cert.CertificateException;
 import java.util.Objects;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
@@ -38,6 +39,7 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private final Consumer<String> onBroken;
   private @Nullable Channel channel;
   private boolean closed;
+  private boolean wrongSettings;
 
   /** Writing may begin at {@code onConnected}. {@code onBroken} runs in a turn of its own. */
   FrameSocket(
@@ -54,6 +56,7 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
    */
   void connect(String address, @Nullable SSLContext tls) {
     try {
+      wrongSettings = true;
       String usual = tls == null ? "http://" : "https://";
       URI uri = URI.create(address.contains("://") ? address : usual + address);
       if (!isSecure(uri) && (tls != null || !"http".equalsIgnoreCase(uri.getScheme()))) {
@@ -64,6 +67,8 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
         return;
       }
       var target = new InetSocketAddress(uri.getHost(), uri.getPort());
+      // The address is well formed. A name that is unknown now may be known later.
+      wrongSettings = false;
       if (target.isUnresolved()) {
         throw new IllegalArgumentException(uri.getHost());
       }
@@ -88,6 +93,11 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
     } catch (IllegalArgumentException e) {
       fail("Not a known host and a port, such as http://127.0.0.1:7400");
     }
+  }
+
+  /** Whether it failed on the form of the address, or on the node's certificate. */
+  boolean hasWrongSettings() {
+    return wrongSettings;
   }
 
   /** Whether so much waits to be sent that no more should be written. */
@@ -130,6 +140,9 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    for (Throwable each = cause; each != null; each = each.getCause()) {
+      wrongSettings |= each instanceof CertificateException;
+    }
     fail(describe(cause));
   }
 

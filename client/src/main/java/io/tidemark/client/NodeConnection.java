@@ -46,6 +46,7 @@ final class NodeConnection {
   private long heardAtMicros;
   private boolean closed;
   private boolean saidGoodbye;
+  private boolean turnedAway;
   private IntConsumer onLayoutVersion = version -> {};
 
   /** {@code delayMicros} is the simulated time that traffic takes each way. */
@@ -88,6 +89,11 @@ final class NodeConnection {
   /** Whether the node has said that it is shutting down. */
   boolean saidGoodbye() {
     return saidGoodbye;
+  }
+
+  /** Whether it failed for a reason that no later try would escape. */
+  boolean hasWrongSettings() {
+    return turnedAway || socket.hasWrongSettings();
   }
 
   boolean isClosed() {
@@ -216,7 +222,9 @@ final class NodeConnection {
 
   private void onGreeting(Frame type, WireReader body) {
     if (type != Frame.WELCOME) {
-      body.oneOf(Frame.ErrorCode.values());
+      Frame.ErrorCode problem = body.oneOf(Frame.ErrorCode.values());
+      turnedAway =
+          problem == Frame.ErrorCode.FORBIDDEN || problem == Frame.ErrorCode.UNSUPPORTED_VERSION;
       close(body.string());
       return;
     }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -61,7 +62,11 @@ public final class TidemarkClient implements AutoCloseable {
     this.reads = new HedgedReads(nodes::layout, nodes.region(), new RemoteQuerySender(nodes), loop);
   }
 
-  /** Learns the cluster from the first seed that answers. */
+  /**
+   * Learns the cluster from the first seed that answers.
+   *
+   * @throws WrongSettingsException if that is why every seed failed
+   */
   public static TidemarkClient connect(ClientConfig config) throws IOException {
     ClientLoop loop = new ClientLoop();
     try {
@@ -75,6 +80,7 @@ public final class TidemarkClient implements AutoCloseable {
   private static ClusterMetadata.Bootstrap firstIntroduction(ClientLoop loop, ClientConfig config)
       throws IOException {
     List<String> failures = new ArrayList<>();
+    boolean hopeless = true;
     for (String seed : config.seeds) {
       try {
         return CompletableFuture.supplyAsync(
@@ -83,9 +89,11 @@ public final class TidemarkClient implements AutoCloseable {
             .join();
       } catch (CompletionException e) {
         failures.add(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+        hopeless &= e.getCause() instanceof WrongSettingsException;
       }
     }
-    throw new IOException("No Tidemark node let this client in. " + String.join(" ", failures));
+    String why = "No Tidemark node let this client in. " + String.join(" ", failures);
+    throw hopeless ? new WrongSettingsException(why) : new IOException(why);
   }
 
   /** The newest layout that this client has heard of. It follows changes by itself. */
@@ -139,6 +147,16 @@ public final class TidemarkClient implements AutoCloseable {
     return room;
   }
 
+  /** Whether the token has the right to send events. */
+  public boolean maySend() {
+    return nodes.rights().maySend();
+  }
+
+  /** Whether the token has the right to read. */
+  public boolean mayRead() {
+    return nodes.rights().mayRead();
+  }
+
   /** Whether the token has the right to place and lift holds. */
   public boolean mayHold() {
     return nodes.rights().mayHold();
@@ -157,6 +175,18 @@ public final class TidemarkClient implements AutoCloseable {
   private CompletableFuture<Held> hold(int node, String name, long from, boolean orFrontier) {
     WireWriter request = new WireWriter().string(name).int64(from).bool(orFrontier);
     return onLoop(() -> producer.connectionTo(node).call(Frame.HOLD, request, Held::read));
+  }
+
+  /** From when on that hold still lets events in. Empty if the node has no such hold. */
+  public CompletableFuture<OptionalLong> findHold(int node, String name) {
+    return onLoop(
+        () ->
+            producer
+                .connectionTo(node)
+                .call(
+                    Frame.FIND_HOLD,
+                    new WireWriter().string(name),
+                    reply -> reply.bool() ? OptionalLong.of(reply.int64()) : OptionalLong.empty()));
   }
 
   /** Gives whether there was such a hold. */

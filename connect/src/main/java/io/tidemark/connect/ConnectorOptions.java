@@ -2,6 +2,7 @@ package io.tidemark.connect;
 
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.WrongSettingsException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,10 +13,18 @@ import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigDef.Range;
 import org.apache.kafka.common.config.ConfigDef.ValidString;
 import org.apache.kafka.connect.errors.ConnectException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The connectors' settings. */
 final class ConnectorOptions extends AbstractConfig {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectorOptions.class);
+
   static final String VERSION = "0.1.0";
+
+  /** The pause between a task's tries to connect. */
+  static final long CONNECT_AGAIN_MS = 500;
 
   static final String NODES = "tidemark.nodes";
   static final String REGION = "tidemark.region";
@@ -26,9 +35,6 @@ final class ConnectorOptions extends AbstractConfig {
   static final String TOPIC = "topic";
   static final String FROM = "tidemark.from";
   static final String FINAL = "tidemark.final";
-
-  /** Set by the sink for each task, and the same after a restart. */
-  static final String TASK = "tidemark.task";
 
   static final ConfigDef SINK =
       common()
@@ -95,15 +101,30 @@ final class ConnectorOptions extends AbstractConfig {
             "A PEM file with the authority that signed the nodes' certificates.");
   }
 
-  TidemarkClient connect() {
+  /**
+   * Null while no node answers. A worker never restarts a task that has failed, so this throws only
+   * for wrong settings.
+   */
+  @Nullable TidemarkClient tryToConnect() {
+    ClientConfig config = clientConfig();
+    try {
+      return TidemarkClient.connect(config);
+    } catch (WrongSettingsException | IllegalArgumentException e) {
+      throw new ConnectException(e.getMessage(), e);
+    } catch (IOException e) {
+      LOG.warn("The task waits for its cluster. {}", e.getMessage());
+      return null;
+    }
+  }
+
+  private ClientConfig clientConfig() {
     ClientConfig config =
         new ClientConfig(getList(NODES))
             .region(getString(REGION))
             .token(getPassword(TOKEN) == null ? null : getPassword(TOKEN).value())
             .deadline(Duration.ofSeconds(5));
     try {
-      return TidemarkClient.connect(
-          getString(AUTHORITY) == null ? config : config.trust(Path.of(getString(AUTHORITY))));
+      return getString(AUTHORITY) == null ? config : config.trust(Path.of(getString(AUTHORITY)));
     } catch (IOException e) {
       throw new ConnectException(e.getMessage(), e);
     }

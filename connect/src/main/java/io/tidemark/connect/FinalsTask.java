@@ -22,6 +22,7 @@ public final class FinalsTask extends SourceTask {
   private static final Map<String, String> STREAM = Map.of("stream", "finals");
   private static final int RECORDS_PER_POLL = 10_000;
 
+  private ConnectorOptions options;
   private TidemarkClient client;
   private String topic;
   private Stage stage;
@@ -32,7 +33,7 @@ public final class FinalsTask extends SourceTask {
 
   @Override
   public void start(Map<String, String> values) {
-    ConnectorOptions options = new ConnectorOptions(ConnectorOptions.SOURCE, values);
+    options = new ConnectorOptions(ConnectorOptions.SOURCE, values);
     topic = options.getString(ConnectorOptions.TOPIC);
     stage =
         options.getString(ConnectorOptions.FINAL).equals("totals")
@@ -44,12 +45,24 @@ public final class FinalsTask extends SourceTask {
       lastWindow = ((Number) requireNonNull(offset.get("window"))).longValue();
       lastKey = (String) requireNonNull(offset.get("key"));
     }
-    client = options.connect();
-    windows = WindowReader.subscribe(client, stage, lastWindow);
+    tryToConnect();
+  }
+
+  private void tryToConnect() {
+    TidemarkClient connected = options.tryToConnect();
+    if (connected != null) {
+      client = connected;
+      windows = WindowReader.subscribe(client, stage, lastWindow);
+    }
   }
 
   @Override
   public @Nullable List<SourceRecord> poll() throws InterruptedException {
+    if (client == null) {
+      Thread.sleep(ConnectorOptions.CONNECT_AGAIN_MS);
+      tryToConnect();
+      return null;
+    }
     if (!unwritten.hasNext()) {
       checkForEnd();
       unwritten = windows.next().iterator();

@@ -1,39 +1,77 @@
 package io.tidemark.connect;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.KeyHash;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
 import io.tidemark.time.Micros;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One task's hold, which follows its records. Its name and node are the same after a restart, and
- * it is never lifted but left to lapse, so it also covers the records of a short outage.
+ * One task's holds, which follow its records. Each partition has one of its own, which is never
+ * lifted but left to lapse. Whichever task gets the partition next looks for that hold, and goes on
+ * at the node that has it. So it covers the records of a rebalance or a short outage.
  */
 final class MovingHold {
   private static final Logger LOG = LoggerFactory.getLogger(MovingHold.class);
   private static final long PERIOD_MICROS = 100 * Micros.MILLI;
   private static final long CHANGE_NODE_AFTER_MICROS = 2 * Micros.SECOND;
 
+  /** What one node has of these holds: how many, and the earliest. */
+  private record Found(int count, long fromMicros) {}
+
   private final TidemarkClient client;
-  private final String name;
+  private final String connector;
+  private final Set<String> names = new HashSet<>();
   private int node;
   private long fromMicros = Micros.NEVER;
-  private long triedAtMicros;
-  private long failingSinceMicros = Micros.NEVER;
+  private long triedAtMicros = Micros.BEGINNING;
+  private String trouble = "";
 
-  MovingHold(TidemarkClient client, String name) {
+  /** Since when the holds have not stood although some node answers. */
+  private long searchingSinceMicros = Micros.NEVER;
+
+  /** The nodes that would not take the holds, although they were given time. */
+  private final Set<Integer> passedOver = new HashSet<>();
+
+  /** {@code connector} is the same for all of a connector's tasks, and after a restart. */
+  MovingHold(TidemarkClient client, String connector) {
     this.client = client;
-    this.name = "kafka/" + Long.toHexString(KeyHash.hash(name));
-    int[] near = client.layout().nodesIn(client.layout().cluster().region(client.homeNode()));
-    this.node = near[Math.floorMod(name.hashCode(), near.length)];
+    this.connector = connector;
+    this.node = usualNode();
+  }
+
+  void assigned(TopicPartition partition) {
+    names.add(nameOf(partition));
+    fromMicros = Micros.NEVER;
+    searchingSinceMicros = Micros.NEVER;
+  }
+
+  void revoked(TopicPartition partition) {
+    names.remove(nameOf(partition));
+  }
+
+  private String nameOf(TopicPartition partition) {
+    long topic = KeyHash.hash(connector + "/" + partition.topic());
+    return "kafka/" + Long.toHexString(topic) + "-" + partition.partition();
   }
 
   int node() {
@@ -49,41 +87,133 @@ final class MovingHold {
     return fromMicros != Micros.NEVER;
   }
 
+  /** Why it last failed to stand, if it has. */
+  String trouble() {
+    return trouble;
+  }
+
   /**
-   * Only ever forwards. A new hold stops the frontier where it is, or where the last run left it.
+   * A new hold stops the frontier where it is, or where the last run left it. {@code nowMicros} is
+   * monotonic.
    */
   void moveTo(long wantedMicros, long nowMicros) {
-    if (nowMicros < triedAtMicros + PERIOD_MICROS) {
+    if (names.isEmpty() || nowMicros < triedAtMicros + PERIOD_MICROS) {
       return;
     }
     triedAtMicros = nowMicros;
-    try {
-      Held held =
-          client
-              .holdAsFarAs(node, name, stands() ? Math.max(fromMicros, wantedMicros) : wantedMicros)
-              .orTimeout(1, TimeUnit.SECONDS)
-              .join();
-      if (held instanceof Held.At at) {
-        fromMicros = at.from();
-        failingSinceMicros = Micros.NEVER;
-      } else if (held instanceof Held.Not not) {
-        onFailure(not.why().detail(), nowMicros);
-      }
-    } catch (CompletionException e) {
-      onFailure(String.valueOf(e.getCause()), nowMicros);
+    if (client.layout().state(node) != MemberState.ACTIVE) {
+      node = usualNode();
+      fromMicros = Micros.NEVER;
+    }
+    if (stands()) {
+      place(wantedMicros);
+    } else {
+      search(nowMicros);
     }
   }
 
-  private void onFailure(String why, long nowMicros) {
-    failingSinceMicros = Math.min(failingSinceMicros, nowMicros);
-    if (nowMicros - failingSinceMicros >= CHANGE_NODE_AFTER_MICROS
-        || client.layout().state(node) != MemberState.ACTIVE) {
-      Cluster cluster = client.layout().cluster();
-      int[] active = client.layout().nodes(MemberState.ACTIVE);
-      LOG.warn("{} can't keep the hold, so it moves to another node: {}", cluster.name(node), why);
-      node = IntStream.of(active).filter(other -> other > node).findFirst().orElse(active[0]);
-      fromMicros = Micros.NEVER;
-      failingSinceMicros = Micros.NEVER;
+  /** The holds go where they reach furthest back. A node that may have them is waited for. */
+  private void search(long nowMicros) {
+    int[] active = client.layout().nodes(MemberState.ACTIVE);
+    Map<Integer, Found> answers = ask(node);
+    if (!hasAll(answers) || passedOver.contains(node)) {
+      answers = ask(active);
     }
+    if (answers.isEmpty()) {
+      // This worker is cut off, or the cluster is down. Neither is a reason to leave the node.
+      searchingSinceMicros = Micros.NEVER;
+      return;
+    }
+    searchingSinceMicros = Math.min(searchingSinceMicros, nowMicros);
+    boolean waitIsOver = nowMicros - searchingSinceMicros >= CHANGE_NODE_AFTER_MICROS;
+    if (!waitIsOver && !hasAll(answers) && answers.size() < active.length) {
+      return;
+    }
+    int chosen = best(answers);
+    if (chosen != node && !trouble.isEmpty()) {
+      LOG.warn("The hold moves to {}. {}", client.layout().cluster().name(chosen), trouble);
+    }
+    node = chosen;
+    place(Micros.BEGINNING);
+    if (!stands() && waitIsOver) {
+      passedOver.add(node);
+      if (passedOver.containsAll(answers.keySet())) {
+        passedOver.clear();
+      }
+    }
+  }
+
+  private boolean hasAll(Map<Integer, Found> answers) {
+    return answers.values().stream().anyMatch(found -> found.count() == names.size());
+  }
+
+  private int best(Map<Integer, Found> answers) {
+    Layout layout = client.layout();
+    int usual = usualNode();
+    return answers.keySet().stream()
+        .min(
+            Comparator.<Integer, Boolean>comparing(passedOver::contains)
+                .thenComparingLong(each -> requireNonNull(answers.get(each)).fromMicros())
+                .thenComparing(
+                    each -> layout.cluster().region(each) != layout.cluster().region(usual))
+                .thenComparingInt(each -> Math.floorMod(each - usual, layout.cluster().size())))
+        .orElseThrow();
+  }
+
+  private int usualNode() {
+    Layout layout = client.layout();
+    int[] near = layout.nodesIn(layout.cluster().region(client.homeNode()));
+    near = near.length > 0 ? near : layout.nodes(MemberState.ACTIVE);
+    return near[Math.floorMod(connector.hashCode(), near.length)];
+  }
+
+  /** Leaves out the nodes that do not answer. */
+  private Map<Integer, Found> ask(int... nodes) {
+    Map<Integer, CompletableFuture<List<OptionalLong>>> calls = new HashMap<>();
+    IntStream.of(nodes)
+        .forEach(each -> calls.put(each, forAll(name -> client.findHold(each, name))));
+    Map<Integer, Found> answers = new HashMap<>();
+    calls.forEach(
+        (each, call) -> {
+          try {
+            var found =
+                call.join().stream().flatMapToLong(OptionalLong::stream).summaryStatistics();
+            answers.put(each, new Found((int) found.getCount(), found.getMin()));
+          } catch (CompletionException e) {
+            noteTrouble(each, String.valueOf(e.getCause()));
+          }
+        });
+    return answers;
+  }
+
+  private void place(long wantedMicros) {
+    fromMicros = Micros.NEVER;
+    try {
+      long earliest = Micros.NEVER;
+      for (Held held : forAll(name -> client.holdAsFarAs(node, name, wantedMicros)).join()) {
+        if (held instanceof Held.Not not) {
+          noteTrouble(node, not.why().detail());
+          return;
+        }
+        earliest = Math.min(earliest, ((Held.At) held).from());
+      }
+      fromMicros = earliest;
+      searchingSinceMicros = Micros.NEVER;
+      passedOver.clear();
+      trouble = "";
+    } catch (CompletionException e) {
+      noteTrouble(node, String.valueOf(e.getCause()));
+    }
+  }
+
+  private <T> CompletableFuture<List<T>> forAll(Function<String, CompletableFuture<T>> call) {
+    List<CompletableFuture<T>> calls = names.stream().map(call).toList();
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .orTimeout(1, TimeUnit.SECONDS)
+        .thenApply(all -> calls.stream().map(CompletableFuture::join).toList());
+  }
+
+  private void noteTrouble(int at, String why) {
+    trouble = client.layout().cluster().name(at) + ": " + why;
   }
 }

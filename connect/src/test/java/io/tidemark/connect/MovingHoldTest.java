@@ -7,15 +7,19 @@ import io.tidemark.cli.members.RemoveMembers;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.event.Event;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,6 +34,7 @@ class MovingHoldTest {
             LocalCluster.start(new LocalSpec(dir).nodes(4).perProcess(4)).awaitReady();
         TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
       var hold = new MovingHold(client, "task");
+      hold.assigned(new TopicPartition("events", 0));
       follow(hold, hold::stands);
       int first = hold.node();
       var members = new MembersClient(cluster.addresses(), null, null);
@@ -45,6 +50,33 @@ class MovingHoldTest {
       follow(hold, () -> removed.isDone() && hold.stands());
       removed.get();
       assertThat(client.layout().state(hold.node())).isEqualTo(MemberState.ACTIVE);
+    }
+  }
+
+  @Test
+  void aPartitionsNextTaskFindsItsHoldOnAnyNode(@TempDir Path dir) throws Exception {
+    var spec = new LocalSpec(dir).nodes(3).perProcess(3).settings(Map.of("horizon", "5m"));
+    try (LocalCluster cluster = LocalCluster.start(spec).awaitReady();
+        TidemarkClient here =
+            TidemarkClient.connect(new ClientConfig(List.of(cluster.address(0))));
+        TidemarkClient there =
+            TidemarkClient.connect(new ClientConfig(List.of(cluster.address(1))))) {
+      var first = new MovingHold(here, "connector");
+      first.assigned(new TopicPartition("events", 0));
+      follow(first, first::stands);
+      var second = new MovingHold(there, "connector");
+      second.assigned(new TopicPartition("events", 1));
+      follow(second, second::stands);
+      long start = now();
+      assertThat(second.node()).isNotEqualTo(first.node());
+      Event held = Event.signal("s", "m").withStamp(new Stamp(start, start));
+      follow(second, () -> second.stands() && !second.covers(held));
+
+      second.assigned(new TopicPartition("events", 0));
+      follow(second, second::stands);
+
+      assertThat(second.node()).isEqualTo(first.node());
+      assertThat(second.covers(held)).isTrue();
     }
   }
 

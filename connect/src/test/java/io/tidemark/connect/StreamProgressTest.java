@@ -3,6 +3,7 @@ package io.tidemark.connect;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class StreamProgressTest {
@@ -35,6 +36,43 @@ class StreamProgressTest {
 
     listen(120, 120);
     assertThat(progress.lowWaterMicros(120 * SECOND)).isEqualTo(88 * SECOND);
+  }
+
+  @Test
+  void aSilentPartitionStopsWhereItIsOnceThePollsBringABacklog() {
+    progress.assigned("busy");
+    progress.assigned("idle");
+    listen(90, 100);
+
+    // A put took five seconds. What came to "idle" meanwhile waits behind the other's records.
+    for (long now = 105 * SECOND; now < 115 * SECOND; now += SECOND / 10) {
+      progress.polled(now, 500, now - 5 * SECOND, Map.of("busy", now - 5 * SECOND));
+    }
+    assertThat(progress.lowWaterMicros(115 * SECOND)).isEqualTo(98 * SECOND);
+
+    listen(115, 120);
+    assertThat(progress.lowWaterMicros(120 * SECOND)).isEqualTo(118 * SECOND);
+  }
+
+  @Test
+  void aFewSlowClocksDoNotKeepASilentPartitionFromCatchingUp() {
+    progress.assigned("idle");
+
+    for (long now = 100 * SECOND; now <= 110 * SECOND; now += SECOND / 10) {
+      progress.polled(now, 3, now % SECOND == SECOND / 2 ? 0 : now, Map.of());
+    }
+
+    assertThat(progress.lowWaterMicros(110 * SECOND)).isEqualTo(108 * SECOND);
+  }
+
+  @Test
+  void aFastClocksRecordThatIsAloneInItsPollIsNoProgress() {
+    progress.assigned("behind");
+    progress.polled(100 * SECOND, 500, 80 * SECOND, Map.of("behind", 80 * SECOND));
+
+    progress.polled(100 * SECOND, 1, 100 * SECOND, Map.of("behind", 100 * SECOND));
+
+    assertThat(progress.lowWaterMicros(100 * SECOND)).isEqualTo(78 * SECOND);
   }
 
   private void listen(int fromSecond, int toSecond) {

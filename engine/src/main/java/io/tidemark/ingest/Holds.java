@@ -82,6 +82,11 @@ public final class Holds {
     return existed;
   }
 
+  public @Nullable Hold find(String name) {
+    dropLapsed();
+    return holds.get(name);
+  }
+
   public Map<String, Hold> byName() {
     dropLapsed();
     return new TreeMap<>(holds);

@@ -6,6 +6,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.query.QuerySender;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ public interface NodeService {
 
   /** This node's own frontier: the furthest back that a hold can be placed now. */
   long promisedMicros();
+
+  /** From when on that hold still lets events in. Empty if this node has no such hold. */
+  OptionalLong findHold(String name);
 
   /** Returns whether there was such a hold. */
   boolean liftHold(String name, String token);

@@ -25,7 +25,9 @@ public enum Frame {
   /** Unasked, from a node that will stop in a moment. It still replies to all that it is sent. */
   GOODBYE,
   /** Unasked: the version of the node's layout, unless that is the founding one. */
-  MEMBERS;
+  MEMBERS,
+  FIND_HOLD,
+  HOLD_FOUND;
 
   /** A client's first four bytes, high byte first. Neither HTTP nor TLS can start this way. */
   public static final int MAGIC = 0xB754444D;

@@ -39,7 +39,7 @@ public final class Credentials {
       Set<Permission> permissions =
           switch (permission) {
             case ADMINISTER -> EnumSet.allOf(Permission.class);
-            case HOLD -> EnumSet.of(Permission.SEND, Permission.HOLD);
+            case HOLD -> EnumSet.of(Permission.SEND, Permission.READ, Permission.HOLD);
             default -> EnumSet.of(permission);
           };
       tokens.add(
@@ -54,7 +54,7 @@ public final class Credentials {
     return security;
   }
 
-  /** The token to hold may also send, and the one to administer has every right. */
+  /** The token to hold may also send and read, and the one to administer has every right. */
   public Path tokenFile(Permission permission) {
     return folder.resolve("tokens").resolve(nameOf(permission) + ".token");
   }

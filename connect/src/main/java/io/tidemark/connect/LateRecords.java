@@ -1,0 +1,116 @@
+package io.tidemark.connect;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.query.Answer;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records that were refused as too late. One may be late only because it is being delivered again,
+ * and count already, so each is looked up before it is a dead letter. Meanwhile later records go
+ * on, but no offset is committed beyond it.
+ *
+ * <p>They are looked up in rounds, many at once, since an owner then searches once for them all.
+ */
+final class LateRecords {
+  private static final Logger LOG = LoggerFactory.getLogger(LateRecords.class);
+
+  static final int MAX_ROUND = 4_000;
+  static final int MAX_WAITING = 20_000;
+
+  record Late(SinkRecord record, Event event, Receipt.Refused why) {}
+
+  private record LookUp(Late late, CompletableFuture<Answer> answer) {}
+
+  private final Function<Event, CompletableFuture<Answer>> find;
+  private final BiConsumer<SinkRecord, DataException> deadLetters;
+  private final Deque<Late> waiting = new ArrayDeque<>();
+  private final Deque<LookUp> round = new ArrayDeque<>();
+
+  LateRecords(
+      Function<Event, CompletableFuture<Answer>> find,
+      BiConsumer<SinkRecord, DataException> deadLetters) {
+    this.find = find;
+    this.deadLetters = deadLetters;
+  }
+
+  void add(Late late) {
+    waiting.add(late);
+  }
+
+  boolean isFull() {
+    return waiting.size() >= MAX_WAITING;
+  }
+
+  /**
+   * Returns once the round that is under way has its answers, which every look-up's limit ensures.
+   */
+  void awaitRound() {
+    round.forEach(lookUp -> lookUp.answer().join());
+  }
+
+  /** Acts on the round's answers if all have come, and then begins the next. */
+  void advance() {
+    if (!round.stream().allMatch(lookUp -> lookUp.answer().isDone())) {
+      return;
+    }
+    Answer unclear = null;
+    // Each leaves only when it has been dealt with, since a dead letter may stop the task.
+    for (; !round.isEmpty(); round.remove()) {
+      Late late = round.element().late();
+      Answer answer = round.element().answer().join();
+      if (answer instanceof Answer.NotFound) {
+        deadLetters.accept(late.record(), EventsTask.reason(late.why(), ""));
+      } else if (answer instanceof Answer.Removed) {
+        String doubt = " It may have counted before: the cluster no longer keeps that time.";
+        deadLetters.accept(late.record(), EventsTask.reason(late.why(), doubt));
+      } else if (!(answer instanceof Answer.Found)) {
+        unclear = answer;
+        waiting.add(late);
+      }
+    }
+    if (unclear != null) {
+      LOG.warn("No owner can tell yet whether some late records count already. {}", unclear);
+    }
+    while (!waiting.isEmpty() && round.size() < MAX_ROUND) {
+      round.add(new LookUp(waiting.element(), find.apply(waiting.element().event())));
+      waiting.remove();
+    }
+  }
+
+  /** Their next task gets these records again. */
+  void revoked(Collection<TopicPartition> partitions) {
+    waiting.removeIf(late -> partitions.contains(EventsTask.partitionOf(late.record())));
+    round.removeIf(lookUp -> partitions.contains(EventsTask.partitionOf(lookUp.late().record())));
+  }
+
+  /** The same offsets, but none beyond a record that is still here. */
+  Map<TopicPartition, OffsetAndMetadata> limit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    Map<TopicPartition, OffsetAndMetadata> limited = new HashMap<>(offsets);
+    Stream.concat(waiting.stream(), round.stream().map(LookUp::late))
+        .map(Late::record)
+        .forEach(
+            record ->
+                limited.computeIfPresent(
+                    EventsTask.partitionOf(record),
+                    (partition, next) ->
+                        next.offset() > record.originalKafkaOffset()
+                            ? new OffsetAndMetadata(record.originalKafkaOffset())
+                            : next));
+    return limited;
+  }
+}

@@ -1,0 +1,99 @@
+package io.tidemark.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
+import io.tidemark.query.Answer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.Test;
+
+class LateRecordsTest {
+  private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+  private static final Event EVENT = Event.signal("s", "m42").withSent(5);
+  private static final long DELIVERED = 1_000_000;
+
+  private final List<CompletableFuture<Answer>> asked = new ArrayList<>();
+  private final List<Long> dead = new ArrayList<>();
+  private boolean hasDeadLetterTopic = true;
+  private final LateRecords late =
+      new LateRecords(
+          event -> {
+            asked.add(new CompletableFuture<>());
+            return asked.get(asked.size() - 1);
+          },
+          (record, why) -> {
+            if (!hasDeadLetterTopic) {
+              throw new ConnectException(why);
+            }
+            dead.add(record.kafkaOffset());
+          });
+
+  @Test
+  void onlyUnansweredLookUpsAreRepeatedAndTheirOffsetsWait() {
+    add(3);
+    late.advance();
+    assertThat(committable()).isZero();
+
+    asked.get(0).complete(new Answer.Found(EVENT, true, null));
+    asked.get(1).complete(new Answer.Unavailable("Busy."));
+    asked.get(2).complete(new Answer.NotFound());
+    late.advance();
+    assertThat(asked).hasSize(4);
+    assertThat(dead).containsExactly(2L);
+    assertThat(committable()).isEqualTo(1);
+
+    asked.get(3).complete(new Answer.NotFound());
+    late.advance();
+    assertThat(dead).containsExactly(2L, 1L);
+    assertThat(committable()).isEqualTo(DELIVERED);
+  }
+
+  @Test
+  void aDeadLetterThatStopsTheTaskIsNotCommitted() {
+    hasDeadLetterTopic = false;
+    add(1);
+    late.advance();
+    asked.get(0).complete(new Answer.NotFound());
+
+    assertThatThrownBy(late::advance).isInstanceOf(ConnectException.class);
+    assertThat(committable()).isZero();
+  }
+
+  @Test
+  void theOpenLookUpsAreBoundedAndARevokedPartitionIsForgotten() {
+    add(LateRecords.MAX_ROUND + LateRecords.MAX_WAITING);
+    late.advance();
+    late.advance();
+    assertThat(asked).hasSize(LateRecords.MAX_ROUND);
+    assertThat(late.isFull()).isTrue();
+
+    late.revoked(List.of(PARTITION));
+    asked.forEach(answer -> answer.complete(new Answer.NotFound()));
+    late.advance();
+    assertThat(dead).isEmpty();
+    assertThat(late.isFull()).isFalse();
+  }
+
+  private void add(int count) {
+    var why = new Receipt.Refused(Refusal.PAST_HORIZON, "Too old.");
+    for (int offset = 0; offset < count; offset++) {
+      late.add(
+          new LateRecords.Late(
+              new SinkRecord("events", 0, null, null, null, null, offset), EVENT, why));
+    }
+  }
+
+  private long committable() {
+    return late.limit(Map.of(PARTITION, new OffsetAndMetadata(DELIVERED))).get(PARTITION).offset();
+  }
+}

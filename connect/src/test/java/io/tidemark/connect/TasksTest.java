@@ -1,0 +1,289 @@
+package io.tidemark.connect;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.runtime.Permission;
+import io.tidemark.server.security.Credentials;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.source.SourceTaskContext;
+import org.apache.kafka.connect.storage.OffsetStorageReader;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The tasks on a real cluster with tokens. The test plays the worker, and so chooses each poll. */
+@Tag("slow")
+@Timeout(180)
+class TasksTest {
+  private static final Map<String, String> HOLD = Map.of("tidemark.hold.ms", "500");
+
+  @TempDir Path dir;
+  private LocalCluster cluster;
+  private final List<Runnable> stops = new ArrayList<>();
+  private final List<String> deadLetters = new ArrayList<>();
+  private final Map<TopicPartition, OffsetAndMetadata> delivered = new HashMap<>();
+  private long offset;
+
+  @AfterEach
+  void stop() {
+    stops.forEach(Runnable::run);
+    cluster.close();
+  }
+
+  @Test
+  void aPartitionThatWaitsForItsTurnInABacklogKeepsItsHold() throws Exception {
+    startCluster(3);
+    EventsTask sink = sink(0, HOLD, 0, 1);
+    put(sink, plain(0, now()), plain(1, now()));
+    long start = now();
+    Thread.sleep(2_000);
+
+    for (long time = start; time < start + 4 * SECOND; time += 100 * MILLI) {
+      put(sink, stamped(0, time));
+      Thread.sleep(100);
+    }
+    put(sink, stamped(1, start));
+
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
+  }
+
+  @Test
+  void recordsFromAFastClockDoNotMoveTheHoldPastABacklog() throws Exception {
+    startCluster(3);
+    EventsTask sink = sink(0, HOLD, 0);
+    put(sink, plain(0, now()));
+    long start = now();
+    Thread.sleep(2_000);
+
+    for (SinkRecord fast :
+        List.of(plain(0, now() + 20 * SECOND), stamped(0, now() + 3_600 * SECOND))) {
+      put(sink, stamped(0, start), fast);
+      Thread.sleep(1_000);
+    }
+    put(sink, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(sink))
+        .singleElement()
+        .asString()
+        .startsWith("in-the-future");
+  }
+
+  @Test
+  void aPartitionTakesItsHoldToATaskThatWouldHaveChosenAnotherNode() throws Exception {
+    startCluster(3);
+    EventsTask first = sink(0, HOLD, 0);
+    EventsTask second = sink(1, HOLD, 1);
+    put(first, plain(0, now()));
+    long start = now();
+    first.close(List.of(partition(0)));
+    first.open(List.of(partition(2)));
+    for (int poll = 0; poll < 20; poll++) {
+      put(first, plain(2, now()));
+      put(second, plain(1, now()));
+      Thread.sleep(100);
+    }
+
+    second.open(List.of(partition(0)));
+    put(second, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(second)).isEmpty();
+  }
+
+  @Test
+  void theDocumentedTokenGetsPastALateRecordAndAWeakerOneIsRefusedAtTheStart() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0);
+
+    put(sink, plain(0, now() - 600 * SECOND), plain(0, now()));
+
+    assertThat(deadLettersOnceCommitted(sink))
+        .singleElement()
+        .asString()
+        .startsWith("past-horizon");
+    assertThatThrownBy(() -> sink(0, Map.of("tidemark.token", token(Permission.SEND))))
+        .hasMessageContainingAll("read", "hold.token");
+  }
+
+  @Test
+  void aRefusalThatWouldOnlyBeLoggedStopsTheTask() {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of("errors.deadletterqueue.topic.name", ""), 0);
+
+    assertThatThrownBy(() -> put(sink, stamped(0, now() + 3_600 * SECOND)))
+        .hasMessageContaining("errors.deadletterqueue.topic.name");
+  }
+
+  @Test
+  void wrongSettingsFailATaskForGood() throws Exception {
+    startCluster(1);
+    Path stranger = new Credentials(dir.resolve("other")).create(null, List.of()).authority();
+    for (var wrong :
+        List.of(
+            Map.of("tidemark.token", "guess"),
+            Map.of("tidemark.region", "atlantis"),
+            Map.of("tidemark.nodes", "http://127.0.0.1:1"),
+            Map.of("tidemark.authority", stranger.toString()))) {
+      assertThatThrownBy(() -> sink(0, wrong))
+          .as("%s", wrong)
+          .isInstanceOf(ConnectException.class)
+          .isNotInstanceOf(RetriableException.class);
+    }
+  }
+
+  @Test
+  void tasksThatStartBeforeTheClusterWaitForIt() throws Exception {
+    startCluster(1);
+    cluster.kill(0);
+
+    EventsTask sink = sink(0, Map.of(), 0);
+    FinalsTask source = source();
+    sink.put(List.of());
+    assertThatThrownBy(() -> sink.put(List.of(plain(0, now()))))
+        .isInstanceOf(RetriableException.class);
+    assertThat(source.poll()).isNull();
+    cluster.startNode(0);
+    put(sink, plain(0, now()));
+
+    List<SourceRecord> finals;
+    do {
+      finals = source.poll();
+    } while (finals == null);
+    assertThat(finals.get(0).key()).isEqualTo("m42");
+  }
+
+  /** In one process, so that no stall lets another node take the lane that has the hold. */
+  private void startCluster(int nodes) {
+    var spec = new LocalSpec(dir.resolve("cluster")).nodes(nodes).perProcess(nodes).secure(true);
+    cluster = LocalCluster.start(spec.settings(Map.of("horizon", "5m"))).awaitReady();
+  }
+
+  private Map<String, String> settings(Map<String, String> more) {
+    Map<String, String> values = new HashMap<>();
+    values.put("name", "test");
+    values.put("tidemark.nodes", String.join(",", cluster.addresses()));
+    values.put("tidemark.token", token(Permission.HOLD));
+    values.put("tidemark.authority", cluster.file().security().authority().toString());
+    values.put("errors.deadletterqueue.topic.name", "dead");
+    values.putAll(more);
+    return values;
+  }
+
+  private EventsTask sink(int number, Map<String, String> more, int... partitions) {
+    ErrantRecordReporter reporter =
+        (record, why) -> {
+          deadLetters.add(why.getMessage());
+          return CompletableFuture.completedFuture(null);
+        };
+    var connector = new TidemarkSinkConnector();
+    connector.start(settings(more));
+    EventsTask task = new EventsTask();
+    task.initialize(stub(SinkTaskContext.class, "errantRecordReporter", reporter));
+    stops.add(task::stop);
+    task.start(connector.taskConfigs(number + 1).get(number));
+    task.open(Arrays.stream(partitions).mapToObj(TasksTest::partition).toList());
+    return task;
+  }
+
+  private FinalsTask source() {
+    FinalsTask task = new FinalsTask();
+    task.initialize(
+        stub(
+            SourceTaskContext.class,
+            "offsetStorageReader",
+            stub(OffsetStorageReader.class, "", null)));
+    stops.add(task::stop);
+    task.start(settings(Map.of("topic", "finals", "tidemark.token", token(Permission.READ))));
+    return task;
+  }
+
+  /** All other methods give null. */
+  private static <T> T stub(Class<T> type, String name, Object value) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (self, method, arguments) -> method.getName().equals(name) ? value : null));
+  }
+
+  private void put(EventsTask sink, SinkRecord... records) throws InterruptedException {
+    while (true) {
+      try {
+        sink.put(List.of(records));
+        break;
+      } catch (RetriableException again) {
+        Thread.sleep(100);
+      }
+    }
+    for (SinkRecord record : records) {
+      delivered.put(
+          partition(record.kafkaPartition()), new OffsetAndMetadata(record.kafkaOffset() + 1));
+    }
+  }
+
+  private List<String> deadLettersOnceCommitted(EventsTask sink) throws InterruptedException {
+    while (!sink.preCommit(new HashMap<>(delivered)).equals(delivered)) {
+      Thread.sleep(100);
+      put(sink);
+    }
+    return deadLetters;
+  }
+
+  private SinkRecord plain(int partition, long timeMicros) {
+    return record(partition, timeMicros, Map.of("kind", "signal", "sent", timeMicros));
+  }
+
+  private SinkRecord stamped(int partition, long timeMicros) {
+    return record(
+        partition,
+        timeMicros,
+        Map.of("kind", "signal", "earliest", timeMicros, "latest", timeMicros));
+  }
+
+  private SinkRecord record(int partition, long timeMicros, Map<String, Object> value) {
+    return new SinkRecord(
+        "events",
+        partition,
+        null,
+        "m42",
+        null,
+        value,
+        offset++,
+        timeMicros / MILLI,
+        TimestampType.CREATE_TIME);
+  }
+
+  private static TopicPartition partition(int number) {
+    return new TopicPartition("events", number);
+  }
+
+  private String token(Permission permission) {
+    return new Credentials(cluster.dir()).token(permission);
+  }
+
+  private static long now() {
+    return System.currentTimeMillis() * MILLI;
+  }
+}
