@@ -46,13 +46,13 @@ class LateRecordsTest {
 
     asked.get(0).complete(new Answer.Found(EVENT, true, null));
     asked.get(1).complete(new Answer.Unavailable("Busy."));
-    asked.get(2).complete(new Answer.NotFound());
+    asked.get(2).complete(new Answer.NotFound(0));
     late.advance();
     assertThat(asked).hasSize(4);
     assertThat(dead).containsExactly(2L);
     assertThat(committable()).isEqualTo(1);
 
-    asked.get(3).complete(new Answer.NotFound());
+    asked.get(3).complete(new Answer.NotFound(0));
     late.advance();
     assertThat(dead).containsExactly(2L, 1L);
     assertThat(committable()).isEqualTo(DELIVERED);
@@ -63,7 +63,7 @@ class LateRecordsTest {
     hasDeadLetterTopic = false;
     add(1);
     late.advance();
-    asked.get(0).complete(new Answer.NotFound());
+    asked.get(0).complete(new Answer.NotFound(0));
 
     assertThatThrownBy(late::advance).isInstanceOf(ConnectException.class);
     assertThat(committable()).isZero();
@@ -78,7 +78,7 @@ class LateRecordsTest {
     assertThat(late.isFull()).isTrue();
 
     late.revoked(List.of(PARTITION));
-    asked.forEach(answer -> answer.complete(new Answer.NotFound()));
+    asked.forEach(answer -> answer.complete(new Answer.NotFound(0)));
     late.advance();
     assertThat(dead).isEmpty();
     assertThat(late.isFull()).isFalse();

@@ -38,7 +38,7 @@ class SharedSearchTest {
     List<Answer> answers =
         askTogether(IntStream.range(0, 500).mapToObj(n -> find("x" + n, 100_000 + 5 * n)).toList());
 
-    assertThat(answers).hasSize(500).containsOnly(new Answer.NotFound());
+    assertThat(answers).hasSize(500).hasOnlyElementsOfType(Answer.NotFound.class);
     assertThat(reads).isBetween(1, 3 * readsForOne);
   }
 

@@ -70,18 +70,17 @@ final class EventLines {
     refuseUnknownColumns(header);
     for (CsvRows.Row row; (row = rows.next()) != null; ) {
       List<String> cells = row.cells();
+      boolean blank = String.join("", cells).isBlank();
       if (row.fault() != null) {
         taker.accept(new Line(row.line(), null, null, row.fault()));
-      } else if (cells.size() <= header.size() && String.join("", cells).isBlank()) {
-        continue;
-      } else if (cells.size() != header.size()) {
+      } else if (cells.size() > header.size() || (cells.size() < header.size() && !blank)) {
         String fault =
             cells.size() > header.size()
                 ? "The row has %s cells, and the header only %s. Quote cells with commas."
                 : "The row has only %s cells, and the header %s. Was it cut off? Give every cell, even if empty.";
         taker.accept(
             new Line(row.line(), null, null, fault.formatted(cells.size(), header.size())));
-      } else {
+      } else if (!blank) {
         taker.accept(judge(row.line(), toJson(header, cells).traverse()));
       }
     }

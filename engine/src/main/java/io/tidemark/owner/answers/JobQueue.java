@@ -10,16 +10,14 @@ import java.util.Set;
  */
 final class JobQueue {
   final Set<PendingQuery> waiting = new LinkedHashSet<>();
-  final int maxRunning;
   int running;
+
+  /** Until a job ends, nothing begins: the look-ups that come during one search share the next. */
+  boolean gathering;
 
   /** Of answers that the node's loop has not taken yet. */
   long untakenBytes;
 
   /** How long it takes to recheck all of its idle polls once, at the pace that a token may have. */
   long recheckRoundMicros;
-
-  JobQueue(int maxRunning) {
-    this.maxRunning = maxRunning;
-  }
 }

@@ -139,7 +139,7 @@ public final class PendingQueries {
 
   private void enqueue(PendingQuery pending) {
     stopSleeping(pending);
-    pending.queue = queueOf(pending, lineFor(pending.query));
+    pending.queue = queueOf(pending, lineFor(pending));
     pending.queue.waiting.add(pending);
     offerTurn(pending.queue);
   }
@@ -192,7 +192,7 @@ public final class PendingQueries {
   private void takeTurn(PendingQuery pending) {
     Runnable recheck = pending.recheck;
     pending.recheck = null;
-    if (pending.queue != queueOf(pending, lineFor(pending.query))) {
+    if (pending.queue != queueOf(pending, lineFor(pending))) {
       // What it asks for has left the memory since it was queued.
       enqueue(pending);
     } else if (recheck != null && !pending.waitIsOver) {
@@ -229,26 +229,26 @@ public final class PendingQueries {
   }
 
   /** The worker that a query may need. Null for a live stream's, which must wait for no job. */
-  private ShardJobs.@Nullable Line lineFor(Query query) {
+  private ShardJobs.@Nullable Line lineFor(PendingQuery pending) {
+    Query query = pending.query;
     if ((query instanceof Query.Finals finals && finals.fromMicros() >= state.inMemoryFromMicros())
         || (query instanceof Query.Changes since && !since.withPairs())) {
       return null;
     }
-    return query instanceof Query.FindEvent find && events.searches(find)
+    return query instanceof Query.FindEvent find
+            && (pending.searchesArchive || events.searches(find))
         ? ShardJobs.Line.SEARCH
         : ShardJobs.Line.QUERY;
   }
 
   private JobQueue queueOf(PendingQuery pending, ShardJobs.@Nullable Line line) {
-    // Searches go one at a time, so that those that come meanwhile can share the next.
-    int maxRunning = line == ShardJobs.Line.SEARCH ? 1 : size(SizeLimit.QUERY_JOBS_BY_TOKEN);
-    return queues.computeIfAbsent(
-        new QueueKey(pending.token, line), key -> new JobQueue(maxRunning));
+    return queues.computeIfAbsent(new QueueKey(pending.token, line), key -> new JobQueue());
   }
 
   private boolean canBegin(JobQueue queue) {
     return !queue.waiting.isEmpty()
-        && queue.running < queue.maxRunning
+        && !queue.gathering
+        && queue.running < size(SizeLimit.QUERY_JOBS_BY_TOKEN)
         && queue.untakenBytes < 2L * size(SizeLimit.ANSWER_BYTES);
   }
 
@@ -273,6 +273,7 @@ public final class PendingQueries {
     return value -> {
       outcome.accept(value);
       queue.running--;
+      queue.gathering = false;
       offerTurn(queue);
     };
   }
@@ -299,6 +300,16 @@ public final class PendingQueries {
   boolean putOffIdle(
       PendingQuery pending, ThresholdWaiters mark, long seen, BooleanSupplier hasNews) {
     return putOff(pending, () -> sleepIdleUntil(pending, mark, seen, hasNews));
+  }
+
+  /** Returns true, having queued it with its token's searches, if its turn was not among those. */
+  boolean putOffToSearch(PendingQuery pending) {
+    pending.searchesArchive = true;
+    boolean moves = pending.queue != queueOf(pending, ShardJobs.Line.SEARCH);
+    if (moves) {
+      enqueue(pending);
+    }
+    return moves;
   }
 
   private void sleepUntil(PendingQuery pending, ThresholdWaiters mark, long threshold) {

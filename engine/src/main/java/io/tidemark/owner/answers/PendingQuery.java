@@ -22,6 +22,9 @@ public final class PendingQuery {
   /** Once the wait is over, a provisional answer will do. */
   boolean waitIsOver;
 
+  /** Whether a look-up has turned out to need the archive, though it is for a recent copy. */
+  boolean searchesArchive;
+
   /** Withdraws it from the timer or watermark that it sleeps on. Null while it is not asleep. */
   @Nullable Cancellable sleep;
 
@@ -35,7 +38,7 @@ public final class PendingQuery {
   @Nullable JobQueue queue;
 
   /** What a search that it shared with other look-ups has shown. Null until it has been in one. */
-  SharedSearch.@Nullable Outcome searched;
+  @Nullable SharedSearch searched;
 
   Cancellable timer = Cancellable.NOTHING;
   Runnable onEnd = () -> {};

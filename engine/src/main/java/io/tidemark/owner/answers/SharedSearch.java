@@ -1,72 +1,55 @@
 package io.tidemark.owner.answers;
 
-import io.tidemark.event.Event;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
-import io.tidemark.owner.state.SavedCopy;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
- * One pass over a stretch of the archive, for any number of events. Reading the pages is nearly all
- * of the work, so many cost little more than one.
+ * What one pass over a stretch of the archive has shown, for any number of events. Reading the
+ * pages is nearly all of the work, so many cost little more than one.
+ *
+ * @param windows for each identity that was looked for, the windows of the stretch that have it
  */
-final class SharedSearch {
-  /**
-   * The copy of {@code event} that counts, if its {@code earliest} is within a horizon of {@code
-   * sent}.
-   */
-  record Wanted(Event event, long identity, long sent) {}
+record SharedSearch(long fromMicros, long untilMicros, Map<Long, SortedSet<Long>> windows) {
+  static final SharedSearch NOTHING_READ = new SharedSearch(Micros.NEVER, Micros.NEVER, Map.of());
 
-  /**
-   * What the windows from {@code fromMicros} up to {@code untilMicros} hold of one wanted event.
-   */
-  record Outcome(@Nullable Event found, long fromMicros, long untilMicros) {
-    static final Outcome NOTHING_READ = new Outcome(null, Micros.NEVER, Micros.NEVER);
-  }
-
-  private SharedSearch() {}
-
-  /** Reads the pages nearest to the first one's {@code sent} first, until all are found. */
-  static Map<Wanted, Event> run(
-      Archive archive, List<Wanted> all, long fromMicros, long untilMicros, long horizonMicros)
+  static SharedSearch run(Archive archive, Set<Long> identities, long fromMicros, long untilMicros)
       throws DamagedException {
-    Map<Long, List<Wanted>> byIdentity = new HashMap<>();
-    all.forEach(
-        one -> byIdentity.computeIfAbsent(one.identity(), id -> new ArrayList<>()).add(one));
-    Map<Wanted, Event> found = new HashMap<>();
-    long nearMicros = all.get(0).sent();
-    List<PageView> views = archive.pages(fromMicros, untilMicros);
-    views.sort(Comparator.comparingLong(view -> Math.abs(view.earliest() - nearMicros)));
-    for (PageView view : views) {
+    Map<Long, SortedSet<Long>> windows = new HashMap<>();
+    identities.forEach(identity -> windows.put(identity, new TreeSet<>()));
+    for (PageView view : archive.pages(fromMicros, untilMicros)) {
       EventPage page = archive.load(view);
       for (int i = 0; i < view.count(); i++) {
-        List<Wanted> alike = byIdentity.get(page.identities[i]);
-        if (alike == null || !view.marks().counts(i)) {
-          continue;
+        SortedSet<Long> seenIn = windows.get(page.identities[i]);
+        if (seenIn != null) {
+          seenIn.add(view.window());
         }
-        Event copy = page.event(i);
-        for (Wanted one : alike) {
-          if (Math.abs(page.earliest[i] - one.sent()) <= horizonMicros
-              && SavedCopy.sameIdentity(copy, one.event())) {
-            found.putIfAbsent(one, copy);
-          }
-        }
-        if (alike.stream().allMatch(found::containsKey)) {
-          byIdentity.remove(page.identities[i]);
-        }
-      }
-      if (byIdentity.isEmpty()) {
-        break;
       }
     }
-    return found;
+    return new SharedSearch(fromMicros, untilMicros, windows);
+  }
+
+  /** As {@link Archive#pages}, without the windows that are known to lack the identity. */
+  List<PageView> pages(Archive archive, long identity, long from, long until)
+      throws DamagedException {
+    SortedSet<Long> seenIn = windows.get(identity);
+    if (seenIn == null || from < fromMicros || until <= from) {
+      return archive.pages(from, until);
+    }
+    List<PageView> pages = new ArrayList<>();
+    for (long window : seenIn.subSet(from, until)) {
+      pages.addAll(archive.pages(window, window + 1));
+    }
+    pages.addAll(archive.pages(Math.max(from, untilMicros), until));
+    return pages;
   }
 }
