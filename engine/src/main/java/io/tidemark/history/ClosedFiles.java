@@ -4,6 +4,7 @@ import io.tidemark.history.FileIndex.Entry;
 import io.tidemark.history.FileIndex.Location;
 import io.tidemark.history.FileTree.ClosedFile;
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Opens, adds, salvages and deletes the closed files of one series. Any thread may open one or
@@ -25,13 +27,20 @@ final class ClosedFiles {
   private final SeriesId series;
   private final FileTree tree;
   private final Set<String> leftovers;
+  private final Consumer<Range> onUnreadable;
   private final AtomicLong nextDraft = new AtomicLong();
   private final AtomicLong revision = new AtomicLong();
 
   /** The two files that were read last. */
   private volatile List<Outline> cached = List.of();
 
-  ClosedFiles(Disk disk, SeriesId series, FileTree tree, Set<String> leftovers) {
+  ClosedFiles(
+      Disk disk,
+      SeriesId series,
+      FileTree tree,
+      Set<String> leftovers,
+      Consumer<Range> onUnreadable) {
+    this.onUnreadable = onUnreadable;
     this.disk = disk;
     this.series = series;
     this.tree = tree;
@@ -59,6 +68,9 @@ final class ClosedFiles {
       Outline outline = new Outline(name.get().path(), name.get().range(), file.index());
       cached = known.isEmpty() ? List.of(outline) : List.of(outline, known.get(0));
       return Optional.of(outline);
+    } catch (DiskUnavailableException e) {
+      onUnreadable.accept(name.get().range());
+      throw e;
     }
   }
 
@@ -152,6 +164,25 @@ final class ClosedFiles {
       for (Entry entry : file.index().entries()) {
         if (entry.span().range().overlaps(wanted)) {
           copyIfSound(file, entry, wanted, pieces);
+        }
+      }
+    } catch (DiskUnavailableException e) {
+      onUnreadable.accept(name.range());
+      throw e;
+    }
+  }
+
+  /** Adds a draft for each unbroken run of the blocks within a range that can be read just now. */
+  void copyReadableBlocks(ClosedFile name, Range wanted, Deque<HistoryWriter> pieces)
+      throws IOException {
+    try (HistoryFile file = new HistoryFile(disk, series, name.path())) {
+      for (Entry entry : file.readableIndex().entries()) {
+        try {
+          if (entry.span().range().overlaps(wanted)) {
+            copyIfSound(file, entry, wanted, pieces);
+          }
+        } catch (DiskUnavailableException e) {
+          // As with damage, the next entry begins another piece.
         }
       }
     }

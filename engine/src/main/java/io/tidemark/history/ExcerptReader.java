@@ -4,6 +4,7 @@ import io.tidemark.history.FileIndex.Entry;
 import io.tidemark.history.FileIndex.Location;
 import io.tidemark.history.Message.Fetch;
 import io.tidemark.history.Message.Piece;
+import io.tidemark.host.DiskUnavailableException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,7 @@ final class ExcerptReader {
       ExcerptReader excerpt = new ExcerptReader(reader, maxBytes);
       try {
         excerpt.readPieces(fetch, revision);
-      } catch (MissingHistoryException missing) {
+      } catch (MissingHistoryException | DiskUnavailableException e) {
         // What was read so far is sound, and the asker looks elsewhere for the rest.
       }
       excerpt.pieces.removeIf(piece -> piece.blocks().isEmpty());

@@ -51,7 +51,7 @@ final class FileTree {
   }
 
   Optional<ClosedFile> at(long position) throws IOException {
-    return filesFrom(position).stream().findFirst().filter(file -> file.range().contains(position));
+    return filesFrom(position).stream().filter(file -> file.range().contains(position)).findFirst();
   }
 
   /** The first file that covers the position or a later one, and the rest of its folder. */

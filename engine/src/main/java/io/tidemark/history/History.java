@@ -42,6 +42,7 @@ public final class History {
   private final Host host;
   private final Context context;
   private final Worker reader;
+  private final Scrubber scrubber;
   private final Map<SeriesId, Catalog> catalogs = new TreeMap<>();
   private final Map<SeriesId, Series> series = new TreeMap<>();
   private final Map<SeriesKind, SeriesRules> rules = new EnumMap<>(SeriesKind.class);
@@ -61,6 +62,7 @@ public final class History {
   private History(Host host) {
     this.host = host;
     reader = host.worker("history-reads", host.loop());
+    scrubber = new Scrubber(host, reader, catalogs.values());
     revisionBase = host.random().nextLong();
     long megabyte = host.tuning().get(SizeLimit.COPY_MEGABYTE_BYTES);
     Throttle throttle =
@@ -171,7 +173,7 @@ public final class History {
   public void start(NodeConditions conditionsOfNode) {
     conditions = conditionsOfNode;
     host.loop().every(context.paced(Timing.HEARTBEAT_MICROS), this::tick);
-    new Scrubber(host, reader, catalogs.values()).beginPass();
+    scrubber.start();
     loadRest();
   }
 
@@ -219,6 +221,17 @@ public final class History {
   /** The gaps and the known damage, less the accepted losses. A former node lacks nothing. */
   public Ranges lacking(SeriesId id) {
     return series(id).map(Series::lacking).orElse(Ranges.NONE);
+  }
+
+  /** In words, why this node can't vouch for history that it is not known to lack. */
+  public List<String> doubts() {
+    return catalogs.keySet().stream()
+        .flatMap(id -> series(id).flatMap(Series::doubt).stream())
+        .toList();
+  }
+
+  public ScrubProgress scrubProgress(SeriesKind kind) {
+    return scrubber.progress(kind);
   }
 
   /** Whether this is a proper node of the series, or has stood in for {@code copy_delay}. */
@@ -270,7 +283,8 @@ public final class History {
         known.map(one -> one.epoch(id.number())).orElse(0),
         coverage.removed().position(),
         coverage.furthestRemoval(),
-        coverage.present().without(catalog.damaged()),
+        coverage.present().without(catalog.damaged()).without(catalog.unreadable()),
+        catalog.doubtful(),
         id.kind() == SeriesKind.ARCHIVE ? laneStarts() : List.of());
   }
 

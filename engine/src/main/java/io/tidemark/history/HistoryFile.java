@@ -3,6 +3,7 @@ package io.tidemark.history;
 import io.tidemark.history.FileIndex.Entry;
 import io.tidemark.history.FileIndex.Location;
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -51,6 +52,15 @@ final class HistoryFile implements Closeable {
   FileIndex index() throws IOException {
     FileIndex saved = savedIndex();
     return saved.isEmpty() ? scan(sizeBytes()) : saved;
+  }
+
+  /** As {@link #index}, but the headers also give it if the disk refuses to read the file's end. */
+  FileIndex readableIndex() throws IOException {
+    try {
+      return index();
+    } catch (DiskUnavailableException e) {
+      return scan(sizeBytes());
+    }
   }
 
   /** Empty if it is damaged. */

@@ -3,6 +3,7 @@ package io.tidemark.history;
 import io.tidemark.history.FileIndex.Entry;
 import io.tidemark.history.FileIndex.Location;
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.wire.MalformedException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,12 +14,17 @@ import java.util.function.Function;
 /**
  * Reads a series for the length of one job, on one thread. Its calls block, and check all that they
  * read. They throw {@link MissingHistoryException} for what this node lacks. If that is because of
- * damage, the catalog is told, and the damage will be mended.
+ * damage, the catalog is told, and the damage will be mended. It is also told of what the disk
+ * refuses to read.
  *
  * <p>It keeps the file that it last read open, so a record and its attachments are of one copy.
  */
 public final class HistoryReader implements Closeable {
   private record Opened(Outline outline, HistoryFile file) {}
+
+  private interface DiskCall<T> {
+    T make() throws IOException;
+  }
 
   private final Disk disk;
   private final Catalog catalog;
@@ -100,7 +106,7 @@ public final class HistoryReader implements Closeable {
       Opened opened = open(position);
       Range covered = opened.outline().range();
       if (!ActiveFile.isOpen(opened.outline().path())
-          && !opened.file().savedIndex().ranges().equals(Ranges.of(covered))) {
+          && !noting(covered, opened.file()::savedIndex).ranges().equals(Ranges.of(covered))) {
         damaged = damaged.with(covered);
       }
       position = covered.until();
@@ -115,7 +121,8 @@ public final class HistoryReader implements Closeable {
   public void verify(long position) throws IOException {
     Entry entry = entry(position);
     boolean endsFile = entry.span().range().until() == fileRange(position).until();
-    if (!open(position).file().isSound(entry)
+    HistoryFile file = open(position).file();
+    if (!noting(entry.span().range(), () -> file.isSound(entry))
         || (endsFile && !damagedIndexes(Range.at(position)).isEmpty())) {
       throw catalog.damage(entry.span().range(), "A block, its header or the index is corrupt.");
     }
@@ -149,9 +156,20 @@ public final class HistoryReader implements Closeable {
   <T> T read(long position, Location location, Function<StoredBlock, T> decoder)
       throws IOException {
     try {
-      return decoder.apply(open(position).file().read(location));
+      HistoryFile file = open(position).file();
+      return decoder.apply(noting(entry(position).span().range(), () -> file.read(location)));
     } catch (MalformedException e) {
       throw catalog.damage(entry(position).span().range(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Makes a call to the disk, without which that range can't be read. */
+  private <T> T noting(Range range, DiskCall<T> call) throws IOException {
+    try {
+      return call.make();
+    } catch (DiskUnavailableException e) {
+      catalog.noteUnreadable(range);
+      throw e;
     }
   }
 
@@ -161,7 +179,9 @@ public final class HistoryReader implements Closeable {
       close();
       Optional<Outline> found = catalog.outlineAt(position, tries > 0);
       if (found.isPresent()) {
-        HistoryFile file = new HistoryFile(disk, catalog.id(), found.get().path());
+        HistoryFile file =
+            noting(
+                found.get().range(), () -> new HistoryFile(disk, catalog.id(), found.get().path()));
         // An open file is made only when its first record comes.
         boolean isUnwritten =
             ActiveFile.isOpen(found.get().path())

@@ -38,6 +38,7 @@ sealed interface Message {
               Boundary.inRange(in.int64()),
               Boundary.read(in),
               Ranges.read(in),
+              Ranges.read(in),
               in.list(LaneStart::read));
       case FETCH ->
           new Fetch(
@@ -68,7 +69,9 @@ sealed interface Message {
    * @param layoutVersion that of the layout by which it decides what to keep
    * @param epoch see {@link SeriesRules#epoch}
    * @param removedBefore it has given up all earlier positions
-   * @param present all that it can give, which leaves out what it knows to be damaged
+   * @param present all that it can give, which leaves out what it knows to be damaged or unreadable
+   * @param doubtful what it may have, but can't vouch for just now. Nobody frees a copy of that on
+   *     its word, and nobody gives it up
    * @param lanes for an archive, where the node's lanes begin. They could give the windows again
    */
   record Inventory(
@@ -78,6 +81,7 @@ sealed interface Message {
       long removedBefore,
       Boundary furthestRemoval,
       Ranges present,
+      Ranges doubtful,
       List<LaneStart> lanes)
       implements Message {
     @Override
@@ -88,9 +92,13 @@ sealed interface Message {
           .varint(layoutVersion)
           .varint(epoch)
           .int64(removedBefore);
-      return present
-          .writeTo(furthestRemoval.writeTo(out))
-          .list(lanes, (to, one) -> one.writeTo(to));
+      present.writeTo(furthestRemoval.writeTo(out));
+      return doubtful.writeTo(out).list(lanes, (to, one) -> one.writeTo(to));
+    }
+
+    /** All that it has, or may turn out to have. */
+    Ranges possible() {
+      return present.with(doubtful);
     }
   }
 

@@ -129,6 +129,10 @@ public record Ranges(List<Range> list) {
     return isEmpty() ? this : new Ranges(list.stream().map(one -> one.within(bounds)).toList());
   }
 
+  public Ranges within(Ranges others) {
+    return without(without(others));
+  }
+
   public Ranges within(long from, long until) {
     return within(new Range(from, until));
   }

@@ -8,6 +8,7 @@ import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -41,6 +42,9 @@ final class Series {
 
   /** {@code NEVER} while a chore runs. */
   private long nextChoreAtMicros = Micros.BEGINNING;
+
+  /** When the files that were set aside are tried again. */
+  private long nextRecoveryAtMicros = Micros.BEGINNING;
 
   Series(Context context, Catalog catalog, SeriesRules rules, Supplier<List<LaneStart>> ownLanes) {
     this.context = context;
@@ -80,6 +84,25 @@ final class Series {
         : lacking.without(rules.lost(catalog.id().number()));
   }
 
+  /** As {@link History#doubts}. */
+  Optional<String> doubt() {
+    if (policy.duty() == SeriesPolicy.Duty.FORMER) {
+      return Optional.empty();
+    }
+    String folder = catalog.id().folder();
+    Ranges unreadable = catalog.unreadable();
+    if (!unreadable.isEmpty()) {
+      return Optional.of(
+          "Its disk can't read %s %s. If that lasts, it fetches those positions again."
+              .formatted(
+                  folder, new Range(unreadable.firstFrom(Micros.BEGINNING), unreadable.end())));
+    }
+    return catalog.isListed()
+        ? Optional.empty()
+        : Optional.of(
+            "It has yet to list the files of %s, to see that none is missing.".formatted(folder));
+  }
+
   /** As {@link History#unavailable}. */
   Ranges unavailable() {
     return sources.hasSearchedEverywhere()
@@ -112,7 +135,10 @@ final class Series {
     survey();
     copier.advance();
     if (context.nowMicros() >= nextChoreAtMicros) {
-      nextChore().ifPresent(this::start);
+      List<Chore> chores = dueChores();
+      if (!chores.isEmpty()) {
+        start(chores);
+      }
     }
   }
 
@@ -135,35 +161,47 @@ final class Series {
   }
 
   /** Those that free room come before those that need some. Tidying follows each. */
-  private Optional<Chore> nextChore() {
+  private List<Chore> dueChores() {
+    List<Chore> chores = new ArrayList<>();
     long keptFromMicros = policy.keptFromMicros();
     if (catalog.mayExpire(keptFromMicros)) {
-      return Optional.of(() -> catalog.expire(keptFromMicros));
+      chores.add(() -> catalog.expire(keptFromMicros));
     }
     Optional<Ranges> releasable = policy.releasable(sources);
     if (releasable.isPresent()) {
       long claimsSeen = catalog.claims();
-      return Optional.of(() -> release(releasable.get(), claimsSeen));
+      chores.add(() -> release(releasable.get(), claimsSeen));
     }
     Optional<Boundary> removal =
         policy.wants().isEmpty() ? Optional.empty() : policy.removal(sources, ownLanes.get());
     if (removal.isPresent()) {
-      return Optional.of(() -> giveUpBefore(removal.get()));
+      chores.add(() -> giveUpBefore(removal.get()));
+    }
+    if (!catalog.givenUp().isEmpty() && !context.isDiskFull()) {
+      chores.add(this::setAside);
     }
     if (!catalog.damaged().isEmpty() && !context.isDiskFull()) {
-      return Optional.of(this::mend);
+      chores.add(this::mend);
+      nextRecoveryAtMicros = Micros.BEGINNING;
+    } else if (catalog.hasSetAsideFiles() && context.nowMicros() >= nextRecoveryAtMicros) {
+      chores.add(catalog::recoverSetAside);
+      nextRecoveryAtMicros = context.nowMicros() + Timing.EXPIRY_MICROS;
     }
-    return catalog.needsTidying() ? Optional.of(() -> {}) : Optional.empty();
+    return chores.isEmpty() && catalog.needsTidying() ? List.of(() -> {}) : chores;
   }
 
-  private void start(Chore chore) {
+  /** Does the first that the disk allows, so that one which keeps failing holds up no other. */
+  private void start(List<Chore> chores) {
     nextChoreAtMicros = Micros.NEVER;
     context
         .writer()
         .submit(
             () -> {
-              boolean isDone = tryTo(chore);
-              return tryTo(catalog::tidy) && isDone;
+              int failed = 0;
+              while (failed < chores.size() && !tryTo(chores.get(failed))) {
+                failed++;
+              }
+              return tryTo(catalog::tidy) && failed == 0;
             },
             succeeded -> {
               nextChoreAtMicros = context.nowMicros() + (succeeded ? 0 : Worker.RETRY_MICROS);
@@ -196,6 +234,15 @@ final class Series {
         catalog.id(),
         first.position());
     catalog.removeBefore(first);
+  }
+
+  private void setAside() throws IOException {
+    Ranges givenUp = catalog.givenUp();
+    catalog.setAsideUnreadable();
+    LOG.warn(
+        "The disk keeps refusing to read {} at the positions {}. Those files are set aside until they have been replaced.",
+        catalog.id().folder(),
+        givenUp);
   }
 
   private void mend() throws IOException {

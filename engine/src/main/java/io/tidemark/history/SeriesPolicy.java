@@ -184,7 +184,7 @@ final class SeriesPolicy {
     Coverage coverage = catalog.coverage();
     List<Inventory> inventories = sources.inventories();
     Ranges elsewhere =
-        inventories.stream().map(Inventory::present).reduce(Ranges.NONE, Ranges::with);
+        inventories.stream().map(Inventory::possible).reduce(catalog.doubtful(), Ranges::with);
     for (Span gap : coverage.gapSpans()) {
       if (!elsewhere.within(gap.range()).isEmpty()) {
         continue;
@@ -247,7 +247,7 @@ final class SeriesPolicy {
     if (!hasFilesToRelease()) {
       return Optional.empty();
     }
-    Ranges own = catalog.coverage().present();
+    Ranges own = catalog.inFiles();
     boolean isSafe =
         IntStream.of(rules.properNodes(number))
             .allMatch(node -> sources.latest(node).filter(has -> covers(has, own)).isPresent());
@@ -261,6 +261,7 @@ final class SeriesPolicy {
   private boolean covers(Inventory other, Ranges own) {
     return other.layoutVersion() == context.host().layout().version()
         && other.epoch() == rules.epoch(number)
+        && own.within(other.doubtful()).end() <= other.removedBefore()
         && own.without(other.present()).end() <= other.removedBefore();
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import io.tidemark.history.ScrubProgress;
 import io.tidemark.ingest.Holds;
 import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.time.Stamp;
@@ -27,6 +28,8 @@ public record NodeStatus(
     long nowMicros,
     boolean ownerCaughtUp,
     List<UnavailableEntries> unavailableEntries,
+    ScrubProgress laneScrub,
+    ScrubProgress archiveScrub,
     Map<String, Holds.Hold> holds) {
 
   public boolean clockTrusted() {

@@ -97,7 +97,8 @@ public final class HistoryDecoders implements FuzzTarget {
           List.of(
               fetch,
               new Excerpt(1, 2, ExcerptReader.read(catalog, fetch, 0, 1 << 20)),
-              new Message.Inventory(1, 2, 3, 4, coverage.end(), coverage.present(), lanes))) {
+              new Message.Inventory(
+                  1, 2, 3, 4, coverage.end(), coverage.present(), coverage.gaps(), lanes))) {
         byte[] bytes = message.toBytes(catalog.id());
         bytes[0] = MESSAGE;
         seeds.add(bytes);

@@ -59,6 +59,14 @@ public final class ShardRecovery {
         return new Recovered(state, author, sync() ? end : Micros.BEGINNING);
       } catch (DamagedException e) {
         LOG.info("{} So its last two horizons of events are fetched again.", e.getMessage());
+      } catch (DiskUnavailableException e) {
+        // The other partitions of its group wait for this one, so a read is not tried for ever.
+        if (context.catalog.givenUp().isEmpty()) {
+          throw e;
+        }
+        LOG.info(
+            "{} can't be read, so its last two horizons of events are fetched again.",
+            context.catalog.id());
       }
     }
     PartitionState empty = newState();

@@ -208,6 +208,16 @@ public final class SimulatedDisk implements Disk {
     unreadable = paths;
   }
 
+  /**
+   * Makes every read of some of a file's bytes fail, under whatever name, as on a bad sector.
+   * Returns what makes them readable again.
+   */
+  public Runnable spoilSectors(String path, long from, long until) {
+    SimulatedFile file = requireNonNull(files.get(path), path);
+    file.refuseReads(from, until);
+    return () -> file.refuseReads(0, 0);
+  }
+
   private void beforeOpening(String path) {
     beforeRead();
     if (unreadable.test(path)) {

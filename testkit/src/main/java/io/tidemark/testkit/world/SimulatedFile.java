@@ -2,6 +2,7 @@ package io.tidemark.testkit.world;
 
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,6 +26,11 @@ final class SimulatedFile implements Disk.File {
   private final List<Change> unsynced = new ArrayList<>();
   private FileImage cache;
 
+  /** A read of any byte from the first up to the second fails. */
+  private long badFrom;
+
+  private long badUntil;
+
   SimulatedFile(SimulatedDisk disk, FileImage durable) {
     this.disk = disk;
     this.durable = durable;
@@ -41,6 +47,9 @@ final class SimulatedFile implements Disk.File {
     disk.beforeRead();
     if (position + length > sizeBytes()) {
       throw new EOFException(length + " bytes at " + position + " of " + sizeBytes());
+    }
+    if (position < badUntil && badFrom < position + length) {
+      throw new DiskUnavailableException(new SimulatedDisk.Failure("Input/output error"));
     }
     cache.read((int) position, into, offset, length);
     disk.bill(MachineUsage.DISK_BYTES_READ, into, offset, length);
@@ -83,6 +92,11 @@ final class SimulatedFile implements Disk.File {
 
   FileImage durable() {
     return durable;
+  }
+
+  void refuseReads(long from, long until) {
+    badFrom = from;
+    badUntil = until;
   }
 
   void flip(int position, int mask) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.clock.ClockWitnesses;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.event.Refusal;
+import io.tidemark.history.ScrubProgress;
 import io.tidemark.node.NodeService;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.node.PeerStatus;
@@ -85,6 +86,9 @@ public final class StatusCalls {
     json.set("held_back_by", Json.tree(status.heldBackBy()));
     json.set("not_ready", Json.tree(status.notReady()));
     json.set("missing", Json.tree(status.copies().missing()));
+    ObjectNode scrub = json.putObject("history_scrub");
+    scrub.set("lanes", toJson(status.laneScrub()));
+    scrub.set("archives", toJson(status.archiveScrub()));
     json.set("clock", MembersReport.toJson(status.clock(), status.narrowed()));
     json.set(
         "witnesses_span_regions", Json.tree(ClockWitnesses.regionsThatBorrow(engine.layout())));
@@ -108,6 +112,14 @@ public final class StatusCalls {
       refused.put(refusal.code(), engine.counters().get(refusal));
     }
     return json.set("settings", Json.tree(engine.settings().toMap()));
+  }
+
+  private static ObjectNode toJson(ScrubProgress scrub) {
+    ObjectNode json = Json.object();
+    scrub.ageMicros().ifPresentOrElse(age -> json.put("age", age), () -> json.putNull("age"));
+    ObjectNode unread = json.putObject("unread_before");
+    scrub.unreadBefore().forEach((series, position) -> unread.put(series.toString(), position));
+    return json;
   }
 
   private ObjectNode toJson(List<PeerStatus> peerStatuses, List<TimeToFinal.Sample> samples) {

@@ -1,0 +1,197 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.host.Counter;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Tuning;
+import io.tidemark.node.DiskLoss;
+import io.tidemark.node.Node;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.World;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Three nodes whose history files vanish or can't be read. An operator goes by {@code whole}. */
+@Tag("slow")
+class HarmedHistoryTest {
+  private static final String KEY = "m";
+
+  /** The scrubber reads a block at a time, so a little history stands for much. */
+  private static final Tuning SLOW_SCRUB =
+      size -> size == SizeLimit.SCRUB_STEP_BYTES ? 1 : size.usual();
+
+  private final Node[] nodes = new Node[3];
+  private World world;
+  private int sent;
+
+  @Test
+  void aNodeThatStartsWithoutAChunkIsWholeOnlyOnceItHasItAgain() {
+    start(Map.of(), SLOW_SCRUB, 16 << 10);
+    send(20, 30 * SECOND);
+    String oldest = oldestChunk(0);
+    world.machine(0).kill();
+    disk(0).lose(oldest);
+    world.machine(0).start();
+
+    awaitWhole();
+    assertThat(disk(0).paths()).contains(oldest);
+  }
+
+  @Test
+  void aChunkThatVanishesUnderARunningNodeIsBackWithinSeconds() {
+    start(Map.of(), SLOW_SCRUB, 16 << 10);
+    send(20, 15 * SECOND);
+    String oldest = oldestChunk(0);
+    disk(0).lose(oldest);
+
+    assertThat(world.runUntil(() -> !nodes[0].status().whole(), 1100 * MILLI)).isTrue();
+    awaitWhole();
+    assertThat(disk(0).paths()).contains(oldest);
+  }
+
+  @Test
+  void aChunkThatGoesBadOnOneDiskAfterAnotherIsNotLost() {
+    start(Map.of(), SizeLimit::usual, 16 << 10);
+    send(1, 10 * SECOND);
+    for (int node = 0; node < 2; node++) {
+      disk(node).spoilSectors(oldestChunk(node), 0, Long.MAX_VALUE);
+      var counters = world.machine(node).host().counters();
+      assertThat(world.runUntil(() -> !isWhole(), 60 * SECOND)).as("it is noticed").isTrue();
+      assertThat(counters.get(Counter.ENTRIES_REPAIRED))
+          .as("before it is taken for damage")
+          .isZero();
+      awaitWhole();
+    }
+    replaceDisk(2);
+    assertThat(nodes[2].lanes().get(0).has(1)).isTrue();
+  }
+
+  @Test
+  void aChunkThatCannotBeOpenedDoesNotStopKeep() {
+    start(Map.of("horizon", "1s", "keep", "60s"), SizeLimit::usual, 16 << 10);
+    send(3, 15 * SECOND);
+    List<String> chunks = chunks(0);
+    disk(0).failToOpen(oldestChunk(0)::equals);
+
+    world.runFor(120 * SECOND);
+    assertThat(disk(0).paths()).doesNotContainAnyElementsOf(chunks);
+  }
+
+  @Test
+  void theFinalsOfLostTimesOutliveDisksThatAreReplacedInTurn() {
+    Set<SizeLimit> scaled = Set.of(SizeLimit.COPY_MEGABYTE_BYTES, SizeLimit.HISTORY_REPLY_BYTES);
+    Tuning slowCopies = size -> scaled.contains(size) ? 8 << 10 : size.usual();
+    start(Map.of("horizon", "1s", "window", "200ms"), slowCopies, 256 << 10);
+    send(40, 22 * SECOND);
+    world.runFor(20 * SECOND);
+    world.machines().forEach(machine -> machine.disk().lose("history/lane-0/0/"));
+    world.runFor(20 * SECOND);
+    nodes[0].considerGone(Set.of(2), DiskLoss.Declaration.ACCEPT_LOSS, false, loss -> {});
+    awaitWhole();
+    Answer before = earlyFinal(0);
+    assertThat(before).isInstanceOf(Answer.OneResult.class);
+
+    for (int node = 0; node < 3; node++) {
+      replaceDisk(node);
+      assertThat(earlyFinal(node))
+          .isInstanceOfSatisfying(
+              Answer.OneResult.class,
+              after -> assertThat(after.result()).isEqualTo(((Answer.OneResult) before).result()));
+    }
+  }
+
+  /** A full disk can't replace the segment, so the node must do without it. */
+  @Test
+  void aClosedSegmentThatCannotBeReadAtAStartStopsNoPartition() {
+    start(Map.of(), SizeLimit::usual, 256 << 10);
+    send(1, 60 * SECOND);
+    String folder = "history/archive-" + world.layout().partitionOf(KEY) + "/";
+    world.machine(0).kill();
+    disk(0).failToOpen(path -> path.startsWith(folder) && path.endsWith(".history"));
+    disk(0).fill(1 << 20);
+    world.machine(0).start();
+    world.runFor(30 * SECOND);
+
+    assertThat(nodes[0].owner().caughtUpPartitions())
+        .containsAll(IntStream.of(world.layout().partitionsOf(0)).boxed().toList());
+    assertThat(nodes[0].status().whole()).isFalse();
+  }
+
+  private Answer earlyFinal(int node) {
+    long window = World.EPOCH_MICROS + 5 * SECOND;
+    Query query = new Query.KeyResult(world.layout().partitionOf(KEY), KEY, window);
+    List<Answer> answers = new ArrayList<>();
+    nodes[node].querySender().ask(node, query, 0, answers::add);
+    world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
+    return answers.get(0);
+  }
+
+  private void start(Map<String, String> settings, Tuning tuning, long segmentBytes) {
+    world = new World(1, Cluster.standard(3, Settings.of(settings)));
+    world.machines().forEach(machine -> machine.setTuning(tuning));
+    world.boot(host -> (nodes[host.self()] = Node.open(host, segmentBytes))::receive);
+    world.runFor(3 * SECOND);
+  }
+
+  /** Gives node 0 so many events every 20 ms, and lets them settle. */
+  private void send(int perBatch, long forMicros) {
+    for (long end = world.nowMicros() + forMicros; world.nowMicros() < end; ) {
+      EventWriter events = new EventWriter(64);
+      for (int i = 0; i < perBatch; i++) {
+        String id = "%064d".formatted(sent++);
+        events.add(Event.authorization(id, KEY, 100).withDevice(id).withSent(world.nowMicros()));
+      }
+      nodes[0].submit(events.array(), 0, events.size(), receipts -> {});
+      world.runFor(20 * MILLI);
+    }
+    world.runFor(10 * SECOND);
+    assertThat(isWhole()).isTrue();
+  }
+
+  private void replaceDisk(int node) {
+    world.machine(node).kill();
+    disk(node).wipe();
+    world.machine(node).start();
+    awaitWhole();
+  }
+
+  private void awaitWhole() {
+    for (int step = 0; step < 1200 && (step == 0 || !isWhole()); step++) {
+      world.runFor(100 * MILLI);
+    }
+    assertThat(isWhole()).as("all are whole").isTrue();
+  }
+
+  private boolean isWhole() {
+    return Arrays.stream(nodes).allMatch(node -> node.status().whole());
+  }
+
+  private SimulatedDisk disk(int node) {
+    return world.machine(node).disk();
+  }
+
+  private List<String> chunks(int node) {
+    return disk(node).paths().stream()
+        .filter(path -> path.startsWith("history/lane-0/0/"))
+        .toList();
+  }
+
+  private String oldestChunk(int node) {
+    return chunks(node).stream().filter(path -> path.contains("/0_")).findFirst().orElseThrow();
+  }
+}
