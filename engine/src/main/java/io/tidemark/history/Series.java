@@ -84,6 +84,14 @@ final class Series {
         : lacking.without(rules.lost(catalog.id().number()));
   }
 
+  /** As {@link History#recoverable}. */
+  Ranges recoverable() {
+    Ranges lost = rules.lost(catalog.id().number());
+    Ranges gaps = catalog.coverage().gaps().within(lost);
+    Ranges mayTurnUp = sources.haveAnswered(policy.membersWithDisks()) ? sources.possible() : gaps;
+    return gaps.within(mayTurnUp.with(catalog.doubtful())).with(catalog.damaged().within(lost));
+  }
+
   /** As {@link History#doubts}. */
   Optional<String> doubt() {
     if (policy.duty() == SeriesPolicy.Duty.FORMER) {

@@ -183,8 +183,7 @@ final class SeriesPolicy {
   Optional<Boundary> removal(Sources sources, List<LaneStart> ownLanes) {
     Coverage coverage = catalog.coverage();
     List<Inventory> inventories = sources.inventories();
-    Ranges elsewhere =
-        inventories.stream().map(Inventory::possible).reduce(catalog.doubtful(), Ranges::with);
+    Ranges elsewhere = sources.possible().with(catalog.doubtful());
     for (Span gap : coverage.gapSpans()) {
       if (!elsewhere.within(gap.range()).isEmpty()) {
         continue;
@@ -231,7 +230,7 @@ final class SeriesPolicy {
   }
 
   /** Any of these may have history, however long it has been silent. */
-  private IntStream membersWithDisks() {
+  IntStream membersWithDisks() {
     return IntStream.of(context.host().layout().members())
         .filter(context.conditions().isGone().negate());
   }

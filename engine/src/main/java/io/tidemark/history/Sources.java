@@ -99,6 +99,11 @@ final class Sources {
     return answers.values().stream().map(Answer::offered).reduce(Ranges.NONE, Ranges::with);
   }
 
+  /** All that the nodes which have answered have, or may turn out to have. */
+  Ranges possible() {
+    return inventories().stream().map(Inventory::possible).reduce(Ranges.NONE, Ranges::with);
+  }
+
   /** The newest part of a range that any node offers, from the nearest such node. */
   Optional<Offer> newestWithin(Range wanted) {
     return offersWithin(wanted).stream()

@@ -111,11 +111,12 @@ final class Archives implements SeriesRules {
     SeriesId id = SeriesId.archive(shard.partition());
     Shard.ShardStatus status = shard.report();
     // The archive learns of a gap at its end only when the first window after it is stored.
+    // The finals of lost times can't be computed again, so they are the last to be excused.
     Ranges lacking =
         history
             .lacking(id)
             .with(history.catalog(id).coverage().end().position(), status.exactFromMicros())
-            .without(lost(shard.partition()))
+            .with(history.recoverable(id))
             .within(status.oldestMicros(), Micros.NEVER);
     return lacking.isEmpty()
         ? Optional.empty()

@@ -378,6 +378,22 @@ class HistoryTest {
   }
 
   @Test
+  void anAcceptedLossExcusesOnlyWindowsThatEveryDiskSaysItLacks() throws IOException {
+    cluster.lost = Ranges.of(0, 20 * SECOND);
+    cluster.node(7).archive().skipTo(Boundary.ofTime(10 * SECOND));
+    appendWindows(cluster.node(7).archive(), 7, 10, 20, PAGE_BYTES);
+    node.archive().skipTo(Boundary.ofTime(20 * SECOND));
+    cluster.away.add(7);
+    cluster.runSeconds(5);
+    assertThat(node.history.recoverable(ARCHIVE)).isEqualTo(cluster.lost);
+
+    cluster.away.clear();
+    cluster.runSeconds(30);
+    assertThat(node.archive().coverage().present()).isEqualTo(Ranges.of(10 * SECOND, 20 * SECOND));
+    assertThat(node.history.recoverable(ARCHIVE)).isEqualTo(Ranges.NONE);
+  }
+
+  @Test
   void aLongerKeepFetchesAgainWhatAShorterOneRemoved() throws IOException {
     HistoryCluster before = new HistoryCluster("900s");
     appendEntries(before.node(0).lane(), 1000);
