@@ -61,7 +61,7 @@ public final class ShardRecovery {
         LOG.info("{} So its last two horizons of events are fetched again.", e.getMessage());
       } catch (DiskUnavailableException e) {
         // The other partitions of its group wait for this one, so a read is not tried for ever.
-        if (context.catalog.givenUp().isEmpty()) {
+        if (!context.catalog.hasGivenUpReading()) {
           throw e;
         }
         LOG.info(
