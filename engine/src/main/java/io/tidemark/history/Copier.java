@@ -9,7 +9,6 @@ import io.tidemark.history.Sources.Offer;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
-import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
@@ -71,6 +70,10 @@ final class Copier {
   private final Sources sources;
   private final Runnable onWritten;
   private final Throttle recentThrottle;
+
+  /** A last copy must not wait until what came at the slower rate is paid for. */
+  private final Throttle lastCopyThrottle;
+
   private State state = new Idle();
   private Optional<Draft> draft = Optional.empty();
 
@@ -92,12 +95,13 @@ final class Copier {
     this.onWritten = onWritten;
     host = context.host();
     recentThrottle = new Throttle(host.loop(), recentBytesPerSecond(), () -> {});
+    lastCopyThrottle =
+        new Throttle(host.loop(), Urgency.LAST_COPY.speed * recentBytesPerSecond(), () -> {});
   }
 
   /** Takes the next step, if one is due. It may be called at any time. */
   void advance() {
-    if (state instanceof Fetching fetching
-        && context.nowMicros() - fetching.sentAtMicros() > fetching.limitMicros()) {
+    if (state instanceof Fetching fetching && isOverdue(fetching)) {
       lastAnswerMicros = fetching.limitMicros();
       sources.forget(fetching.source().node());
       state = new Idle();
@@ -107,6 +111,13 @@ final class Copier {
     if (state instanceof Idle || state instanceof Throttled) {
       plan().map(plan -> throttleFor(plan.urgency())).ifPresent(this::waitFor);
     }
+  }
+
+  /** After a slow answer, a source that seems silent may only be busy with the next. */
+  private boolean isOverdue(Fetching fetching) {
+    return context.nowMicros() - fetching.sentAtMicros() > fetching.limitMicros()
+        || (lastAnswerMicros < context.paced(Context.ANSWER_MICROS)
+            && sources.isFromSilentNode(fetching.source()));
   }
 
   /** A more urgent request does not wait behind the throttle of a less urgent one. */
@@ -145,8 +156,7 @@ final class Copier {
     if (!want.isRecent()) {
       return Urgency.OLD;
     }
-    long roundMicros = context.paced(Timing.RETRY_MICROS + Context.ANSWER_MICROS);
-    return sources.isOnlyOfferSince(offer, context.nowMicros() - roundMicros)
+    return sources.isOnlyOfferSince(offer, context.nowMicros() - sources.roundMicros())
         ? Urgency.LAST_COPY
         : Urgency.RECENT;
   }
@@ -184,7 +194,7 @@ final class Copier {
     }
     lastAnswerMicros = context.nowMicros() - fetching.sentAtMicros();
     Urgency urgency = fetching.request().urgency();
-    throttleFor(urgency).charge(excerpt.storedBytes() / urgency.speed, fetching.sentAtMicros());
+    throttleFor(urgency).charge(excerpt.storedBytes(), fetching.sentAtMicros());
     Optional<Draft> resumed = draft;
     int epoch = rules.epoch(catalog.id().number());
     draft = Optional.empty();
@@ -262,7 +272,11 @@ final class Copier {
   }
 
   private Throttle throttleFor(Urgency urgency) {
-    return urgency == Urgency.OLD ? context.throttle() : recentThrottle;
+    return switch (urgency) {
+      case OLD -> context.throttle();
+      case RECENT -> recentThrottle;
+      case LAST_COPY -> lastCopyThrottle;
+    };
   }
 
   private long recentBytesPerSecond() {

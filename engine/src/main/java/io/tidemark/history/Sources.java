@@ -2,6 +2,7 @@ package io.tidemark.history;
 
 import io.tidemark.history.Message.Inventory;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import java.util.Comparator;
 import java.util.List;
@@ -108,7 +109,8 @@ final class Sources {
   Optional<Offer> newestWithin(Range wanted) {
     return offersWithin(wanted).stream()
         .min(
-            Comparator.<Offer>comparingLong(offer -> -offer.range().until())
+            Comparator.comparing(this::isFromSilentNode)
+                .thenComparingLong(offer -> -offer.range().until())
                 .thenComparingLong(this::roundTripMicros));
   }
 
@@ -117,8 +119,22 @@ final class Sources {
     return offersWithin(wanted).stream()
         .filter(offer -> offer.range().from() == wanted.from())
         .min(
-            Comparator.<Offer, Boolean>comparing(offer -> offer.node() != preferredNode)
+            Comparator.comparing(this::isFromSilentNode)
+                .thenComparing(offer -> offer.node() != preferredNode)
                 .thenComparingLong(this::roundTripMicros));
+  }
+
+  /** While surveys go on, a running node is heard within this time. */
+  long roundMicros() {
+    return host.layout().settings().paced(Timing.RETRY_MICROS + Context.ANSWER_MICROS);
+  }
+
+  /** Whether its node has left surveys unanswered that another has answered. It is asked last. */
+  boolean isFromSilentNode(Offer offer) {
+    Answer last = answers.get(offer.node());
+    return last != null
+        && answers.values().stream()
+            .anyMatch(other -> other.heardAtMicros() >= last.heardAtMicros() + roundMicros());
   }
 
   private List<Offer> offersWithin(Range wanted) {

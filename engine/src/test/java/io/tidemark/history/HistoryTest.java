@@ -25,6 +25,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 0, 1 and 2 are the proper nodes of both series, unless a test says otherwise. */
 class HistoryTest {
@@ -297,6 +299,27 @@ class HistoryTest {
     assertThat(old).isBetween(20_000L, 5L * HistoryCluster.OLD_BYTES_PER_SECOND + 5_000);
     assertThat(recent).isBetween(2 * old, 5L * HistoryCluster.RECENT_BYTES_PER_SECOND + 5_000);
     assertThat(lastCopy).isGreaterThan(3 * recent);
+  }
+
+  /** One block takes 10 s to pay for at the usual rate. Its source fails meanwhile. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLastCopyIsFetchedThoughAnEarlierAnswerIsNotYetPaidFor(int failing) throws IOException {
+    cluster.recentFromMicros = 0;
+    var large =
+        new HistoryRecord(
+            100, 100 * SECOND, 100 * SECOND, new byte[10 * HistoryCluster.RECENT_BYTES_PER_SECOND]);
+    for (int source = 1; source <= 2; source++) {
+      appendEntries(cluster.node(source).lane(), 100);
+      cluster.node(source).lane().append(List.of(large), 101);
+    }
+    node.lane().skipTo(boundary(100).after(large));
+    cluster.runSeconds(1);
+    assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.of(0, 100));
+
+    cluster.away.add(failing);
+    cluster.runSeconds(3);
+    assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.NONE);
   }
 
   @Test
