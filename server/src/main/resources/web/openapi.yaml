@@ -27,7 +27,7 @@ paths:
         content:
           application/json:
             schema: {type: array, items: {$ref: "#/components/schemas/Event"}}
-            example: [{id: a1, key: m42, kind: authorization, amount: 1200}]
+            example: [{id: a1, key: m42, kind: authorization, amount: 1200, sent: 1799080172000000}]
       responses:
         "200": {$ref: "#/components/responses/Receipts"}
         "207": {$ref: "#/components/responses/Receipts"}
@@ -69,7 +69,10 @@ paths:
       summary: A result for each key that touches the window. 503 rather than a part of them.
       description: >-
         If every line's totals are final, no key is missing. No lines at all mean that the window
-        was idle, or that it is not yet due to be final.
+        was idle, or that it is not yet due to be final. The headers `Tidemark-Totals-Status` and
+        `Tidemark-Pairs-Status` tell which: each is `final` if that holds for the whole listing, and
+        else `provisional`. The body comes in chunks, or over HTTP/1.0 with a `Content-Length`, so
+        one that breaks off shows it.
       parameters:
         - $ref: "#/components/parameters/window"
         - $ref: "#/components/parameters/wait"
@@ -148,8 +151,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [events]
-                properties: {events: {type: array, items: {$ref: "#/components/schemas/CountedEvent"}}}
+                required: [status, events]
+                properties:
+                  status: {$ref: "#/components/schemas/Finality"}
+                  events: {type: array, items: {$ref: "#/components/schemas/CountedEvent"}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/keys/{key}/events/{id}:
@@ -158,9 +163,11 @@ paths:
       x-right: read
       summary: The copy that counts and, for an authorization, its own pairs.
       description: >-
-        404 means that no copy had been saved when the call began: within a horizon of `sent`, or
-        without `sent` in the last two horizons. 503 if no owner can know, and 410 if `keep` has
-        removed the time around `sent`.
+        The call names a saved copy: one within a horizon of `sent`, or without `sent` the newest in
+        the last two horizons. If that is a repeat, the answer is the copy that counts in its place,
+        however old. 404 means that no such copy had been saved when the call began, and its
+        `looked_from` says how far back the search went. 503 if no owner can know, and 410 if `keep`
+        has removed the time around `sent`, or the copy that counts.
       parameters:
         - $ref: "#/components/parameters/key"
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
@@ -495,7 +502,9 @@ components:
 
     Event:
       type: object
+      description: It needs `sent` or its own stamp. With neither it is `malformed`, since a resend could count twice.
       required: [id, key, kind]
+      anyOf: [{required: [sent]}, {required: [earliest, latest]}]
       additionalProperties: false
       dependentRequired: {earliest: [latest], latest: [earliest]}
       properties:
@@ -504,7 +513,7 @@ components:
         kind: {type: string, description: "`authorization` or `signal`, unless the settings rename them."}
         amount: {type: integer, format: int64, exclusiveMinimum: -100000000000, exclusiveMaximum: 100000000000, description: "An authorization has one, and a signal none."}
         device: {$ref: "#/components/schemas/Name"}
-        sent: {$ref: "#/components/schemas/Time", description: "The time of the first attempt, the same on every resend."}
+        sent: {$ref: "#/components/schemas/Time", description: "The time of the first attempt, the same on every resend. It must be within a horizon of the present."}
         earliest: {$ref: "#/components/schemas/Time"}
         latest: {$ref: "#/components/schemas/Time"}
 
@@ -532,6 +541,7 @@ components:
         earliest: {$ref: "#/components/schemas/Time"}
         latest: {$ref: "#/components/schemas/Time"}
         window: {$ref: "#/components/schemas/Time"}
+        status: {$ref: "#/components/schemas/Finality", description: "In a look-up. While it is provisional, another copy may yet count instead."}
         pairs: {$ref: "#/components/schemas/PairCounts"}
 
     Result:
@@ -620,7 +630,7 @@ components:
         seen_from: {type: string}
         version: {type: integer, description: How many changes to the members there have been.}
         replicas: {type: integer, description: How many voters each lane has.}
-        whole: {type: boolean, description: Whether every node answered and is whole.}
+        whole: {type: boolean, description: "Whether every node answered and is whole, but for joining nodes that do not answer."}
         regions: {type: array, items: {type: string}}
         nodes:
           type: array
@@ -646,6 +656,7 @@ components:
         removed: {type: array, items: {type: string}}
         missing_copies: {type: array, items: {type: string}}
         stalls: {type: array, items: {type: string}, description: Why finals stand still already.}
+        warnings: {type: array, items: {type: string}, description: What to know before a node is restarted.}
         single_points_of_failure:
           type: array
           description: The nodes whose failure alone would stall finals.
@@ -680,4 +691,5 @@ components:
         code: {type: string, description: "Stable: a receipt's code, or one such as `not-found`, `too-large` or `not-an-owner`."}
         detail: {type: string}
         field: {type: string, description: The parameter at fault.}
+        looked_from: {$ref: "#/components/schemas/Time", description: "In a look-up's 404: copies that are stamped earlier were not searched."}
         retry: {type: boolean, description: "Whether the same call may succeed later, or at another node."}

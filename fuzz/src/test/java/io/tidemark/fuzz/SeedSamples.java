@@ -57,9 +57,10 @@ public final class SeedSamples {
   static byte[] events(long now) {
     EventWriter run = new EventWriter(64);
     run.add(Event.authorization("a1", KEY, 1200).withSent(now));
-    run.add(Event.authorization("a" + now % 997, KEY, -300).withDevice("d1"));
+    run.add(Event.authorization("a" + now % 997, KEY, -300).withDevice("d1").withSent(now));
     run.add(Event.signal("s" + now % 997, KEY).withStamp(new Stamp(now, now + 50_000)));
-    run.add(Event.signal("s" + now % 997, "m1"));
+    run.add(Event.signal("s" + now % 997, "m1").withSent(now));
+    run.add(Event.signal("timeless", KEY));
     return run.toBytes();
   }
 
@@ -95,8 +96,8 @@ public final class SeedSamples {
         new Answer.OneResult(1, blocks.get(0).toList().get(0)),
         new Answer.PairPage(true, List.of(new Pair("a1", "s1", Grade.CERTAIN)), CURSOR),
         new Answer.Found(STAMPED, true, COUNTS),
-        new Answer.NotFound(),
-        new Answer.Events(List.of(STAMPED)),
+        new Answer.NotFound(1),
+        new Answer.Events(true, List.of(STAMPED)),
         new Answer.Unavailable("Later."),
         new Answer.Removed(WINDOW),
         new Answer.Missing("Not yet.", WINDOW, WINDOW + Micros.SECOND, List.of(1, 2)),

@@ -60,15 +60,25 @@ public final class GetCommand implements Callable<Integer> {
   private boolean showResults(NodeHttp node) throws IOException {
     String path = window.path(node) + (key == null ? "" : "/keys/" + NodeHttp.encode(key));
     var table = new ResultTable(options.out(), options.json);
+    boolean isFinal;
     try (var lines = node.open(path + "?" + window.waitParameter(), window.waitMicros, Map.of())) {
       for (String line; (line = lines.readLine()) != null; ) {
         table.add(line);
       }
+      isFinal =
+          table.rows() > 0
+              ? table.allFinal()
+              : "final".equals(lines.header("Tidemark-Pairs-Status"));
     }
     if (table.rows() == 0) {
-      options.err().println("No event touches that window.");
+      options
+          .err()
+          .println(
+              isFinal
+                  ? "No event touches that window."
+                  : "No event touches that window so far. That is provisional.");
     }
-    return table.allFinal();
+    return isFinal;
   }
 
   private boolean showEvent(NodeHttp node, String event) throws IOException {
@@ -83,12 +93,14 @@ public final class GetCommand implements Callable<Integer> {
     try {
       JsonNode found = node.get(path, window.waitMicros);
       options.out().println(options.json ? found : describe(found));
-      return found.at("/pairs/status").asText("final").equals("final");
+      return found.path("status").asText().equals("final");
     } catch (NodeHttp.Refused refused) {
       if (refused.status != NOT_FOUND) {
         throw refused;
       }
-      options.err().printf("%s has no event '%s'. For an old one, give --sent.%n", key, event);
+      options
+          .err()
+          .println(refused.getMessage().replace("?sent=", "--sent ").replace("?wait=", "--wait "));
       return false;
     }
   }
@@ -108,6 +120,7 @@ public final class GetCommand implements Callable<Integer> {
                 TextFormats.instant(event.get("earliest").asLong()),
                 TextFormats.instant(event.get("latest").asLong())));
     lines.add("window   " + TextFormats.instant(event.get("window").asLong()));
+    lines.add("status   " + event.path("status").asText());
     JsonNode pairs = event.get("pairs");
     if (pairs != null) {
       lines.add(
