@@ -596,6 +596,14 @@ components:
         not_ready: {type: array, items: {type: string}, description: Why not.}
         whole: {type: boolean, description: "It is ready, and also has all the history that it should hold."}
         missing: {type: array, items: {type: string}, description: The history that it still lacks.}
+        history_scrub:
+          description: How far the reading of all history files has come, for `lanes` and for `archives`.
+          type: object
+          additionalProperties:
+            type: object
+            properties:
+              age: {type: [integer, "null"], format: int64, description: "How many microseconds ago the last complete pass began. Any older damage has been found."}
+              unread_before: {type: object, additionalProperties: {type: integer, format: int64}, description: "For each series that the present pass has not finished, the position down to which it has been read."}
         state: {enum: [joining, active, leaving, removed]}
         frontier: {type: [integer, "null"], format: int64, description: "The cluster's, as known here."}
         now: {type: [integer, "null"], format: int64, description: This node's best idea of the true time.}
