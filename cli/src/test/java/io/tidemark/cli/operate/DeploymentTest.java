@@ -79,6 +79,19 @@ class DeploymentTest {
     assertRefuses(node(config, "virginia-0"), "Refusing to listen on 0.0.0.0 without credentials");
   }
 
+  @Test
+  void aStartThatCannotReadALanesFileExitsSoThatItIsTriedAgain() throws Exception {
+    init("--insecure", "--hosts", "127.0.0.1", "--port", Ports.findFree(2));
+    // To read a folder fails for any user, as to read a bad sector does.
+    Path unreadable = file.dataFolderFor("virginia-0").resolve("history/lane-0/synced");
+    Files.createDirectories(unreadable.resolve("inside"));
+
+    Process node = node(config, "virginia-0");
+    assertThat(node.waitFor(2, TimeUnit.MINUTES)).isTrue();
+    assertThat(node.exitValue()).isEqualTo(75);
+    assertThat(logs.get(node)).content().contains("Is a directory");
+  }
+
   private void assertRights(String node, String result) throws Exception {
     String hold = "{\"from\": " + Long.MAX_VALUE / 16 + "}";
     for (String token : Arrays.asList(null, "a-guess")) {

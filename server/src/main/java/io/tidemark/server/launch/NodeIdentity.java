@@ -12,6 +12,7 @@ import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.NodeAddresses;
 import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.RetriableSetupException;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.security.Tls;
 import io.tidemark.server.transport.LayoutRequest;
@@ -104,8 +105,16 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
         | DiskUnavailableException
         | UnusableFolderException
         | MalformedException e) {
-      throw new SetupException("Refusing to start from " + folder + ". " + e.getMessage(), e);
+      throw failedStart(folder, e);
     }
+  }
+
+  /** What a folder holds stays as it is, but a call to the disk may succeed the next time. */
+  static SetupException failedStart(Path folder, Exception cause) {
+    String reason = cause instanceof IOException ? cause.toString() : cause.getMessage();
+    return cause instanceof IOException || cause instanceof DiskUnavailableException
+        ? new RetriableSetupException("Can't start from " + folder + " just now. " + reason, cause)
+        : new SetupException("Refusing to start from " + folder + ". " + reason, cause);
   }
 
   /** The names of the nodes that the file says were added, and that the layout has never had. */
@@ -139,9 +148,10 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
       if (answer.isPresent() && answer.get().cluster().numberOf(name) >= 0) {
         return answer.get();
       } else if (!listed && (answer.isEmpty() || System.nanoTime() > deadline)) {
-        throw new SetupException(
+        String message =
             "There is no node named '%s' in the cluster file, and %s. A new node is first added with `tidemark members add`."
-                .formatted(name, answer.isEmpty() ? "no peer answers" : "the cluster has none"));
+                .formatted(name, answer.isEmpty() ? "no peer answers" : "the cluster has none");
+        throw answer.isEmpty() ? new RetriableSetupException(message) : new SetupException(message);
       }
       LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
     }

@@ -12,6 +12,7 @@ import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.NetworkCutFile;
 import io.tidemark.server.runtime.PeriodicTask;
 import io.tidemark.server.runtime.RemovalMark;
+import io.tidemark.server.runtime.RetriableSetupException;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.SharedThreads;
 import io.tidemark.time.Micros;
@@ -38,6 +39,9 @@ public final class NodeProcess {
 
   /** The exit code after a failure while running. A restart may help. */
   private static final int FAILED = 70;
+
+  /** The exit code of a start that has failed for a reason that may pass. */
+  private static final int TRY_AGAIN = 75;
 
   /** The exit code of a refusal to start, and of a node that was removed. A restart won't help. */
   private static final int REFUSED = 78;
@@ -184,7 +188,8 @@ public final class NodeProcess {
         LOG.error("{}: Stopping. {}", name, reason, cause);
       }
     } finally {
-      Runtime.getRuntime().halt(refused ? REFUSED : FAILED);
+      Runtime.getRuntime()
+          .halt(cause instanceof RetriableSetupException ? TRY_AGAIN : refused ? REFUSED : FAILED);
     }
   }
 }

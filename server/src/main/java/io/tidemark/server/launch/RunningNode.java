@@ -30,6 +30,7 @@ import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.PeriodicTask;
 import io.tidemark.server.runtime.PipelineEvent;
+import io.tidemark.server.runtime.RetriableSetupException;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.SharedThreads;
 import io.tidemark.server.runtime.Sockets;
@@ -253,8 +254,7 @@ final class RunningNode implements NodeContext {
       network.tellDuplicates(node.lanes()::incarnationNotices);
       engine = node;
     } catch (IOException | DiskUnavailableException | UnusableFolderException e) {
-      String reason = e instanceof IOException ? e.toString() : e.getMessage();
-      throw new SetupException("Refusing to start from " + entry.data() + ". " + reason, e);
+      throw NodeIdentity.failedStart(entry.data(), e);
     }
     long horizon = file.cluster().settings().horizonMicros();
     var guard = new PauseGuard(host.loop()::nowMicros, horizon);
@@ -290,7 +290,7 @@ final class RunningNode implements NodeContext {
     InetSocketAddress address =
         (listen == null ? advertised : new HostPort(listen, advertised.port())).resolve();
     if (address.isUnresolved()) {
-      throw new SetupException(
+      throw new RetriableSetupException(
           "Can't find the host "
               + address.getHostString()
               + ". Check its name in the cluster file.");
@@ -316,10 +316,10 @@ final class RunningNode implements NodeContext {
           return lock;
         }
       }
-      throw new SetupException(
+      throw new RetriableSetupException(
           "Another process uses " + folder + ". Is this node running already?");
     } catch (IOException e) {
-      throw new SetupException("Can't use " + folder + " for data: " + e, e);
+      throw new RetriableSetupException("Can't use " + folder + " for data: " + e, e);
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -68,8 +69,10 @@ public record ClusterFile(
     } catch (NoSuchFileException e) {
       throw new SetupException(
           "There is no cluster file " + path + ". `tidemark up` and `tidemark init` make one.");
-    } catch (IOException | IllegalArgumentException e) {
+    } catch (CharacterCodingException | IllegalArgumentException e) {
       throw new SetupException("Can't use " + path + ". " + e.getMessage(), e);
+    } catch (IOException e) {
+      throw new RetriableSetupException("Can't use " + path + ". " + e.getMessage(), e);
     }
   }
 

@@ -73,7 +73,7 @@ public final class Sockets {
             bound.complete(binding.channel());
           } else {
             bound.completeExceptionally(
-                new SetupException(
+                new RetriableSetupException(
                     "Can't listen on %s:%d (%s). Stop what uses the port, or change the cluster file."
                         .formatted(
                             address.getHostString(),

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class FolderDiskTest {
@@ -64,6 +66,15 @@ class FolderDiskTest {
       }
       assertThat(file.sizeBytes()).isEqualTo(end);
     }
+  }
+
+  /** Not even root may write to that file. It stands for one whose check for access has failed. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFileThatCannotBeOpenedForWritingIsNotOpenedForReadingInstead() throws IOException {
+    Files.createSymbolicLink(folder.resolve("file"), Path.of("/proc/sys/kernel/ostype"));
+    assertThatThrownBy(() -> new FolderDisk(folder).open("file").close())
+        .isInstanceOf(DiskUnavailableException.class);
   }
 
   @Test
