@@ -46,9 +46,18 @@ final class Copier {
   private record Resting(long untilMicros) implements State {}
 
   /** A piece of which some has come, last from that node, in an excerpt with that revision. */
-  private record Draft(HistoryWriter file, Span piece, int node, long revision) {
+  private record Draft(HistoryWriter file, Span piece, int node, long revision, PartialBlock next) {
     Range rest() {
       return new Range(file.span().end().position(), piece.end().position());
+    }
+
+    /** Until a new source's first block is complete, the file has the old one's attachments. */
+    Resume resume() {
+      int attachments =
+          next.parts().isEmpty()
+              ? file.waitingAttachments()
+              : next.parts().get(0).header().attachmentsBefore();
+      return new Resume(revision, attachments, next.bytes());
     }
   }
 
@@ -166,8 +175,7 @@ final class Copier {
       dropDraft();
     }
     Offer source = plan.source();
-    Optional<Resume> resume =
-        draft.map(one -> new Resume(one.revision(), one.file().waitingAttachments()));
+    Optional<Resume> resume = draft.map(Draft::resume);
     long fromMicros = policy.fetchedFromMicros(plan.urgency());
     Fetch request =
         new Fetch(host.random().nextLong(), source.range(), fromMicros, plan.urgency(), resume);
@@ -222,8 +230,16 @@ final class Copier {
           return new Outcome(Verdict.REFUSED, open);
         }
         HistoryWriter file = open.map(Draft::file).orElseGet(() -> catalog.draft(span.start()));
-        open = Optional.of(new Draft(file, span, source.node(), excerpt.revision()));
-        file.copy(piece.blocks());
+        PartialBlock next = open.map(Draft::next).orElse(PartialBlock.NONE);
+        open =
+            Optional.of(
+                new Draft(file, span, source.node(), excerpt.revision(), PartialBlock.NONE));
+        if (!piece.blocks().isEmpty()) {
+          file.copy(piece.blocks());
+        }
+        if (!open.get().rest().isEmpty() && excerpt.part().isPresent()) {
+          open = Optional.of(withPart(open.get(), next.with(excerpt.part().get())));
+        }
         if (!open.get().rest().isEmpty()) {
           return new Outcome(Verdict.TAKEN, open);
         }
@@ -243,6 +259,22 @@ final class Copier {
       catalog.discard(open.get().file());
     }
     return new Outcome(verdict, Optional.empty());
+  }
+
+  /** Writes the block if that was its last part. A source cuts only what it sends whole. */
+  private static Draft withPart(Draft draft, PartialBlock next) throws IOException {
+    Optional<StoredBlock> block = next.complete();
+    if (block.isEmpty()) {
+      return new Draft(draft.file(), draft.piece(), draft.node(), draft.revision(), next);
+    }
+    BlockHeader header = block.get().header();
+    if (!header.isAttachment() && !header.span().range().overlaps(draft.rest())) {
+      throw new MalformedException("A block lies outside its piece.");
+    }
+    draft
+        .file()
+        .copy(List.of(header.isAttachment() ? block.get() : block.get().within(draft.rest())));
+    return draft;
   }
 
   private void afterWrite(Outcome outcome, Offer source, Excerpt excerpt) {

@@ -8,7 +8,6 @@ import io.tidemark.history.Message.Survey;
 import io.tidemark.host.Counter;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
-import io.tidemark.host.Network;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
@@ -310,14 +309,14 @@ public final class History {
     openFetches++;
     Catalog catalog = catalogs.getOrDefault(id, new Catalog(host.disk(), id));
     int maxBytes = fetch.urgency().speed * host.tuning().get(SizeLimit.HISTORY_REPLY_BYTES);
-    byte[] nothing = new Excerpt(fetch.id(), 0, List.of()).toBytes(id);
+    int partBytes = host.tuning().get(SizeLimit.HISTORY_PART_BYTES);
+    byte[] nothing = new Excerpt(fetch.id(), 0, List.of(), Optional.empty()).toBytes(id);
     reader.attempt(
         () -> {
           long revision = revisionBase + catalog.revision();
-          var pieces = ExcerptReader.read(catalog, fetch, revision, maxBytes);
-          byte[] excerpt = new Excerpt(fetch.id(), revision, pieces).toBytes(id);
+          Excerpt excerpt = ExcerptReader.read(catalog, fetch, revision, maxBytes, partBytes);
           boolean isOfOneCopy = revision == revisionBase + catalog.revision();
-          return isOfOneCopy && excerpt.length < Network.MAX_MESSAGE_BYTES / 2 ? excerpt : nothing;
+          return isOfOneCopy ? excerpt.toBytes(id) : nothing;
         },
         message -> send(asker, message),
         failure -> send(asker, nothing));

@@ -106,6 +106,12 @@ final class HistoryFile implements Closeable {
     return new StoredBlock(location.header(), ByteBuffer.wrap(stored)).checked();
   }
 
+  /** Some of a block's stored bytes, unchecked. Fewer if the block or the file ends first. */
+  byte[] readPart(Location location, int offset, int maxBytes) throws IOException {
+    int bytes = Math.min(maxBytes, location.header().storedBytes() - offset);
+    return read(location.offset() + offset, bytes);
+  }
+
   /** Whether the disk has an entry just as it was written, with the headers that a read skips. */
   boolean isSound(Entry entry) throws IOException {
     for (Location location : entry.locations(Range.ALL)) {

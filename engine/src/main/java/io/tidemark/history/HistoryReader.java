@@ -163,6 +163,23 @@ public final class HistoryReader implements Closeable {
     }
   }
 
+  /**
+   * As {@link #read}, for some of a block's stored bytes. All of the block is checked with its
+   * first part, so that damage is found here, and not only by whoever puts the parts together.
+   */
+  byte[] readPart(long position, Location location, int offset, int maxBytes) throws IOException {
+    if (offset == 0) {
+      read(position, location, StoredBlock::header);
+    }
+    HistoryFile file = open(position).file();
+    Range range = entry(position).span().range();
+    byte[] part = noting(range, () -> file.readPart(location, offset, maxBytes));
+    if (part.length == 0) {
+      throw catalog.damage(range, "Its file has been cut short.");
+    }
+    return part;
+  }
+
   /** Makes a call to the disk, without which that range can't be read. */
   private <T> T noting(Range range, DiskCall<T> call) throws IOException {
     try {

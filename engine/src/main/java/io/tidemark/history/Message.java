@@ -46,8 +46,15 @@ sealed interface Message {
               Range.read(in),
               Micros.read(in),
               in.oneOf(Urgency.values()),
-              in.bool() ? Optional.of(new Resume(in.int64(), in.natural())) : Optional.empty());
-      case EXCERPT -> new Excerpt(in.int64(), in.int64(), in.list(Piece::read));
+              in.bool()
+                  ? Optional.of(new Resume(in.int64(), in.natural(), in.natural()))
+                  : Optional.empty());
+      case EXCERPT ->
+          new Excerpt(
+              in.int64(),
+              in.int64(),
+              in.list(Piece::read),
+              in.bool() ? Optional.of(Part.read(in)) : Optional.empty());
     };
   }
 
@@ -153,7 +160,8 @@ sealed interface Message {
           .int64(fromMicros)
           .varint(urgency.ordinal())
           .bool(resume.isPresent());
-      resume.ifPresent(at -> out.int64(at.revision()).varint(at.attachments()));
+      resume.ifPresent(
+          at -> out.int64(at.revision()).varint(at.attachments()).varint(at.partBytes()));
       return out;
     }
   }
@@ -162,25 +170,48 @@ sealed interface Message {
    * The asker has so many attachments of the next record, from an excerpt with that revision.
    * Copies of a record differ between nodes, so under any other revision the record is sent from
    * its start.
+   *
+   * @param partBytes how much it has of the block after those, which comes in parts
    */
-  record Resume(long revision, int attachments) {}
+  record Resume(long revision, int attachments, int partBytes) {}
 
-  /** Some of what was asked for, newest piece first. Only the last piece may be incomplete. */
-  record Excerpt(long id, long revision, List<Piece> pieces) implements Message {
+  /**
+   * Some of what was asked for, newest piece first. Only the last piece may be incomplete.
+   *
+   * @param part some of the block that follows the last piece's blocks
+   */
+  record Excerpt(long id, long revision, List<Piece> pieces, Optional<Part> part)
+      implements Message {
     @Override
     public WireWriter writeTo(WireWriter out) {
-      return Type.EXCERPT
+      Type.EXCERPT
           .writeTo(out)
           .int64(id)
           .int64(revision)
-          .list(pieces, (to, piece) -> piece.writeTo(to));
+          .list(pieces, (to, piece) -> piece.writeTo(to))
+          .bool(part.isPresent());
+      part.ifPresent(one -> one.writeTo(out));
+      return out;
     }
 
     long storedBytes() {
       return pieces.stream()
-          .flatMap(piece -> piece.blocks().stream())
-          .mapToLong(block -> block.header().storedBytes())
-          .sum();
+              .flatMap(piece -> piece.blocks().stream())
+              .mapToLong(block -> block.header().storedBytes())
+              .sum()
+          + part.map(one -> one.bytes().length).orElse(0);
+    }
+  }
+
+  /** Some of the stored bytes of a block that is too large for one message. */
+  @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
+  record Part(BlockHeader header, int offset, byte[] bytes) {
+    static Part read(WireReader in) {
+      return new Part(BlockHeader.read(in), in.natural(), in.bytes());
+    }
+
+    void writeTo(WireWriter out) {
+      header.writeTo(out).varint(offset).bytes(bytes);
     }
   }
 

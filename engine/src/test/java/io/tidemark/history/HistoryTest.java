@@ -18,12 +18,16 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.history.HistoryCluster.TestNode;
 import io.tidemark.host.Counter;
+import io.tidemark.host.Network;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,6 +105,49 @@ class HistoryTest {
 
     assertThat(node.history.lacking(ARCHIVE)).isEqualTo(Ranges.NONE);
     assertWindowsAreRight(node.archive(), 25, PAGE_BYTES);
+  }
+
+  @Test
+  void blocksThatComeInPartsComeWhollyFromOneOwnerToo() throws IOException {
+    cluster.world.machines().forEach(machine -> machine.setTuning(HistoryTest::tinyParts));
+    appendWindows(cluster.restart(1).archive(), 1, 0, 25, PAGE_BYTES);
+    appendWindows(cluster.restart(2).archive(), 2, 0, 25, PAGE_BYTES);
+    appendEntries(cluster.node(1).lane(), 45);
+    appendEntries(cluster.node(2).lane(), 45);
+    TestNode empty = cluster.restart(0);
+    empty.archive().skipTo(Boundary.ofTime(23_500_000));
+    appendEntries(empty.lane(), 7);
+    empty.lane().skipTo(boundary(43));
+    for (int turn = 0; turn < 40; turn++) {
+      cluster.away.clear();
+      cluster.away.add(1 + turn % 2);
+      cluster.runSeconds(6.3);
+    }
+
+    assertThat(empty.history.lacking(ARCHIVE)).isEqualTo(Ranges.NONE);
+    assertThat(empty.history.lacking(LANE)).isEqualTo(Ranges.NONE);
+    assertWindowsAreRight(empty.archive(), 25, PAGE_BYTES);
+    assertEntriesAreRight(empty.lane());
+  }
+
+  private static int tinyParts(SizeLimit limit) {
+    return limit == SizeLimit.HISTORY_PART_BYTES ? 500 : limit.usual();
+  }
+
+  @Test
+  @Tag("slow")
+  void aWindowWhoseFinalsWouldFillHalfOfTheLargestMessageIsCopied() throws IOException {
+    cluster.world.machines().forEach(machine -> machine.setTuning(SizeLimit::usual));
+    byte[] finals = SampleSeries.bytes(1, Network.MAX_MESSAGE_BYTES / 2);
+    cluster.restart(1).archive().append(List.of(HistoryRecord.ofTime(0, finals)), SECOND);
+    TestNode empty = cluster.restart(0);
+    empty.archive().skipTo(Boundary.ofTime(SECOND));
+    cluster.runSeconds(30);
+
+    assertThat(empty.history.lacking(ARCHIVE)).isEqualTo(Ranges.NONE);
+    try (HistoryReader reader = empty.archive().reader()) {
+      assertThat(Arrays.equals(reader.block(0).records().get(0).body(), finals)).isTrue();
+    }
   }
 
   @Test

@@ -38,6 +38,7 @@ public final class HistoryDecoders implements FuzzTarget {
             for (Piece piece : excerpt.pieces()) {
               copyAndRead(series, piece);
             }
+            excerpt.part().ifPresent(part -> PartialBlock.NONE.with(part).complete());
           }
         }
       }
@@ -96,7 +97,8 @@ public final class HistoryDecoders implements FuzzTarget {
       for (Message message :
           List.of(
               fetch,
-              new Excerpt(1, 2, ExcerptReader.read(catalog, fetch, 0, 1 << 20)),
+              ExcerptReader.read(catalog, fetch, 0, 1 << 20, 1 << 20),
+              ExcerptReader.read(catalog, fetch, 0, 1 << 20, 4),
               new Message.Inventory(
                   1, 2, 3, 4, coverage.end(), coverage.present(), coverage.gaps(), lanes))) {
         byte[] bytes = message.toBytes(catalog.id());

@@ -63,6 +63,8 @@ public enum SizeLimit {
   LONG_OWNER_QUEUE_BYTES(12 << 20),
   /** Recent entries do not wait for the node's throttle, but no lane's come faster than this. */
   LANE_COPY_BYTES_PER_SECOND(4 << 20),
+  /** A block of history that is larger than this is copied in parts of this size. */
+  HISTORY_PART_BYTES(4 << 20),
   /** How much history the scrubber reads between two pauses. */
   SCRUB_STEP_BYTES(1 << 20),
   /** What the setting {@code copy_mb_per_s} counts as a megabyte. */
