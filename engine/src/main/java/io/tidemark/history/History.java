@@ -8,7 +8,6 @@ import io.tidemark.history.Message.Survey;
 import io.tidemark.host.Counter;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
-import io.tidemark.host.Network;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
@@ -42,6 +41,7 @@ public final class History {
   private final Host host;
   private final Context context;
   private final Worker reader;
+  private final Scrubber scrubber;
   private final Map<SeriesId, Catalog> catalogs = new TreeMap<>();
   private final Map<SeriesId, Series> series = new TreeMap<>();
   private final Map<SeriesKind, SeriesRules> rules = new EnumMap<>(SeriesKind.class);
@@ -61,6 +61,7 @@ public final class History {
   private History(Host host) {
     this.host = host;
     reader = host.worker("history-reads", host.loop());
+    scrubber = new Scrubber(host, reader, catalogs.values());
     revisionBase = host.random().nextLong();
     long megabyte = host.tuning().get(SizeLimit.COPY_MEGABYTE_BYTES);
     Throttle throttle =
@@ -171,7 +172,7 @@ public final class History {
   public void start(NodeConditions conditionsOfNode) {
     conditions = conditionsOfNode;
     host.loop().every(context.paced(Timing.HEARTBEAT_MICROS), this::tick);
-    new Scrubber(host, reader, catalogs.values()).beginPass();
+    scrubber.start();
     loadRest();
   }
 
@@ -219,6 +220,25 @@ public final class History {
   /** The gaps and the known damage, less the accepted losses. A former node lacks nothing. */
   public Ranges lacking(SeriesId id) {
     return series(id).map(Series::lacking).orElse(Ranges.NONE);
+  }
+
+  /**
+   * What {@link #lacking} leaves out as an accepted loss, though some disk has it, or may have it
+   * and has not answered.
+   */
+  public Ranges recoverable(SeriesId id) {
+    return series(id).map(Series::recoverable).orElse(Ranges.NONE);
+  }
+
+  /** In words, why this node can't vouch for history that it is not known to lack. */
+  public List<String> doubts() {
+    return catalogs.keySet().stream()
+        .flatMap(id -> series(id).flatMap(Series::doubt).stream())
+        .toList();
+  }
+
+  public ScrubProgress scrubProgress(SeriesKind kind) {
+    return scrubber.progress(kind);
   }
 
   /** Whether this is a proper node of the series, or has stood in for {@code copy_delay}. */
@@ -270,7 +290,8 @@ public final class History {
         known.map(one -> one.epoch(id.number())).orElse(0),
         coverage.removed().position(),
         coverage.furthestRemoval(),
-        coverage.present().without(catalog.damaged()),
+        coverage.present().without(catalog.damaged()).without(catalog.unreadable()),
+        catalog.doubtful(),
         id.kind() == SeriesKind.ARCHIVE ? laneStarts() : List.of());
   }
 
@@ -288,14 +309,14 @@ public final class History {
     openFetches++;
     Catalog catalog = catalogs.getOrDefault(id, new Catalog(host.disk(), id));
     int maxBytes = fetch.urgency().speed * host.tuning().get(SizeLimit.HISTORY_REPLY_BYTES);
-    byte[] nothing = new Excerpt(fetch.id(), 0, List.of()).toBytes(id);
+    int partBytes = host.tuning().get(SizeLimit.HISTORY_PART_BYTES);
+    byte[] nothing = new Excerpt(fetch.id(), 0, List.of(), Optional.empty()).toBytes(id);
     reader.attempt(
         () -> {
           long revision = revisionBase + catalog.revision();
-          var pieces = ExcerptReader.read(catalog, fetch, revision, maxBytes);
-          byte[] excerpt = new Excerpt(fetch.id(), revision, pieces).toBytes(id);
+          Excerpt excerpt = ExcerptReader.read(catalog, fetch, revision, maxBytes, partBytes);
           boolean isOfOneCopy = revision == revisionBase + catalog.revision();
-          return isOfOneCopy && excerpt.length < Network.MAX_MESSAGE_BYTES / 2 ? excerpt : nothing;
+          return isOfOneCopy ? excerpt.toBytes(id) : nothing;
         },
         message -> send(asker, message),
         failure -> send(asker, nothing));

@@ -38,6 +38,7 @@ public final class HistoryDecoders implements FuzzTarget {
             for (Piece piece : excerpt.pieces()) {
               copyAndRead(series, piece);
             }
+            excerpt.part().ifPresent(part -> PartialBlock.NONE.with(part).complete());
           }
         }
       }
@@ -96,8 +97,10 @@ public final class HistoryDecoders implements FuzzTarget {
       for (Message message :
           List.of(
               fetch,
-              new Excerpt(1, 2, ExcerptReader.read(catalog, fetch, 0, 1 << 20)),
-              new Message.Inventory(1, 2, 3, 4, coverage.end(), coverage.present(), lanes))) {
+              ExcerptReader.read(catalog, fetch, 0, 1 << 20, 1 << 20),
+              ExcerptReader.read(catalog, fetch, 0, 1 << 20, 4),
+              new Message.Inventory(
+                  1, 2, 3, 4, coverage.end(), coverage.present(), coverage.gaps(), lanes))) {
         byte[] bytes = message.toBytes(catalog.id());
         bytes[0] = MESSAGE;
         seeds.add(bytes);
