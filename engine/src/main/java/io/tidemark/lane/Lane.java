@@ -2,6 +2,7 @@ package io.tidemark.lane;
 
 import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -13,6 +14,9 @@ import java.util.function.Consumer;
  * io.tidemark.host.Timing#HEARTBEAT_MICROS}, so silence means trouble.
  */
 public interface Lane {
+
+  /** What {@link #termAt} gives for an entry whose term this copy does not know. */
+  long NO_TERM = -1;
 
   /** The home node's number. */
   int id();
@@ -38,8 +42,26 @@ public interface Lane {
   /** Whether this copy has caught up since the node started, and votes. */
   boolean caughtUp();
 
-  /** Whether this copy can never catch up by itself, because most of the lane's disks are lost. */
+  /**
+   * Whether this copy can never catch up by itself, because most of the lane's disks are lost or
+   * have gone back.
+   */
   boolean stranded();
+
+  /**
+   * Present while the lane is stopped because it lacks entries that it had committed. No lost event
+   * has an {@code earliest} before this time.
+   */
+  OptionalLong rolledBackToMicros();
+
+  /** The term of a committed entry, or {@link #NO_TERM}. */
+  long termAt(long number);
+
+  /** Whether the terms and the last frontier of its committed entries rule that entry out. */
+  boolean rulesOut(CommitPoint entry);
+
+  /** Stops the lane, on all its holders, because it no longer has that entry. */
+  void stopForLackOf(CommitPoint entry);
 
   Loss loss();
 

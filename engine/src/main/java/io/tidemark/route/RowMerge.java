@@ -7,8 +7,10 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.FrontierSteps;
+import io.tidemark.lane.Lane;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamMark;
@@ -212,6 +214,7 @@ final class RowMerge {
         flushedFrontier,
         completeAsOf,
         0,
+        Lane.NO_TERM,
         Micros.BEGINNING,
         removedBeforeMicros,
         current,
@@ -226,6 +229,7 @@ final class RowMerge {
     private final int lane;
     private final StreamConsumer consumer;
     private long position = StreamRequest.NOWHERE;
+    private Optional<CommitPoint> lastRead = Optional.empty();
     private Frontier frontier = Frontier.UNKNOWN;
     private long completeAsOfMicros = Micros.BEGINNING;
     private boolean current;
@@ -288,7 +292,20 @@ final class RowMerge {
     @Override
     public StreamRequest request() {
       return new StreamRequest(
-          StreamRequest.Source.LANE, lane, List.of(lane), partitions, fromMicros, position);
+          StreamRequest.Source.LANE,
+          lane,
+          List.of(lane),
+          partitions,
+          fromMicros,
+          position,
+          lastRead);
+    }
+
+    /** The holder finds that out too from the next request, and stops the lane. */
+    @Override
+    public boolean contradicts(StreamMark mark) {
+      return lastRead.isPresent()
+          && LaneFeed.entryOf(mark).filter(lastRead.get()::contradicts).isPresent();
     }
 
     @Override
@@ -347,6 +364,9 @@ final class RowMerge {
       boolean stepped =
           FrontierSteps.passes(host.layout(), frontier.micros(), mark.frontier().micros());
       position = mark.position();
+      if (mark.term() != Lane.NO_TERM) {
+        lastRead = LaneFeed.entryOf(mark);
+      }
       frontier = frontier.max(mark.frontier());
       completeAsOfMicros = Math.max(completeAsOfMicros, mark.completeAsOfMicros());
       current = mark.current();

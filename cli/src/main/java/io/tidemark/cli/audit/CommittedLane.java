@@ -7,6 +7,7 @@ import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.fenced.LaneRollback;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.QuarantinedSegments;
 import io.tidemark.lane.store.SavedLane;
@@ -86,6 +87,9 @@ public final class CommittedLane {
       return;
     }
     checkSetAside();
+    if (LaneRollback.isInForce(copies.stream().map(copy -> copy.saved.membership()).toList())) {
+      findings.damage(name, "its lane has gone back, and lacks entries that it had committed");
+    }
     passWhatKeepRemoved();
     for (FolderCopy copy : copies) {
       Boundary start = copy.saved.seek(fromMicros);

@@ -127,6 +127,29 @@ class IncompleteFoldersTest {
         .anyMatch(finding -> finding.detail().contains("which no readable log has"));
   }
 
+  /** Node 1's newer disk stops the lane, and is then emptied, so only the stop itself tells. */
+  @Test
+  void aLaneThatIsStoppedForHavingGoneBackIsDamage() throws IOException {
+    world.machine(2).kill();
+    List<SimulatedDisk> backups =
+        world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
+    world.runFor(Micros.SECOND);
+    SimulatedDisk newer = world.machine(1).disk().snapshot();
+    world.machines().forEach(machine -> restore(machine, backups.get(machine.node())));
+    world.runFor(5 * Micros.SECOND);
+    for (SimulatedDisk disk : List.of(newer, new SimulatedDisk(0))) {
+      restore(world.machine(1), disk);
+      world.runFor(5 * Micros.SECOND);
+    }
+    assertThat(audit().findings()).anyMatch(finding -> finding.detail().contains("has gone back"));
+  }
+
+  private static void restore(SimulatedMachine machine, SimulatedDisk backup) {
+    machine.crash();
+    machine.disk().rollBackTo(backup);
+    machine.start();
+  }
+
   private AuditReport audit() throws IOException {
     for (SimulatedMachine machine : world.machines()) {
       FileTamperer.export(machine.disk(), folder.resolve("node-" + machine.node()));

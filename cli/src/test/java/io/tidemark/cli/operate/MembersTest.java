@@ -107,6 +107,28 @@ class MembersTest {
     assertThat(listed()).hasSize(3);
   }
 
+  @Test
+  void foundersWithEmptyDisksWaitIfTheirFileSaysThatANodeWasRemoved() throws Exception {
+    succeed("up", "--dir", dir, "--nodes", 4, "--detach");
+    until(() -> members().get("whole").asBoolean());
+    LocalCluster local = LocalCluster.open(dir);
+    succeed("members", "remove", "--dir", dir, local.cluster().name(3));
+    succeed("down", "--dir", dir);
+
+    Folders.delete(local.dataFolder(0));
+    List<Process> started = new ArrayList<>();
+    try {
+      started.add(run(dir.resolve(ClusterFile.NAME), local.cluster().name(0)));
+      awaitOutput(local.cluster().name(0), "It waits for a peer");
+      for (int node = 1; node < 3; node++) {
+        started.add(run(dir.resolve(ClusterFile.NAME), local.cluster().name(node)));
+      }
+      until(() -> members().get("whole").asBoolean());
+    } finally {
+      started.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void foundersWithEmptyDisksWaitForTheNodesThatWereAdded(int emptied) throws Exception {

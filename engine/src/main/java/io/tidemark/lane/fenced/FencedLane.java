@@ -5,6 +5,7 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.host.ReplacedException;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
@@ -16,6 +17,7 @@ import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -43,6 +45,7 @@ final class FencedLane implements Lane {
       LongSupplier passedMicros,
       Availability available,
       IntPredicate defers,
+      IntPredicate declaredGone,
       MembershipPolls polls,
       LaneDirectory directory) {
 
@@ -67,6 +70,7 @@ final class FencedLane implements Lane {
   private final int id;
   private final LaneLog log;
   private final HolderDiscovery discovery;
+  private final RollbackCheck rollbackCheck;
   private final List<Runnable> leadListeners = new ArrayList<>();
   private final List<Runnable> holdersListeners = new ArrayList<>();
   private LaneRole role;
@@ -93,6 +97,7 @@ final class FencedLane implements Lane {
         home.map(own -> new ReplacementCheck(own, onOwnDisk, this::settleSoon));
     recovery = new VoterRecovery(holders, check);
     discovery = new HolderDiscovery(shared, holders);
+    rollbackCheck = new RollbackCheck(this);
     reporter = new HolderReporter(this);
     role = new LaneRole.Starting(this);
     forcedChange = new ForcedChange(host, holders, shared.polls());
@@ -108,7 +113,7 @@ final class FencedLane implements Lane {
   private void catchUpWith(LaneMembership directory) {
     LaneMembership merged = replica.membership().merge(directory);
     if (merged != replica.membership()) {
-      replica.dropWhatWasLost(merged.configuration(), host.self());
+      replica.dropWhatWasLost(merged, host.self());
       replica.save(merged);
       if (merged.configuration().term() > log.term()) {
         replica.fence(merged.configuration().term());
@@ -152,12 +157,34 @@ final class FencedLane implements Lane {
 
   @Override
   public boolean caughtUp() {
-    return recovery.phase() == Phase.CAUGHT_UP && holders.isVoter();
+    return recovery.phase() == Phase.CAUGHT_UP && holders.isVoter() && !holders.isRolledBack();
   }
 
   @Override
   public boolean stranded() {
-    return recovery.phase() == Phase.STRANDED && holders.isVoter();
+    return (recovery.phase() == Phase.STRANDED || holders.isRolledBack()) && holders.isVoter();
+  }
+
+  @Override
+  public OptionalLong rolledBackToMicros() {
+    return holders.isRolledBack()
+        ? OptionalLong.of(replica.membership().rollback().fromMicros())
+        : OptionalLong.empty();
+  }
+
+  @Override
+  public long termAt(long number) {
+    return log.knowsTermAt(number) ? log.termAt(number) : NO_TERM;
+  }
+
+  @Override
+  public boolean rulesOut(CommitPoint entry) {
+    return rollbackCheck.rulesOut(entry);
+  }
+
+  @Override
+  public void stopForLackOf(CommitPoint entry) {
+    rollbackCheck.stopForLackOf(entry);
   }
 
   @Override
@@ -250,6 +277,11 @@ final class FencedLane implements Lane {
       return id == host.self() || host.layout().state(id) != MemberState.JOINING;
     }
     return id == host.self() || !recovery.hasDiscovered();
+  }
+
+  /** What this lane waits for before it is founded, in words for an operator. */
+  Optional<String> blockerToFounding() {
+    return discovery.blocker();
   }
 
   /** After a crash, the saved membership may name nodes that the saved layout does not yet have. */
@@ -361,6 +393,9 @@ final class FencedLane implements Lane {
     if (!learn(hello.membership())) {
       return;
     }
+    if (holders.isVoter() && !holders.isRolledBack()) {
+      hello.newest().filter(this::rulesOut).ifPresent(this::stopForLackOf);
+    }
     if (kind != LaneMessageHeader.Kind.HELLO_REPLY) {
       host.network().send(sender, reply(hello.nonce()).toReply(id), 0);
     } else if (holders.answers(hello)) {
@@ -422,10 +457,13 @@ final class FencedLane implements Lane {
     }
     LaneConfiguration before = holders.configuration();
     LaneMembership merged = replica.membership().merge(theirs);
-    replica.dropWhatWasLost(merged.configuration(), host.self());
+    replica.dropWhatWasLost(merged, host.self());
     holders.adopt(merged);
     if (holders.configuration() != before) {
       onForeignConfiguration(before, holders.configuration());
+    }
+    if (holders.isRolledBack() && role instanceof LaneLeader leader) {
+      leader.stepDown(0);
     }
     return true;
   }
@@ -438,7 +476,7 @@ final class FencedLane implements Lane {
       recovery.forgetFormerVoters();
       forcedChange.lapse();
     }
-    if (now.isForced() && !before.isForced()) {
+    if (now.isForced() && now.generation() > before.generation()) {
       // Entries of the last generation may still be on their way.
       fenceFor(now.holders().get(0));
     } else if (now.term() > log.term()) {
@@ -476,7 +514,7 @@ final class FencedLane implements Lane {
   }
 
   private void onAppend(LanePeer from, AppendEntries append) {
-    if (!recovery.admitted() || append.term() < log.term()) {
+    if (!recovery.admitted() || append.term() < log.term() || holders.isRolledBack()) {
       return;
     }
     if (append.term() > log.term()) {
@@ -490,7 +528,7 @@ final class FencedLane implements Lane {
 
   /** Moves to that node's next term, which is this node's vote for it. */
   void fenceFor(int successor) {
-    fence(Terms.next(log.term(), successor, id));
+    fence(Terms.next(Math.max(log.term(), Terms.baseAfter(loss())), successor, id));
   }
 
   private void fence(long term) {
@@ -574,7 +612,9 @@ final class FencedLane implements Lane {
     } else if (clock.nowMicros() >= warnAtMicros) {
       warnAtMicros = clock.nowMicros() + Timing.GIVE_UP_MICROS;
       LOG.error(
-          "Lane {} has lost most of its disks and stays stopped, so finals wait. Bring one of those disks back, or see 'tidemark members remove --help'.",
+          holders.isRolledBack()
+              ? "Lane {} has gone back, and lacks entries that it had committed. It stays stopped, so finals wait. See 'tidemark members remove --help'."
+              : "Lane {} has lost most of its disks and stays stopped, so finals wait. Bring one of those disks back, or see 'tidemark members remove --help'.",
           name());
     }
   }

@@ -11,6 +11,7 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,7 @@ public final class FencedLanes {
   private final FencedLane.Shared shared;
   private final Map<Integer, FencedLane> byNumber = new TreeMap<>();
   private final List<Consumer<Lane>> openListeners = new ArrayList<>();
+  private final Set<Integer> declaredGone = new HashSet<>();
   private final FencedLane home;
   private int layoutVersion = -1;
   private boolean replicaDiskFull;
@@ -58,7 +60,15 @@ public final class FencedLanes {
     LaneDirectory directory = new LaneDirectory(host, polls, available, this);
     shared =
         new FencedLane.Shared(
-            host, store, clock, passedMicros, available, defers, polls, directory);
+            host,
+            store,
+            clock,
+            passedMicros,
+            available,
+            defers,
+            declaredGone::contains,
+            polls,
+            directory);
     home = open(host.self());
     followLayout();
     host.loop().every(Timing.TICK_MICROS, this::tick);
@@ -170,6 +180,11 @@ public final class FencedLanes {
         .toList();
   }
 
+  /** What keeps this node's own lane from being founded, in words. */
+  public Optional<String> blockerToFounding() {
+    return home.blockerToFounding();
+  }
+
   /** True while too much waits in memory for this node's own disk, even if others have saved it. */
   public boolean diskBackedUp() {
     return store.isBackedUp();
@@ -190,6 +205,7 @@ public final class FencedLanes {
   public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
     List<String> atRisk = atRiskWithout(nodes);
     if (atRisk.isEmpty() || acceptLoss) {
+      declaredGone.addAll(nodes);
       byNumber.values().forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss));
     }
     return atRisk;

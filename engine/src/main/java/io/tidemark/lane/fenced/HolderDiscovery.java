@@ -3,15 +3,25 @@ package io.tidemark.lane.fenced;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
+import io.tidemark.time.Micros;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds out, by hellos, which nodes hold a lane; and founds the lane if none ever did. */
 final class HolderDiscovery {
+  /** So many founders are asked in each period, since each costs a connection. */
+  private static final int FOUNDERS_PER_PERIOD = 48;
+
+  private static final int MAX_NAMES = 3;
+
   private final FencedLane.Shared shared;
   private final Host host;
   private final LaneHolders holders;
   private long leaderSeenAtMicros;
+  private long foundersAskedAtMicros = Micros.BEGINNING;
 
   HolderDiscovery(FencedLane.Shared shared, LaneHolders holders) {
     this.shared = shared;
@@ -31,6 +41,7 @@ final class HolderDiscovery {
   void look(boolean hasDiscovered) {
     if (!hasDiscovered) {
       foundIfNew(shared.blankCopy());
+      askFounders();
       List<Integer> nodes =
           holders.configuration().exists() ? holders.configuration().voters() : likelyHolders();
       ask(nodes.stream().filter(node -> !hasAnswered(node)), HolderReporter.PERIOD_MICROS);
@@ -47,7 +58,9 @@ final class HolderDiscovery {
 
   /**
    * The home founds its lane once all who would know of an earlier life have denied one. The usual
-   * holders must answer. Stand-ins are waited for only until they count as away.
+   * holders must answer, and for a founder's lane so must every node, since each has a directory. A
+   * joining node's lane has saved no event, so it waits for stand-ins only until they count as
+   * away.
    *
    * @param own why this node has no copy
    */
@@ -55,12 +68,56 @@ final class HolderDiscovery {
     // A joining node's lane has saved no event, so nothing of it can be in unreadable data.
     boolean joining = host.layout().state(holders.lane) == MemberState.JOINING;
     boolean mayBeNew = joining || (holders.mayBeUninitialized() && !mayBeInUnreadableData(own));
-    if (holders.self == holders.lane
-        && !holders.configuration().exists()
-        && mayBeNew
-        && holders.usual().stream().allMatch(this::hasAnswered)
-        && holders.firstStandIns().stream().allMatch(node -> hasAnswered(node) || isAway(node))) {
+    if (!isUnfoundedHome() || !mayBeNew || !holders.usual().stream().allMatch(this::hasAnswered)) {
+      return;
+    }
+    if (joining
+        ? holders.firstStandIns().stream().allMatch(node -> hasAnswered(node) || isAway(node))
+        : unheardFounders().findAny().isEmpty()) {
       holders.adopt(LaneConfiguration.founding(holders.usual()));
+    }
+  }
+
+  /** Whom a founder's lane still waits for, in words for an operator. */
+  Optional<String> blocker() {
+    if (!asksFounders()) {
+      return Optional.empty();
+    }
+    List<String> names =
+        unheardFounders().limit(MAX_NAMES).map(host.layout().cluster()::name).toList();
+    return names.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "Its lane begins only once every node has said that it knows of no earlier one. Start %s, or see 'tidemark members remove --help'."
+                .formatted(String.join(", ", names)));
+  }
+
+  private boolean isUnfoundedHome() {
+    return holders.self == holders.lane && !holders.configuration().exists();
+  }
+
+  private boolean asksFounders() {
+    return isUnfoundedHome() && host.layout().version() == 0;
+  }
+
+  private Stream<Integer> unheardFounders() {
+    return IntStream.of(host.layout().members())
+        .filter(node -> !hasAnswered(node) && !shared.declaredGone().test(node))
+        .boxed();
+  }
+
+  /**
+   * Those that have waited longest come first, so that silent nodes keep no others from their turn.
+   */
+  private void askFounders() {
+    long nowMicros = shared.clock().nowMicros();
+    if (asksFounders() && nowMicros - foundersAskedAtMicros >= HolderReporter.PERIOD_MICROS) {
+      foundersAskedAtMicros = nowMicros;
+      ask(
+          unheardFounders()
+              .sorted(Comparator.comparingLong(node -> -holders.peer(node).sinceOwnHelloMicros()))
+              .limit(FOUNDERS_PER_PERIOD),
+          HolderReporter.PERIOD_MICROS);
     }
   }
 

@@ -1,6 +1,9 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.lane.CommitPoint;
 import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.Optional;
 
 /**
  * Swaps what two nodes know of a lane's membership. It needs no session, and any node answers it.
@@ -10,9 +13,15 @@ import io.tidemark.wire.WireReader;
  * @param copy in a reply, what the sender has of the lane
  * @param committed in a reply, the last entry that the sender has and knows to be committed
  * @param admitted in a reply, whether the sender has heard from the lane's voters since it started
+ * @param newest in a request, the last entry that the sender knows to be committed, if it tells
  */
 record LaneHello(
-    long nonce, LaneMembership membership, Copy copy, long committed, boolean admitted) {
+    long nonce,
+    LaneMembership membership,
+    Copy copy,
+    long committed,
+    boolean admitted,
+    Optional<CommitPoint> newest) {
   enum Copy {
     /** It has never held the whole log, as on an empty disk. */
     BLANK,
@@ -25,22 +34,38 @@ record LaneHello(
 
   private static final Copy[] COPIES = Copy.values();
 
+  LaneHello(long nonce, LaneMembership membership, Copy copy, long committed, boolean admitted) {
+    this(nonce, membership, copy, committed, admitted, Optional.empty());
+  }
+
   static LaneHello request(long nonce, LaneMembership membership) {
-    return new LaneHello(nonce, membership, Copy.BLANK, 0, false);
+    return request(nonce, membership, Optional.empty());
+  }
+
+  static LaneHello request(long nonce, LaneMembership membership, Optional<CommitPoint> newest) {
+    return new LaneHello(nonce, membership, Copy.BLANK, 0, false, newest);
   }
 
   static LaneHello read(WireReader in) {
     return new LaneHello(
-        in.int64(), LaneMembership.read(in), in.oneOf(COPIES), LogPosition.natural(in), in.bool());
+        in.int64(),
+        LaneMembership.read(in),
+        in.oneOf(COPIES),
+        LogPosition.natural(in),
+        in.bool(),
+        in.bool() ? Optional.of(CommitPoint.read(in)) : Optional.empty());
   }
 
   byte[] toBytes(LaneMessageHeader address) {
-    return membership
-        .writeTo(address.message(96).int64(nonce))
-        .varint(copy.ordinal())
-        .varint(committed)
-        .bool(admitted)
-        .toBytes();
+    WireWriter out =
+        membership
+            .writeTo(address.message(96).int64(nonce))
+            .varint(copy.ordinal())
+            .varint(committed)
+            .bool(admitted)
+            .bool(newest.isPresent());
+    newest.ifPresent(entry -> entry.writeTo(out));
+    return out.toBytes();
   }
 
   byte[] toReply(int lane) {

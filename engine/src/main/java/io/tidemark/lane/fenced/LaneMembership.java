@@ -10,10 +10,15 @@ import java.util.TreeMap;
  * Who may speak in a lane: its configuration, and the newest incarnation of every node that has
  * ever taken part, which the literature calls a crash vector. Holders save it and pass it on as one
  * value. It only grows, so copies can be merged in any order. It is never changed in place.
+ *
+ * @param rollback the newest finding that the lane has gone back, which may be over
  */
 record LaneMembership(
-    LaneConfiguration configuration, SortedMap<Integer, Incarnation> incarnations) {
-  static final LaneMembership NONE = new LaneMembership(LaneConfiguration.NONE, new TreeMap<>());
+    LaneConfiguration configuration,
+    SortedMap<Integer, Incarnation> incarnations,
+    LaneRollback rollback) {
+  static final LaneMembership NONE =
+      new LaneMembership(LaneConfiguration.NONE, new TreeMap<>(), LaneRollback.NONE);
 
   static LaneMembership read(WireReader in) {
     LaneConfiguration configuration = LaneConfiguration.read(in);
@@ -21,14 +26,25 @@ record LaneMembership(
     for (int left = in.count(); left > 0; left--) {
       incarnations.put(in.natural(), Incarnation.read(in));
     }
-    return new LaneMembership(configuration, incarnations);
+    return new LaneMembership(configuration, incarnations, LaneRollback.read(in));
   }
 
   WireWriter writeTo(WireWriter out) {
     configuration.writeTo(out);
     out.varint(incarnations.size());
     incarnations.forEach((node, incarnation) -> incarnation.writeTo(out.varint(node)));
-    return out;
+    return rollback.writeTo(out);
+  }
+
+  /** Whether the lane is known to lack committed entries, and no operator has accepted that. */
+  boolean isRolledBack() {
+    return rollback.generation() == configuration.generation();
+  }
+
+  /** Whether this generation began with the acceptance of a rollback. */
+  boolean followsRollback() {
+    return configuration.generation() > 0
+        && rollback.generation() == configuration.generation() - 1;
   }
 
   Incarnation incarnationOf(int node) {
@@ -45,9 +61,11 @@ record LaneMembership(
     return !incarnations.isEmpty() && incarnations.lastKey() >= nodes;
   }
 
-  /** This and the next two return the same object if they learn nothing. */
+  /** This and the next three return the same object if they learn nothing. */
   LaneMembership with(LaneConfiguration other) {
-    return other.isNewerThan(configuration) ? new LaneMembership(other, incarnations) : this;
+    return other.isNewerThan(configuration)
+        ? new LaneMembership(other, incarnations, rollback)
+        : this;
   }
 
   LaneMembership with(int node, Incarnation incarnation) {
@@ -57,11 +75,16 @@ record LaneMembership(
     }
     SortedMap<Integer, Incarnation> newer = new TreeMap<>(incarnations);
     newer.put(node, merged);
-    return new LaneMembership(configuration, newer);
+    return new LaneMembership(configuration, newer, rollback);
+  }
+
+  LaneMembership with(LaneRollback other) {
+    LaneRollback merged = rollback.merge(other);
+    return merged.equals(rollback) ? this : new LaneMembership(configuration, incarnations, merged);
   }
 
   LaneMembership merge(LaneMembership other) {
-    LaneMembership merged = with(other.configuration);
+    LaneMembership merged = with(other.configuration).with(other.rollback);
     for (Map.Entry<Integer, Incarnation> entry : other.incarnations.entrySet()) {
       merged = merged.with(entry.getKey(), entry.getValue());
     }

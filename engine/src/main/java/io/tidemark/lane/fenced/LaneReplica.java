@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
@@ -7,6 +8,7 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** This node's copy of a lane: what it holds, and how much of that is on its disk. */
 @SuppressWarnings("ReferenceEquality") // An unchanged membership is the same object.
@@ -64,6 +66,14 @@ final class LaneReplica {
     return new LogPosition(log.termAt(log.last()), log.last());
   }
 
+  Optional<CommitPoint> newestCommitted() {
+    long number = log.committed();
+    int losses = membership.configuration().loss().count();
+    return number == 0
+        ? Optional.empty()
+        : Optional.of(new CommitPoint(losses, number, log.termAt(number), log.frontierAt(number)));
+  }
+
   /** The frontier after the last entry, which may not be committed. */
   long frontier() {
     return log.frontierAt(log.last());
@@ -96,11 +106,16 @@ final class LaneReplica {
   /**
    * Call it before adopting a configuration. After an accepted loss, this copy may have entries
    * that the lane has gone on without. Only the voters of the forced change itself keep theirs,
-   * since its first leader will have the best of their logs.
+   * since its first leader will have the best of their logs. After a rollback only the first of
+   * them does, since two of them may have committed different entries under one number.
    */
-  void dropWhatWasLost(LaneConfiguration newer, int self) {
+  void dropWhatWasLost(LaneMembership merged, int self) {
+    LaneConfiguration newer = merged.configuration();
+    boolean keeps =
+        newer.isForced()
+            && (merged.followsRollback() ? newer.holders().get(0) == self : newer.hasVoter(self));
     int missed = newer.loss().count() - membership.configuration().loss().count();
-    if (missed > 1 || (missed == 1 && !(newer.isForced() && newer.hasVoter(self)))) {
+    if (missed > 1 || (missed == 1 && !keeps)) {
       long kept = missed == 1 ? newer.loss().keptEntries() : 0;
       log.truncateAfter(Math.max(kept, log.removed()));
       matched = log.committed();

@@ -1,5 +1,8 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.host.Timing;
+import io.tidemark.lane.Lane;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 
@@ -11,7 +14,20 @@ final class Terms {
   private static final int OWNER_BITS = 20;
   private static final int OWNERS = 1 << OWNER_BITS;
 
+  /** With room to count on, a term of the highest round is still below {@code Micros.NEVER}. */
+  private static final long ROUNDS = 1L << 39;
+
   private Terms() {}
+
+  /**
+   * The terms after an accepted loss are above this. The lost disks may have been the only ones to
+   * know how far the terms had come. So the round follows from the time, at a faster rate than
+   * elections can keep up. Nothing but progress depends on that.
+   */
+  static long baseAfter(Lane.Loss loss) {
+    long round = Math.max(0, loss.resumeAtMicros() / Timing.HEARTBEAT_MICROS);
+    return Math.min(round, ROUNDS / 2) * OWNERS;
+  }
 
   static int ownerOf(long term, int lane) {
     return (int) ((term + lane) % OWNERS);
@@ -32,6 +48,10 @@ final class Terms {
   }
 
   static long read(WireReader in) {
-    return (long) in.natural() * OWNERS + in.below(OWNERS);
+    long round = in.varint();
+    if (round < 0 || round >= ROUNDS) {
+      throw new MalformedException("The round " + round + " is out of range.");
+    }
+    return round * OWNERS + in.below(OWNERS);
   }
 }

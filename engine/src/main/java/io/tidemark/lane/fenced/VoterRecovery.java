@@ -153,13 +153,30 @@ final class VoterRecovery {
         replica
             .log
             .endBeforeDamage()
-            .filter(any -> !holders.configuration().isForced())
-            .map(end -> setAside.max(new LogPosition(end.term(), end.number())))
+            .map(end -> new LogPosition(end.term(), end.number()))
+            .filter(end -> !isGivenUp(end))
+            .map(setAside::max)
             .orElse(setAside);
     for (LanePeer peer : witnesses) {
-      floor = holders.isGone(peer.node) ? floor : floor.max(peer.firstEnd());
+      floor = holders.isGone(peer.node) || hasDropped(peer) ? floor : floor.max(peer.firstEnd());
     }
     return floor;
+  }
+
+  /** Whether an operator has accepted a loss since that entry was set aside. */
+  private boolean isGivenUp(LogPosition end) {
+    return holders.configuration().isForced() || isFromBeforeLoss(end);
+  }
+
+  /** After a rollback, all voters but the first drop the entries that they had reported. */
+  private boolean hasDropped(LanePeer peer) {
+    return replica.membership().followsRollback()
+        && isFromBeforeLoss(peer.firstEnd())
+        && peer.node != holders.configuration().holders().get(0);
+  }
+
+  private boolean isFromBeforeLoss(LogPosition end) {
+    return end.term() < Terms.baseAfter(holders.configuration().loss());
   }
 
   private boolean passes(Predicate<ReplacementCheck> check) {
@@ -194,7 +211,7 @@ final class VoterRecovery {
     if (blank && isStranded()) {
       return Phase.STRANDED;
     }
-    if (holders.configuration().isForced() || replica.end().covers(setAside)) {
+    if (isGivenUp(setAside) || replica.end().covers(setAside)) {
       setAside = LogPosition.START;
     }
     if (!replica.end().covers(floor())) {

@@ -87,6 +87,11 @@ public final class SavedLane {
     return state.boundaryAt(last()).frontierMicros();
   }
 
+  /** As {@link LaneLog#state}. */
+  public byte[] membership() {
+    return state.membership();
+  }
+
   /** Whether this copy has never held the whole log, or has lost the record that it did. */
   public boolean isBlank() {
     return state.votedFor() < 0;

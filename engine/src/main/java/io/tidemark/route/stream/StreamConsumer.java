@@ -74,6 +74,11 @@ public final class StreamConsumer {
       return true;
     }
 
+    /** Whether a mark rules out what was taken before. The server is then asked anew. */
+    default boolean contradicts(StreamMark mark) {
+      return false;
+    }
+
     /** Whether another server may have more to give. This one is then asked again later. */
     default boolean declines(StreamMark first) {
       return false;

@@ -1,6 +1,7 @@
 package io.tidemark.route.stream;
 
 import io.tidemark.lane.Frontier;
+import io.tidemark.lane.Lane;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -13,6 +14,8 @@ import java.util.Arrays;
  * @param completeAsOfMicros all events that had been saved by this time have been sent
  * @param position from a lane: the last entry covered. From a relay whose row is held back: the
  *     number of the next batch
+ * @param term from a lane: the term of that entry, if the stream has just brought it and {@code
+ *     frontier} is its own. Else {@link Lane#NO_TERM}
  * @param reachMicros from a lane: the highest {@code earliest} up to that entry
  * @param removedBeforeMicros events before this were asked for, but {@code keep} has removed some,
  *     or they are lost
@@ -26,6 +29,7 @@ public record StreamMark(
     Frontier frontier,
     long completeAsOfMicros,
     long position,
+    long term,
     long reachMicros,
     long removedBeforeMicros,
     boolean current,
@@ -41,6 +45,7 @@ public record StreamMark(
           Frontier.UNKNOWN,
           Micros.BEGINNING,
           0,
+          Lane.NO_TERM,
           Micros.BEGINNING,
           Micros.BEGINNING,
           false,
@@ -54,6 +59,7 @@ public record StreamMark(
   private static final int POSITIONED = 4;
   private static final int REMOVED = 8;
   private static final int MOVED = 16;
+  private static final int HAS_TERM = 32;
 
   /** This news of a relay's health, for a stream that may not have come as far as the relay. */
   public StreamMark at(Frontier frontier, long completeAsOfMicros, long position, boolean current) {
@@ -61,6 +67,7 @@ public record StreamMark(
         frontier,
         completeAsOfMicros,
         position,
+        Lane.NO_TERM,
         reachMicros,
         removedBeforeMicros,
         current,
@@ -77,11 +84,15 @@ public record StreamMark(
                 | (stale ? STALE : 0)
                 | (position > 0 ? POSITIONED : 0)
                 | (removed ? REMOVED : 0)
-                | (holders.length > 0 ? MOVED : 0))
+                | (holders.length > 0 ? MOVED : 0)
+                | (term != Lane.NO_TERM ? HAS_TERM : 0))
         .int64(frontier.micros())
         .zigzag(completeAsOfMicros - frontier.micros());
     if (position > 0) {
       out.varint(position).zigzag(reachMicros - frontier.micros());
+    }
+    if (term != Lane.NO_TERM) {
+      out.varint(term);
     }
     if (removed) {
       out.int64(removedBeforeMicros);
@@ -102,6 +113,7 @@ public record StreamMark(
     long completeAsOf = frontier + in.zigzag();
     long position = (flags & POSITIONED) != 0 ? in.varint() : 0;
     long reach = (flags & POSITIONED) != 0 ? frontier + in.zigzag() : Micros.BEGINNING;
+    long term = (flags & HAS_TERM) != 0 ? in.varint() : Lane.NO_TERM;
     long removedBefore = (flags & REMOVED) != 0 ? in.int64() : Micros.BEGINNING;
     long rest = in.below(1_000) * Micros.MILLI;
     int[] stragglers = new int[in.count()];
@@ -112,6 +124,7 @@ public record StreamMark(
         new Frontier(frontier),
         completeAsOf,
         position,
+        term,
         reach,
         removedBefore,
         (flags & CURRENT) != 0,

@@ -101,7 +101,8 @@ final class StreamReceiver {
     }
     if (number > expected
         || (number > 0 && itsOpening != opening)
-        || (number == 0 && !consumer.listener.starts(newer))) {
+        || (number == 0 && !consumer.listener.starts(newer))
+        || consumer.listener.contradicts(newer)) {
       consumer.reopen(this);
       return;
     }

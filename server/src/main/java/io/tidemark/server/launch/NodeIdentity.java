@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +39,9 @@ import org.slf4j.LoggerFactory;
  * file. A node that joined later finds itself in the layout on its disk or, if that is empty, in
  * one that it gets from a peer.
  *
- * <p>The file also tells a node that its disk is behind: it lists added nodes that the disk does
- * not know. A node whose disk is empty then waits for a peer, so as not to found the cluster anew.
+ * <p>The file also tells a node that its disk is behind: it lists added or removed nodes that the
+ * disk does not know. A node whose disk is empty then waits for a peer, so as not to found the
+ * cluster anew.
  */
 record NodeIdentity(Layout layout, int self, NodeEntry entry) {
   private static final Logger LOG = LoggerFactory.getLogger("Node");
@@ -63,7 +65,13 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
       LOG.info("{}: Asking its peers for its place in the cluster.", name);
       layout = awaitMembership(shared, name, layout, listed);
     } else if (saved.isEmpty() && !unknownTo(layout, file).isEmpty()) {
-      layout = awaitGrownLayout(shared, name, layout);
+      String listing = "the added nodes " + unknownTo(layout, file);
+      int founders = layout.cluster().size();
+      layout =
+          awaitChangedLayout(shared, name, listing, newer -> newer.cluster().size() > founders);
+    } else if (saved.isEmpty() && !file.removed().isEmpty()) {
+      String listing = "the removed nodes " + file.removed();
+      layout = awaitChangedLayout(shared, name, listing, newer -> newer.version() > 0);
     } else if (layout.cluster().size() < file.nodes().size()) {
       // The peers that this layout names may all have left, so those in the file are asked too.
       layout = askPeers(shared, name, layout).orElse(layout);
@@ -117,14 +125,16 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
   }
 
   /** Without this wait, founders with empty disks would found their lanes again. */
-  private static Layout awaitGrownLayout(ProcessContext shared, String name, Layout known) {
+  private static Layout awaitChangedLayout(
+      ProcessContext shared, String name, String listing, Predicate<Layout> showsChange) {
+    Layout known = shared.founding();
     LOG.warn(
-        "{}: Its disk is empty, and the cluster file lists the added nodes {}. It waits for a peer that knows them. If they were never added, take them out of the file and restart it.",
+        "{}: Its disk is empty, and the cluster file lists {}. It waits for a peer that knows of that. If it never happened, take them out of the file and restart it.",
         name,
-        unknownTo(known, shared.file()));
+        listing);
     while (true) {
       Layout answer = askPeers(shared, name, known).orElse(known);
-      if (answer.cluster().size() > known.cluster().size()) {
+      if (showsChange.test(answer)) {
         return answer;
       }
       LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());

@@ -1,0 +1,30 @@
+package io.tidemark.lane;
+
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+
+/**
+ * A committed entry, as a reader has seen it. Terms and frontiers never fall along a lane, so two
+ * such points can prove that the lane has gone back and used its numbers again.
+ *
+ * @param losses the {@linkplain Lane.Loss#count count} of accepted losses at that time
+ */
+public record CommitPoint(int losses, long number, long term, long frontierMicros) {
+  public static CommitPoint read(WireReader in) {
+    return new CommitPoint(in.natural(), Math.max(0, in.varint()), in.varint(), Micros.read(in));
+  }
+
+  public WireWriter writeTo(WireWriter out) {
+    return out.varint(losses).varint(number).varint(term).int64(frontierMicros);
+  }
+
+  /** Whether no one log can have both. */
+  public boolean contradicts(CommitPoint other) {
+    return losses == other.losses && (isAheadOfItsPlace(other) || other.isAheadOfItsPlace(this));
+  }
+
+  private boolean isAheadOfItsPlace(CommitPoint other) {
+    return number <= other.number && (term > other.term || frontierMicros > other.frontierMicros);
+  }
+}

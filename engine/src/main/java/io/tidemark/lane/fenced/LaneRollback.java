@@ -1,0 +1,52 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.List;
+
+/**
+ * The finding that a lane lacks entries which it had committed, because most of its disks went back
+ * together. It is part of the membership, and stops the lane until an operator accepts the loss.
+ *
+ * @param generation that of the configuration which it stops
+ * @param keptEntries up to this number, the lane has the entries that it always had
+ * @param fromMicros no lost event has an {@code earliest} before this
+ */
+public record LaneRollback(int generation, long keptEntries, long fromMicros) {
+  static final LaneRollback NONE = new LaneRollback(-1, 0, Micros.NEVER);
+
+  /**
+   * For an audit: whether the memberships that some folders have of a lane say that it is stopped.
+   */
+  public static boolean isInForce(List<byte[]> savedMemberships) {
+    return savedMemberships.stream()
+        .filter(saved -> saved.length > 0)
+        .map(saved -> LaneMembership.read(new WireReader(saved)))
+        .reduce(LaneMembership.NONE, LaneMembership::merge)
+        .isRolledBack();
+  }
+
+  static LaneRollback read(WireReader in) {
+    return in.bool()
+        ? new LaneRollback(in.natural(), LogPosition.natural(in), Micros.read(in))
+        : NONE;
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    return equals(NONE)
+        ? out.bool(false)
+        : out.bool(true).varint(generation).varint(keptEntries).int64(fromMicros);
+  }
+
+  /** The later generation's; or of two in one generation, whatever either has found lost. */
+  LaneRollback merge(LaneRollback other) {
+    if (generation != other.generation) {
+      return generation > other.generation ? this : other;
+    }
+    return new LaneRollback(
+        generation,
+        Math.min(keptEntries, other.keptEntries),
+        Math.min(fromMicros, other.fromMicros));
+  }
+}

@@ -1,0 +1,17 @@
+# After two holders were rolled back, later events were in no final
+
+**How it showed.** On 12 nodes, two holders of a lane went back by 0.4 s while the third was cut off. The lane went on and used some entry numbers again.
+18 of 300 events that were saved afterwards, on sound disks, had the final 0, and every node was `whole`.
+
+**Cause.** Relays had read further than the lane now reached. Their position was only a number, so they skipped the new entries up to it.
+
+**Fix.** A relay now remembers the term and frontier of its last entry, and names them in each request. So does a hello, for a disk that comes back late. A holder whose committed entries rule that entry out
+notes a rollback in the lane's membership (step 21 of [the protocol](../docs/lane-protocol.md)). The lane then stops, across restarts too, status says why, and the audit fails.
+`--accept-loss` names the time, and the lane goes on from its longest copy. Relays read again from where it went back, so what was saved meanwhile counts.
+The model leaves this out: it only takes steps away, in runs that have already broken the invariants.
+
+**Test.** `LostEntriesTest`, in four stories with running relays and one with a stand-in's disk; `IncompleteFoldersTest.aLaneThatIsStoppedForHavingGoneBackIsDamage`.
+
+**Cost.** The membership on disk has one more field, so the format is new. Hellos and feed requests grow by about 15 bytes, a feed's message by about 4, and a change of leader costs a feed up to two more messages.
+
+**What is left.** Finals that are given before any node with such proof is heard may lack the lost events. Their time is among those that `--accept-loss` names.

@@ -1,0 +1,363 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.lane.fenced.LaneRollback;
+import io.tidemark.lane.store.JournalReader;
+import io.tidemark.lane.store.SavedLane;
+import io.tidemark.node.DiskLoss;
+import io.tidemark.node.DiskLoss.Declaration;
+import io.tidemark.node.Node;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Stage;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Whole nodes, of which several lose their disks at once. All times are simulated. */
+@Tag("slow")
+class LostEntriesTest {
+  private static final String LOG = "lanes/0000000001.log";
+
+  enum Rollback {
+    BY_A_MOMENT,
+    BY_SECONDS,
+    /** The term of that election is then used a second time. */
+    PAST_AN_ELECTION,
+    /** One of the newer disks is put back, when the lane has used its numbers again. */
+    AND_ONE_DISK_RETURNS
+  }
+
+  private World world;
+  private Node[] nodes;
+
+  /** The third holder is cut off meanwhile, so only the relays know how far the lane had come. */
+  @ParameterizedTest
+  @EnumSource
+  void aLaneThatWentBackStopsAndAllThatItSavesAfterwardsCounts(Rollback story) throws IOException {
+    // No stand-in takes the third holder's seat.
+    install(12, Settings.of(Map.of("away_after", "60s")));
+    awaitWhole();
+    int[] holders = world.layout().holders(0);
+    Set<Integer> restored = Set.of(holders[0], holders[1]);
+    long before = save("before");
+    world.runFor(2 * SECOND);
+    Cancellable cut = world.network().isolate(holders[2]);
+    List<SimulatedDisk> backups = backUp(holders[0], holders[1]);
+    if (story == Rollback.PAST_AN_ELECTION) {
+      world.machine(holders[1]).pause();
+      world.runFor(4 * SECOND);
+      world.machine(holders[1]).resume();
+      world.runFor(2 * SECOND);
+    }
+    world.runFor(SECOND / 10);
+    long lost = save("lost");
+    world.runFor(story == Rollback.BY_A_MOMENT ? SECOND / 4 : 10 * SECOND);
+    List<SimulatedDisk> newer = backUp(holders[0], holders[1]);
+    restore(holders[0], backups.get(0));
+    restore(holders[1], backups.get(1));
+    cut.cancel();
+
+    Map<String, List<Receipt>> sent = new TreeMap<>();
+    for (int i = 0; i < 400; i++) {
+      sent.put("shop-" + i, send("shop-" + i));
+      world.runFor(SECOND / 50);
+    }
+
+    for (int holder : holders) {
+      assertThat(nodes[holder].status().notReady()).anyMatch(why -> why.contains("has gone back"));
+    }
+    assertThat(isStoppedOnDisk(holders)).isTrue();
+    cutPowerOf(holders);
+    if (story == Rollback.AND_ONE_DISK_RETURNS) {
+      world.machine(holders[1]).disk().rollBackTo(newer.get(1));
+    }
+    startAll();
+    world.runFor(10 * SECOND);
+    assertThat(nodes[0].lanes().get(0).stranded()).isTrue();
+    assertThat(tellAll(restored, Declaration.DRY_RUN, false))
+        .allMatch(loss -> loss.intact().isEmpty())
+        .flatExtracting(DiskLoss::tails)
+        .filteredOn(tail -> tail.lane() == 0)
+        .isNotEmpty()
+        .allMatch(tail -> tail.fromMicros() < lost + SECOND)
+        .allMatch(tail -> tail.fromMicros() > before - 20 * SECOND);
+
+    acceptLoss(restored);
+    awaitWhole();
+    assertThat(isStoppedOnDisk(holders)).isFalse();
+    assertThat(finalSums("before", before)).containsOnly(1_200L);
+    assertThat(finalSums("after", save("after"))).containsOnly(1_200L);
+    assertSameEntries(holders);
+    if (story != Rollback.AND_ONE_DISK_RETURNS) {
+      sent.forEach(
+          (key, receipts) -> {
+            if (receipts.get(0) instanceof Receipt.Saved saved) {
+              assertThat(finalSums(key, windowOf(saved))).as(key).containsOnly(1_200L);
+            }
+          });
+    }
+  }
+
+  /**
+   * No process runs through it all, so only the stand-in's disk knows how far the lane had come.
+   */
+  @Test
+  void aStandInThatStartsLateStopsTheLaneAndItsEntriesAreKept() throws IOException {
+    boot(12);
+    int[] holders = world.layout().holders(0);
+    world.machine(holders[2]).crash();
+    world.runFor(SECOND);
+    List<SimulatedDisk> backups = backUp(world.layout().members());
+    world.runFor(15 * SECOND);
+    int standIn = nodes[0].lanes().get(0).holders()[2];
+    assertThat(holders).doesNotContain(standIn);
+    long window = save("shop");
+    world.runFor(SECOND);
+    cutPower();
+    for (int node : world.layout().members()) {
+      if (node != standIn) {
+        restore(node, backups.get(node));
+      }
+    }
+    assertThat(world.runUntil(nodes[0].lanes().get(0)::leads, 20 * SECOND)).isTrue();
+    world.runFor(2 * SECOND);
+
+    startAll();
+
+    assertThat(world.runUntil(nodes[0].lanes().get(0)::stranded, 10 * SECOND)).isTrue();
+    world.runFor(SECOND);
+    // The window became final before the stand-in spoke, so it must be among the times named.
+    assertThat(tellAll(setOf(holders), Declaration.DRY_RUN, false))
+        .flatExtracting(DiskLoss::tails)
+        .filteredOn(tail -> tail.lane() == 0)
+        .isNotEmpty()
+        .allMatch(tail -> tail.fromMicros() < window);
+    acceptLoss(setOf(holders));
+    awaitWhole();
+    assertThat(nodes[0].lanes().get(0).newest().reachMicros()).isGreaterThan(window - SECOND);
+    assertSameEntries(holders);
+  }
+
+  @Test
+  void aLaneIsNotFoundedAgainThoughItsEmptiedHoldersStartFirst() {
+    boot(6);
+    int[] holders = world.layout().holders(0);
+    long window = save("shop");
+    world.runFor(10 * SECOND);
+    cutPower();
+    for (int holder : holders) {
+      world.machine(holder).disk().wipe();
+      world.machine(holder).start();
+    }
+
+    world.runFor(60 * SECOND);
+    assertThat(nodes[0].lanes().get(0).holders()).isEmpty();
+    assertThat(nodes[0].status().notReady()).anyMatch(why -> why.contains("begins only once"));
+
+    startAll();
+    world.runFor(10 * SECOND);
+    assertThat(nodes[0].lanes().get(0).stranded()).isTrue();
+    assertThat(tellAll(setOf(holders), Declaration.DRY_RUN, false))
+        .flatExtracting(DiskLoss::tails)
+        .anyMatch(tail -> tail.lane() == 0 && tail.fromMicros() < window);
+  }
+
+  @Test
+  void aNewLaneWaitsForEveryFounderThatIsNotDeclaredGone() {
+    install(12, Settings.DEFAULTS);
+    int absent = 11;
+    assertThat(world.layout().holders(0)).doesNotContain(absent);
+    world.machine(absent).crash();
+    world.runFor(30 * SECOND);
+    assertThat(nodes[0].lanes().get(0).holders()).isEmpty();
+    assertThat(nodes[0].status().notReady())
+        .anyMatch(why -> why.contains("Start " + world.layout().cluster().name(absent)));
+
+    tellAll(Set.of(absent), Declaration.GONE, false);
+
+    assertThat(world.runUntil(nodes[0].lanes().get(0)::leads, 5 * SECOND)).isTrue();
+  }
+
+  @Test
+  void whatWasSetAsideAndGivenUpStopsNoLaterStart() {
+    boot(3);
+    // The lanes' terms rise, and only the journals that are about to be lost know how far.
+    for (int turn = 0; turn < 9; turn++) {
+      world.machine(turn % 3).pause();
+      world.runFor(2 * SECOND);
+      world.machine(turn % 3).resume();
+      world.runFor(5 * SECOND);
+    }
+    cutPower();
+    world.machine(0).disk().corrupt(LOG, 5);
+    world.machine(1).disk().corrupt(LOG, 5);
+    world.machine(2).disk().wipe();
+    startAll();
+    world.runFor(5 * SECOND);
+    acceptLoss(Set.of(0, 1, 2));
+    awaitWhole();
+    long window = save("shop");
+
+    cutPower();
+    startAll();
+
+    awaitWhole();
+    assertThat(finalSums("shop", window)).containsOnly(1_200L);
+  }
+
+  private void boot(int size) {
+    install(size, Settings.DEFAULTS);
+    awaitWhole();
+  }
+
+  private void install(int size, Settings settings) {
+    world = new World(1, Cluster.standard(size, settings));
+    nodes = new Node[size];
+    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
+  }
+
+  /** Every write that was not synced is lost. */
+  private void cutPower() {
+    for (SimulatedMachine machine : world.machines()) {
+      SimulatedDisk synced = machine.disk().snapshot();
+      machine.crash();
+      machine.disk().rollBackTo(synced);
+    }
+  }
+
+  private void cutPowerOf(int[] some) {
+    IntStream.of(some).forEach(node -> world.machine(node).crash());
+  }
+
+  private List<SimulatedDisk> backUp(int... some) {
+    return IntStream.of(some).mapToObj(node -> world.machine(node).disk().snapshot()).toList();
+  }
+
+  private void restore(int node, SimulatedDisk backup) {
+    world.machine(node).crash();
+    world.machine(node).disk().rollBackTo(backup);
+    world.machine(node).start();
+  }
+
+  private static Set<Integer> setOf(int[] some) {
+    return IntStream.of(some).boxed().collect(Collectors.toSet());
+  }
+
+  /** What the audit goes by. */
+  private boolean isStoppedOnDisk(int[] holders) throws IOException {
+    List<byte[]> memberships = new ArrayList<>();
+    for (SimulatedDisk disk : backUp(holders)) {
+      memberships.add(JournalReader.open(disk).lane(0).membership());
+    }
+    return LaneRollback.isInForce(memberships);
+  }
+
+  private void assertSameEntries(int[] holders) throws IOException {
+    List<SavedLane> copies = new ArrayList<>();
+    for (SimulatedDisk disk : backUp(holders)) {
+      copies.add(JournalReader.open(disk).lane(0));
+    }
+    long committed = copies.stream().mapToLong(SavedLane::committed).min().orElseThrow();
+    for (long number = 1; number <= committed; number++) {
+      for (SavedLane copy : copies) {
+        assertThat(copy.entry(number).orElseThrow().entry().bytes())
+            .as("entry %d", number)
+            .isEqualTo(copies.get(0).entry(number).orElseThrow().entry().bytes());
+      }
+    }
+  }
+
+  private void startAll() {
+    world.machines().forEach(SimulatedMachine::start);
+  }
+
+  private void awaitWhole() {
+    world.runFor(SECOND);
+    for (int step = 0; step < 60 && !isWhole(); step++) {
+      world.runFor(SECOND);
+    }
+    assertThat(nodes)
+        .allSatisfy(node -> assertThat(node.status().whole()).as("%s", node.status()).isTrue());
+  }
+
+  private boolean isWhole() {
+    return Arrays.stream(nodes).allMatch(node -> node.status().whole());
+  }
+
+  /** As the command does, which tells every running node until finals flow. */
+  private void acceptLoss(Set<Integer> named) {
+    for (int turn = 0; turn < 8; turn++) {
+      tellAll(named, Declaration.ACCEPT_LOSS, turn > 0);
+      world.runFor(SECOND);
+    }
+  }
+
+  private List<DiskLoss> tellAll(Set<Integer> named, Declaration word, boolean repeated) {
+    List<DiskLoss> losses = new ArrayList<>();
+    List<SimulatedMachine> up = world.machines().stream().filter(SimulatedMachine::isUp).toList();
+    up.forEach(machine -> nodes[machine.node()].considerGone(named, word, repeated, losses::add));
+    assertThat(world.runUntil(() -> losses.size() == up.size(), 10 * SECOND)).isTrue();
+    return losses;
+  }
+
+  /** Sends node 0 an authorization of 1,200 cents. The receipt arrives in the list. */
+  private List<Receipt> send(String key) {
+    EventWriter events = new EventWriter(64);
+    events.add(Event.authorization("paid", key, 1_200).withSent(world.nowMicros()));
+    List<Receipt> receipts = new ArrayList<>();
+    nodes[0].submit(events.toBytes(), 0, events.size(), all -> receipts.add(all.get(0)));
+    return receipts;
+  }
+
+  /** Returns the event's window. */
+  private long save(String key) {
+    List<Receipt> receipts = send(key);
+    world.runUntil(() -> !receipts.isEmpty(), 10 * SECOND);
+    assertThat(receipts).singleElement().isInstanceOf(Receipt.Saved.class);
+    return windowOf(receipts.get(0));
+  }
+
+  private static long windowOf(Receipt saved) {
+    return ((Receipt.Saved) saved).stamp().window(SECOND);
+  }
+
+  /** Each owner's final, or -1 if it gives none. */
+  private List<Long> finalSums(String key, long window) {
+    var query = new Query.KeyResult(world.layout().partitionOf(key), key, window);
+    world.runFor(Math.max(0, window + 5 * SECOND - world.nowMicros()));
+    List<Long> sums = new ArrayList<>();
+    for (int owner : world.layout().owners(query.partition())) {
+      List<Answer> answers = new ArrayList<>();
+      nodes[owner].querySender().ask(owner, query, 0, answers::add);
+      world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
+      sums.add(
+          answers.get(0) instanceof Answer.OneResult one
+                  && one.result().stage() != Stage.PROVISIONAL
+              ? one.result().totals().sum()
+              : -1L);
+    }
+    return sums;
+  }
+}
