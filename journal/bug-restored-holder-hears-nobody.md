@@ -9,6 +9,6 @@ If the node had restarted twice since the backup, it took itself for replaced an
 **Fix.** Those that it has heard must also be a quorum together with it. Any of them knows that the marks have ended. The model was changed first: it now has a
 search that restores a backup from during a forced change, and finds the bug with `WITHOUT_HEARING_SOME`.
 
-**Test.** `BackupDuringForceTest`, and the plant `restored-holder-hears-nobody`.
+**Test.** `BackupDuringForceTest`, and the plant `restored-holder-hears-nobody`. The simulation now restores such backups too, and found the plant at seed 1325.
 
 **Cost.** Nothing. A lane with a majority gone could elect nobody before, either.

@@ -68,6 +68,7 @@ wait for the cluster to react, and which draws the nodes, the kinds of absence a
 | `MOST_DISKS_GONE` | The same with a majority of the disks, and `--accept-loss`. A disk is destroyed only if the others still have every committed entry, so all the usual checks apply |
 
 In every seed, a lost disk now counts as lost until its node says that it is `whole`, and any earlier backup may be restored.
+During the last two sequences the voters are backed up every 0.7 s. Once all nodes are whole again, one of them is mostly restored from such a moment, beside a voter that lags.
 
 On the engine of dee1ede, before the fixes (seeds as they were drawn then):
 

@@ -123,6 +123,7 @@ class MembersTest {
       for (int node = 1; node < 3; node++) {
         started.add(run(dir.resolve(ClusterFile.NAME), local.cluster().name(node)));
       }
+      until(() -> tidemark("members", "list", "--dir", dir).exit() == 0);
       until(() -> members().get("whole").asBoolean());
     } finally {
       started.forEach(process -> process.destroyForcibly().onExit().join());

@@ -2,6 +2,7 @@ package io.tidemark.simulator.fault;
 
 import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -18,10 +19,14 @@ import org.slf4j.LoggerFactory;
  * Disks are lost for good, and an operator truthfully says so with {@code --gone}. Often one holder
  * was cut off beforehand, and is told too while it still believes in an old configuration. Once the
  * other faults are over, finals must resume without those disks.
+ *
+ * <p>The voters are backed up again and again meanwhile. Once every node is whole, one of them may
+ * be restored from any of those moments.
  */
 final class GoneDisks {
   private static final Logger LOG = LoggerFactory.getLogger(GoneDisks.class);
   private static final long TELL_AGAIN_MICROS = 500 * Micros.MILLI;
+  private static final long BACKUP_PERIOD_MICROS = 700 * Micros.MILLI;
   private static final long RESUME_LIMIT_MICROS = 30 * Micros.SECOND;
 
   private final SimulatedCluster nodes;
@@ -33,6 +38,10 @@ final class GoneDisks {
   private final Runnable endOtherFaults;
   private final Set<Integer> gone = new TreeSet<>();
   private final List<Runnable> emptyStarts = new ArrayList<>();
+
+  private record Backup(int node, SimulatedDisk disk) {}
+
+  private final List<Backup> backups = new ArrayList<>();
 
   GoneDisks(
       SimulatedCluster nodes,
@@ -51,6 +60,7 @@ final class GoneDisks {
 
   /** One disk, for which the operator accepts no loss. The whole cluster may lose power as well. */
   void loseOne() {
+    Cancellable backingUp = world.loop().every(BACKUP_PERIOD_MICROS, this::backUpVoters);
     if (loseFirst(leaveOneHolderBehind())) {
       if (draws.oneIn(4)) {
         LOG.info("The power of all nodes is cut");
@@ -61,7 +71,7 @@ final class GoneDisks {
       lane.bringAllBack();
       tellUntilFinalsResume(false);
     }
-    finish();
+    finish(backingUp);
   }
 
   /**
@@ -70,6 +80,7 @@ final class GoneDisks {
    * that was committed, so a forced lane has no excuse for losing any of it.
    */
   void loseMajority() {
+    Cancellable backingUp = world.loop().every(BACKUP_PERIOD_MICROS, this::backUpVoters);
     List<Integer> oldVoters = leaveOneHolderBehind();
     if (loseFirst(oldVoters)) {
       boolean atOnce = draws.oneIn(2);
@@ -91,7 +102,7 @@ final class GoneDisks {
       }
       tellUntilFinalsResume(true);
     }
-    finish();
+    finish(backingUp);
   }
 
   /** Mostly cuts a holder off while the lane moves on. Returns the voters that it last knew of. */
@@ -206,8 +217,38 @@ final class GoneDisks {
     emptyStarts.clear();
   }
 
-  private void finish() {
+  private void backUpVoters() {
+    notGone(lane.voters()).forEach(node -> backups.add(new Backup(node, damage.backUp(node))));
+  }
+
+  private void finish(Cancellable backingUp) {
     lane.bringAllBack();
     startEmpty();
+    boolean restores = !draws.oneIn(3) && lane.awaitWhole();
+    backingUp.cancel();
+    if (restores && !backups.isEmpty()) {
+      restoreBesideALaggard(draws.pick(backups));
+    }
+  }
+
+  /** One voter falls behind, and the others that have what it lacks are then out of reach. */
+  private void restoreBesideALaggard(Backup backup) {
+    int laggard = draws.pick(lane.voters());
+    Cancellable cut = world.network().isolate(laggard);
+    world.runFor(draws.between(200 * Micros.MILLI, Micros.SECOND));
+    LOG.info("Node {} is restored from a backup, and node {} lags", backup.node(), laggard);
+    Runnable start = damage.restore(backup.node(), backup.disk());
+    cut.cancel();
+    cut =
+        world
+            .network()
+            .isolate(
+                lane.voters().stream()
+                    .filter(node -> node != laggard && node != backup.node())
+                    .mapToInt(node -> node)
+                    .toArray());
+    start.run();
+    world.runFor(draws.between(2 * Micros.SECOND, 5 * Micros.SECOND));
+    cut.cancel();
   }
 }
