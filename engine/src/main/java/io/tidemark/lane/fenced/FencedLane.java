@@ -47,7 +47,8 @@ final class FencedLane implements Lane {
       IntPredicate defers,
       IntPredicate declaredGone,
       MembershipPolls polls,
-      LaneDirectory directory) {
+      LaneDirectory directory,
+      ForcingGate gate) {
 
     LaneHello.Copy blankCopy() {
       if (directory.wasDamaged()) {
@@ -100,7 +101,7 @@ final class FencedLane implements Lane {
     rollbackCheck = new RollbackCheck(this);
     reporter = new HolderReporter(this);
     role = new LaneRole.Starting(this);
-    forcedChange = new ForcedChange(host, holders, shared.polls());
+    forcedChange = new ForcedChange(host, holders, shared.polls(), shared.gate());
     uncommitted = new UncommittedAppends(clock);
     reporter.hint(HolderReport.DEFERS, shared.defers().test(id));
     replica.onCommit(() -> uncommitted.confirm(log));
