@@ -11,6 +11,7 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,7 @@ public final class FencedLanes {
   private final FencedLane.Shared shared;
   private final Map<Integer, FencedLane> byNumber = new TreeMap<>();
   private final List<Consumer<Lane>> openListeners = new ArrayList<>();
+  private final Set<Integer> declaredGone = new HashSet<>();
   private final FencedLane home;
   private int layoutVersion = -1;
   private boolean replicaDiskFull;
@@ -65,6 +67,7 @@ public final class FencedLanes {
             passedMicros,
             available,
             defers,
+            declaredGone::contains,
             polls,
             directory,
             (nodes, withinMicros) -> gate.awaited(nodes, withinMicros));
@@ -184,6 +187,11 @@ public final class FencedLanes {
         .toList();
   }
 
+  /** What keeps this node's own lane from being founded, in words. */
+  public Optional<String> blockerToFounding() {
+    return home.blockerToFounding();
+  }
+
   /** True while too much waits in memory for this node's own disk, even if others have saved it. */
   public boolean diskBackedUp() {
     return store.isBackedUp();
@@ -209,6 +217,7 @@ public final class FencedLanes {
   public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss, Set<Integer> held) {
     List<String> atRisk = atRiskWithout(nodes, held);
     if (atRisk.isEmpty() || acceptLoss) {
+      declaredGone.addAll(nodes);
       byNumber.values().forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss));
     }
     return atRisk;
