@@ -169,6 +169,7 @@ final class Shard {
   private void open(
       PartitionState state, Optional<Storage> storage, long fromMicros, Counters counters) {
     fedBeforeMicros = fromMicros;
+    state.ids.onDamage(this::idsDamaged);
     Deduplicator deduplicator =
         new Deduplicator(
             state,
@@ -244,8 +245,9 @@ final class Shard {
       return;
     }
     PartitionState state = open.state();
+    long budget = memoryBudgetBytes.getAsLong();
     open.storage()
-        .ifPresent(storage -> storage.evictor().evict(nodeUsage, memoryBudgetBytes.getAsLong()));
+        .ifPresent(storage -> storage.evictor().evict(nodeUsage, budget, context.shareOf(budget)));
     Optional<WindowFinalizer> finalizer = open.storage().map(Storage::finalizer);
     ShardMemoryUsage usage = MemoryEvictor.usageOf(state);
     boolean behind =
@@ -317,8 +319,20 @@ final class Shard {
     }
   }
 
+  /** A repeat may have been taken for new, so nothing more may come of this shard. */
+  private void idsDamaged(DamagedException damage) {
+    if (stage instanceof Open) {
+      close();
+      handle.damaged(damage);
+    }
+  }
+
   void close() {
+    if (stage == Idle.CLOSED) {
+      return;
+    }
     jobs.close();
+    jobs.write(spill.ids()::delete);
     jobs.write(() -> spill.deleteBefore(Micros.NEVER));
     if (stage instanceof Open open) {
       open.storage().ifPresent(storage -> jobs.write(storage.sink()::abandon));

@@ -2,12 +2,12 @@ package io.tidemark.host;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * A node's data folder. Every call may block, so it belongs in a {@link Worker}'s job.
+ * A node's data folder. Every call may block, so it belongs in a {@link Worker}'s job. The one
+ * exception is the look-up of a spilled id, on its partition's loop.
  *
  * <p>A call that fails throws {@link DiskUnavailableException}, and may be repeated; a write may
  * have been done in part. There are two exceptions: a read beyond a file's end, and a failed sync,
@@ -39,9 +39,6 @@ public interface Disk {
   void rename(String from, String to) throws IOException;
 
   long freeBytes() throws IOException;
-
-  /** Zeroed scratch memory that is backed by the disk and vanishes with the process. */
-  ByteBuffer spill(int bytes) throws IOException;
 
   /**
    * Several threads may use one file. Writes that were not synced may be lost or torn in a crash.

@@ -7,12 +7,10 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the pages that must leave a shard's memory but are not in the archive: those of unfinished
@@ -27,12 +25,14 @@ public final class SpillFiles {
   private final Disk disk;
   private final String prefix;
   private final long spanMicros;
+  private final ScratchFile ids;
   private final TreeMap<Long, Disk.File> files = new TreeMap<>();
 
   /** {@code incarnation} tells this shard's files from any other's. */
   public SpillFiles(Disk disk, InfluenceBounds influence, long incarnation) {
     this.disk = disk;
     this.prefix = "%s/%016x-".formatted(FOLDER, incarnation);
+    this.ids = new ScratchFile(disk, prefix + "ids");
     this.spanMicros = Math.max(influence.storePeriodMicros(), influence.rememberedMicros() / 4);
   }
 
@@ -92,14 +92,9 @@ public final class SpillFiles {
     }
   }
 
-  /** Memory that is backed by the disk, for a table of ids. Null if there is no room. */
-  public @Nullable ByteBuffer map(int bytes) {
-    try {
-      ArchiveWriter.requireRoom(disk);
-      return disk.spill(bytes);
-    } catch (IOException | DiskUnavailableException full) {
-      return null;
-    }
+  /** The file for the ids that leave the memory. */
+  public ScratchFile ids() {
+    return ids;
   }
 
   /** Deletes the files that hold only windows before that one. No job may still be reading them. */

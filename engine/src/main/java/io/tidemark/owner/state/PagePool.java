@@ -5,6 +5,7 @@ import io.tidemark.owner.archive.PageView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers a shard's pages, finds them by locator, and uses their memory again. */
@@ -56,6 +57,18 @@ public final class PagePool {
   /** 1 if a locator is of a page that has not expired, else 0. */
   int liveBit(int locator) {
     return (((locator - firstLocator()) >>> EventPage.INDEX_BITS) - live.size()) >>> 31;
+  }
+
+  /** Which locators have not expired by now, for a job to ask. */
+  IntPredicate liveNow() {
+    int first = firstLocator();
+    int pages = live.size();
+    return locator -> (locator - first) >>> EventPage.INDEX_BITS < pages;
+  }
+
+  /** A locator that expires no sooner than any other so far. */
+  int lastLocator() {
+    return ((firstNumber + live.size()) << EventPage.INDEX_BITS) - 1;
   }
 
   /** Takes a page out of memory. Jobs may still be reading it, so it can't be used again yet. */

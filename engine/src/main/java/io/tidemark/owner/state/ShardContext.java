@@ -23,6 +23,7 @@ public final class ShardContext {
   public final Catalog catalog;
   public final Loop loop;
 
+  private final int sharers;
   private final Map<ShardJobs.Line, Worker> workers = new EnumMap<>(ShardJobs.Line.class);
 
   public ShardContext(Host host, Catalog catalog, Loop loop) {
@@ -31,11 +32,17 @@ public final class ShardContext {
     this.partition = catalog.id().number();
     this.catalog = catalog;
     this.loop = loop;
+    this.sharers = Math.max(1, host.layout().partitionsOf(host.self()).length);
     for (ShardJobs.Line line : ShardJobs.Line.values()) {
       workers.put(
           line,
           host.worker("owner-" + line.name().toLowerCase(Locale.ROOT) + "-" + partition, loop));
     }
+  }
+
+  /** One partition's even share of a budget for all of this node's. */
+  public long shareOf(long budgetBytes) {
+    return budgetBytes / sharers;
   }
 
   Worker worker(ShardJobs.Line line) {

@@ -12,7 +12,6 @@ import io.tidemark.owner.archive.StoredWindow.Author;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +65,9 @@ public final class ShardRecovery {
     return new Recovered(empty, newAuthor, sync() ? empty.storedBeforeMicros : Micros.BEGINNING);
   }
 
-  private PartitionState newState() {
+  /** An earlier try may have spilled ids. */
+  private PartitionState newState() throws IOException {
+    spill.ids().delete();
     PartitionState state = context.newState();
     state.archive = Optional.of(context.catalog);
     return state;
@@ -99,8 +100,8 @@ public final class ShardRecovery {
           view.marks().rememberAll();
         }
         remember(state, view, archive.load(view));
+        spillIds(state.ids);
       }
-      spillIds(state.ids);
       next = stored.endMicros();
     }
     return author;
@@ -110,7 +111,7 @@ public final class ShardRecovery {
     PageSlot slot = state.adopt(view);
     for (int i = 0; i < view.count(); i++) {
       if (!view.marks().has(i, CopyFlags.FORGOTTEN)) {
-        state.ids.add(page.tableIdentity(i), slot.locator(i), matches);
+        state.ids.addOnHeap(page.tableIdentity(i), slot.locator(i), matches);
         matches.clear();
       }
       if (page.latest[i] >= state.finalBeforeMicros && view.marks().counts(i)) {
@@ -119,14 +120,18 @@ public final class ShardRecovery {
     }
   }
 
-  private void spillIds(IdTable ids) {
+  private void spillIds(IdTable ids) throws DamagedException {
     while (ids.heapBytes() > idBudgetBytes) {
-      int table = ids.nextToSpill();
-      ByteBuffer place = table < 0 ? null : spill.map(ids.spillBytes(table));
-      if (place == null) {
+      IdSpill some = ids.beginSpill(ids.heapBytes() - idBudgetBytes, idBudgetBytes);
+      if (some == null) {
         return;
       }
-      ids.spill(table, place);
+      boolean whole = some.write(spill.ids());
+      ids.endSpill(some);
+      ids.takeUnused().forEach(spill.ids()::free);
+      if (!whole) {
+        return;
+      }
     }
   }
 }

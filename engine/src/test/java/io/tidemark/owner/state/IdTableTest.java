@@ -1,15 +1,21 @@
 package io.tidemark.owner.state;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.TableHash;
+import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.ScratchFile;
+import io.tidemark.owner.archive.SpillFiles;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -23,14 +29,14 @@ class IdTableTest {
       new PartitionState(Settings.of(Map.of("horizon", "5s")), 0, TableHash.UNSEEDED);
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<Long, Map<Long, Integer>> locatorsByWindow = new TreeMap<>();
+  private final SimulatedDisk disk = new SimulatedDisk(1);
+  private final ScratchFile file = new SpillFiles(disk, state.influence, 1).ids();
 
   @Test
-  void findsJustTheIdsThatHaveNotExpiredWhetherOnTheHeapOrNot() {
+  void findsJustTheIdsThatHaveNotExpiredWhetherOnTheHeapOrNot() throws DamagedException {
     for (int second = 0; second < 40; second++) {
       fill(second);
-      for (int i = 0, table; i < 20 && (table = state.ids.nextToSpill()) >= 0; i++) {
-        state.ids.spill(table, ByteBuffer.allocate(state.ids.spillBytes(table)));
-      }
+      spill(16 << 10);
     }
 
     locatorsByWindow.forEach(
@@ -55,6 +61,82 @@ class IdTableTest {
       state.expireBefore(second * Micros.SECOND);
     }
     assertThat(state.ids.heapBytes()).isLessThan(steady / 4);
+  }
+
+  @Test
+  void allSpilledTablesShareOneFileWhoseRoomIsUsedAgain() throws DamagedException {
+    for (int second = 0; second < 60; second++) {
+      fill(second);
+      spill(Long.MAX_VALUE);
+    }
+
+    long remembered = 11L * PAGES_A_WINDOW * EventPage.MAX_EVENTS * Long.BYTES;
+    assertThat(disk.paths()).hasSize(1);
+    assertThat(disk.usedBytes()).isBetween(remembered / 2, 3 * remembered);
+    assertThat(state.ids.heapBytes()).isLessThan(remembered * 2 / 3);
+  }
+
+  @Test
+  void whatChangesWhileATableIsWrittenIsKept() throws DamagedException {
+    fill(0);
+    long identity = 7L << 32;
+    // More copies of one id than a block has.
+    IntStream.range(0, 300).forEach(copy -> state.ids.add(identity, copy, new IntArrayList()));
+    spill(Long.MAX_VALUE);
+    IntStream.range(300, 400).forEach(copy -> state.ids.add(identity, copy, new IntArrayList()));
+    state.ids.remove(identity, 0);
+
+    IdSpill spill = requireNonNull(state.ids.beginSpill(Long.MAX_VALUE, 1));
+    state.ids.remove(identity, 1);
+    state.ids.remove(identity, 399);
+    state.ids.add(identity, 400, new IntArrayList());
+    spill.write(file);
+    state.ids.endSpill(spill);
+
+    int[] left = IntStream.rangeClosed(2, 400).filter(copy -> copy != 399).toArray();
+    assertThat(state.ids.find(identity).toIntArray()).containsExactlyInAnyOrder(left);
+    spill(Long.MAX_VALUE);
+    assertThat(state.ids.find(identity).toIntArray()).containsExactlyInAnyOrder(left);
+  }
+
+  @Test
+  void anyFlippedByteOfSpilledIdsIsNoticed() throws DamagedException {
+    fill(0);
+    spill(Long.MAX_VALUE);
+    List<DamagedException> damage = new ArrayList<>();
+    state.ids.onDamage(damage::add);
+    String path = disk.paths().get(0);
+
+    disk.corrupt(path, random.nextLong(disk.size(path)));
+    requireNonNull(locatorsByWindow.get(0L)).keySet().forEach(state.ids::find);
+
+    assertThat(damage).isNotEmpty();
+  }
+
+  /** Removed slots that pile up make each look-up longer, until they force a rebuild. */
+  @Test
+  void anIdThatComesAgainAndAgainUsesUpNoRoom() {
+    fill(0);
+    long identity = 7L << 32;
+    state.ids.add(identity, 0, new IntArrayList());
+    state.ids.add(identity, 1, new IntArrayList());
+    state.ids.remove(identity, 1);
+    int room = state.ids.roomFor(identity);
+
+    for (int repeat = 0; repeat < 1_000; repeat++) {
+      state.ids.add(identity, 1, new IntArrayList());
+      state.ids.remove(identity, 1);
+      assertThat(state.ids.roomFor(identity)).isEqualTo(room).isPositive();
+    }
+  }
+
+  private void spill(long bytes) throws DamagedException {
+    IdSpill spill = state.ids.beginSpill(bytes, 4 << 10);
+    if (spill != null) {
+      assertThat(spill.write(file)).isTrue();
+      state.ids.endSpill(spill);
+    }
+    state.ids.takeUnused().forEach(file::free);
   }
 
   private void fill(int second) {

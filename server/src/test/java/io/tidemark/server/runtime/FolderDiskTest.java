@@ -7,7 +7,6 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -84,16 +83,6 @@ class FolderDiskTest {
     disk.delete("a/b/one");
     assertThat(disk.list("a")).containsExactly("two");
     assertThat(List.of(disk.exists("a/b/one"), disk.exists("a/two"))).containsExactly(false, true);
-  }
-
-  @Test
-  void spillLeavesNoFileBehind() throws IOException {
-    var disk = new FolderDisk(folder);
-
-    ByteBuffer spill = disk.spill(1 << 20).putLong(1_000_000, 42);
-
-    assertThat(List.of(spill.getLong(0), spill.getLong(1_000_000))).containsExactly(0L, 42L);
-    assertThat(disk.list("")).isEmpty();
   }
 
   @Test

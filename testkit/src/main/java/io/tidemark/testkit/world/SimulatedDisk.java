@@ -7,7 +7,6 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.time.Micros;
 import java.io.File;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,11 +142,6 @@ public final class SimulatedDisk implements Disk {
   public long freeBytes() {
     calls++;
     return capacity == Long.MAX_VALUE ? 1L << 40 : Math.max(0, capacity - usedBytes());
-  }
-
-  @Override
-  public ByteBuffer spill(int bytes) {
-    return ByteBuffer.allocate(bytes);
   }
 
   /** Every file's path, sorted. */
