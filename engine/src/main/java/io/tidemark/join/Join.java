@@ -12,6 +12,9 @@ import java.util.Arrays;
  * <p>Keys and groups are numbers from 0. A group is a key, or with {@code match_device} one device
  * of a key. The events that decide a key's pairs, and so make its digest, are its authorizations
  * and the signals that come within reach of their span.
+ *
+ * <p>Counts add up. So a caller that is short of memory may give every event to the digests once,
+ * and pair and count them in slices, each slice of authorizations with each slice of signals.
  */
 public final class Join {
   private static final int FROM = 0;
@@ -47,10 +50,18 @@ public final class Join {
 
   /** {@code hash} stands for all that matters to a pair, apart from the stamp. */
   public void addAuthorization(int key, int group, long earliest, long latest, long hash) {
+    digestAuthorization(key, earliest, latest, hash);
+    pairAuthorization(key, group, earliest, latest);
+  }
+
+  public void digestAuthorization(int key, long earliest, long latest, long hash) {
     int at = key * WIDTH;
     spans[at + FROM] = Math.min(spans[at + FROM], earliest - withinMicros);
     spans[at + TO] = Math.max(spans[at + TO], latest + withinMicros);
     spans[at + DIGEST] += mix(hash, earliest, latest);
+  }
+
+  public void pairAuthorization(int key, int group, long earliest, long latest) {
     int number = counter.authorizations.size;
     if (number == keyOfAuthorization.length) {
       keyOfAuthorization = Arrays.copyOf(keyOfAuthorization, 2 * number);
@@ -61,11 +72,41 @@ public final class Join {
 
   /** Ignores a signal that is out of reach of all the key's authorizations. */
   public void addSignal(int key, int group, long earliest, long latest, long hash) {
-    int at = key * WIDTH;
-    if (latest >= spans[at + FROM] && earliest <= spans[at + TO]) {
-      spans[at + DIGEST] += mix(hash, earliest, latest);
-      counter.signals.add(group, earliest, latest);
+    if (reaches(key, earliest, latest)) {
+      digestSignal(key, earliest, latest, hash);
+      pairSignal(group, earliest, latest);
     }
+  }
+
+  /** Whether a signal is within reach of the span of the key's authorizations. */
+  public boolean reaches(int key, long earliest, long latest) {
+    return latest >= spans[key * WIDTH + FROM] && earliest <= spans[key * WIDTH + TO];
+  }
+
+  public void digestSignal(int key, long earliest, long latest, long hash) {
+    spans[key * WIDTH + DIGEST] += mix(hash, earliest, latest);
+  }
+
+  public void pairSignal(int group, long earliest, long latest) {
+    counter.signals.add(group, earliest, latest);
+  }
+
+  /** Ends a slice. Digests and counts stay. */
+  public void clearAuthorizations() {
+    counter.authorizations.clear();
+  }
+
+  public void clearSignals() {
+    counter.signals.clear();
+  }
+
+  /** About what the present slice takes once it is counted. */
+  public long authorizationBytes() {
+    return counter.authorizations.memoryBytes();
+  }
+
+  public long signalBytes() {
+    return counter.signals.memoryBytes();
   }
 
   public void count(int groups) {

@@ -68,6 +68,11 @@ final class JoinSide {
     return narrowestMicros;
   }
 
+  /** With what sorting and counting add, and the arrays' room to grow. */
+  long memoryBytes() {
+    return 32L * size + 130L * runs;
+  }
+
   void clear() {
     size = 0;
     runs = 0;

@@ -14,6 +14,7 @@ import io.tidemark.lane.MissingEntries;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.SpillFiles;
 import io.tidemark.owner.state.ShardContext;
+import io.tidemark.owner.state.WorkMemory;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -46,6 +47,7 @@ final class Archives implements SeriesRules {
   private final IntFunction<List<Integer>> computingNodes;
   private final GapFiller gapFiller;
   private final Map<Integer, ShardContext> contexts = new HashMap<>();
+  private final WorkMemory workMemory = new WorkMemory();
 
   private Set<Integer> computed = Set.of();
   private int loopsTaken;
@@ -82,7 +84,10 @@ final class Archives implements SeriesRules {
 
   private ShardContext newContext(int partition) {
     return new ShardContext(
-        host, history.catalog(SeriesId.archive(partition)), host.ownerLoop(loopsTaken++));
+        host,
+        history.catalog(SeriesId.archive(partition)),
+        host.ownerLoop(loopsTaken++),
+        workMemory);
   }
 
   /** {@code shards} are those that give finals now. */

@@ -125,7 +125,7 @@ final class Shard {
   /** Computes only the windows of a gap in the archive, within a memory budget of its own. */
   void openForGap(Range gap, long budgetBytes) {
     if (stage == Idle.OPENING) {
-      PartitionState empty = context.newState();
+      PartitionState empty = context.newState(budgetBytes);
       empty.warmUpFor(gap.from());
       memoryBudgetBytes = () -> budgetBytes;
       Recovered nothing = new Recovered(empty, newAuthor(), Micros.BEGINNING);
@@ -157,7 +157,7 @@ final class Shard {
         new WindowFinalizer(
             state,
             jobs,
-            context.loop,
+            context,
             writer,
             from.syncedBeforeMicros(),
             sink.untilMicros(),
@@ -252,7 +252,7 @@ final class Shard {
     ShardMemoryUsage usage = MemoryEvictor.usageOf(state);
     boolean behind =
         finalizer.filter(WindowFinalizer::isBusy).isPresent()
-            && state.totalsFinalBeforeMicros() - state.storedBeforeMicros()
+            && context.settings.windowOf(state.settledBeforeMicros()) - state.storedBeforeMicros()
                 > 2 * context.settings.windowMicros();
     long owed =
         open.deduplicator().pendingCheckBytes()

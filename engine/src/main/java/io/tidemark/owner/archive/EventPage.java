@@ -39,7 +39,10 @@ public final class EventPage {
   /** By the node's {@link TableHash}. */
   public final int[] keyHashes;
 
-  /** Each key's row in the totals of the page's window. Not kept in the archive. */
+  /**
+   * Each key's row in the totals of the page's window, or -1 if it has none. Not kept in the
+   * archive.
+   */
   public final int[] rows;
 
   /** The offset of each key's length. */
@@ -232,13 +235,18 @@ public final class EventPage {
     return Stamp.midpoint(earliest[i], latest[i]);
   }
 
-  public Event event(int i) {
+  /** 0 for a signal. */
+  public long amount(int i) {
     int end = deviceOffset(i) + deviceLength(i);
+    return signal(i) == 1 ? 0 : new WireReader(bytes, end, bytes.length - end).zigzag();
+  }
+
+  public Event event(int i) {
     return new Event(
         new String(id(i), StandardCharsets.US_ASCII),
         text(keyOffset(i), keyLength(i)),
         signal(i) == 1 ? Kind.SIGNAL : Kind.AUTHORIZATION,
-        signal(i) == 1 ? 0 : new WireReader(bytes, end, bytes.length - end).zigzag(),
+        amount(i),
         hasDevice(i) ? text(deviceOffset(i), deviceLength(i)) : null,
         null,
         new Stamp(earliest[i], latest[i]));

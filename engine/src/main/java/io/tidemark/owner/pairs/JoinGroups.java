@@ -26,12 +26,24 @@ final class JoinGroups {
   }
 
   int group(int key, EventPage page, int i) {
-    if (!matched) {
-      return key;
-    }
+    return matched ? groups.intern(name(key, page, i), name.array(), 0, name.size()) : key;
+  }
+
+  /** -1 if that group has not been made. */
+  int find(int key, EventPage page, int i) {
+    return matched ? groups.find(name(key, page, i), name.array(), 0, name.size()) : key;
+  }
+
+  /** Writes a group's name, and returns its hash. */
+  private int name(int key, EventPage page, int i) {
     name.clear();
     name.int32(key).raw(page.bytes(), page.deviceOffset(i), page.deviceLength(i));
-    return groups.intern((int) hash.of(name.array(), 0, name.size()), name.array(), 0, name.size());
+    return (int) hash.of(name.array(), 0, name.size());
+  }
+
+  /** About what the groups so far take. */
+  long memoryBytes() {
+    return 200L * groups.size();
   }
 
   int groups(int keys) {

@@ -41,12 +41,6 @@ public final class KeyJoin {
     this.devices = new JoinGroups(settings, archive.hash());
   }
 
-  /** Joins the authorizations that are filed in a window. */
-  public Joined ofWindow(long window, List<PageView> pages) throws DamagedException {
-    WindowEventFilter chosen = WindowEventFilter.in(window, settings).authorizations(null);
-    return ofPart(chosen, Micros.BEGINNING, Micros.NEVER, pages);
-  }
-
   /** Joins only the chosen ones whose {@code earliest} is in a closed range. */
   Joined ofPart(WindowEventFilter chosen, long fromMicros, long toMicros, List<PageView> pages)
       throws DamagedException {

@@ -19,14 +19,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A partition's recent windows and copies, and how far they have come. The marks are in order:
  * {@code expiredBeforeMicros <= releasedBeforeMicros <= storedBeforeMicros <= finalBeforeMicros <=
- * frontier}.
+ * frontier <= settledBeforeMicros}.
  */
 public final class PartitionState {
+  /** However small the budget, totals may take this much. */
+  private static final long MIN_TOTALS_BYTES = 64 << 10;
+
   public final Settings settings;
   public final InfluenceBounds influence;
   public final int partition;
@@ -38,6 +42,12 @@ public final class PartitionState {
   public final TreeMap<Long, WindowState> windows = new TreeMap<>();
 
   /** Every copy with a lower {@code earliest} is here, and it is settled whether it counts. */
+  long settledBeforeMicros = Micros.BEGINNING;
+
+  /**
+   * The same, but it stays before the end of a window that {@linkplain WindowState#lacksKeys lacks
+   * keys}, until that is final. So no answer takes such totals for final ones.
+   */
   long frontier = Micros.BEGINNING;
 
   long finalBeforeMicros = Micros.BEGINNING;
@@ -74,6 +84,14 @@ public final class PartitionState {
   private WindowState recent = new WindowState(0, 0);
   private WindowState lessRecent = recent;
   private @Nullable WindowTotals spareTotals;
+
+  /** What the totals of all open windows take. Beyond the limit, they get no more keys. */
+  private long totalsBytes;
+
+  private long totalsLimitBytes = Long.MAX_VALUE;
+
+  /** The ends of the open windows that lack keys. */
+  private final TreeSet<Long> incompleteEnds = new TreeSet<>();
 
   public PartitionState(Settings settings, int partition, TableHash hash) {
     this.hash = hash;
@@ -126,7 +144,17 @@ public final class PartitionState {
   }
 
   public void settleBefore(long timeMicros) {
-    frontier = timeMicros;
+    settledBeforeMicros = timeMicros;
+    frontier =
+        incompleteEnds.isEmpty() ? timeMicros : Math.min(timeMicros, incompleteEnds.first() - 1);
+  }
+
+  public long settledBeforeMicros() {
+    return settledBeforeMicros;
+  }
+
+  void limitTotals(long bytes) {
+    totalsLimitBytes = Math.max(MIN_TOTALS_BYTES, bytes);
   }
 
   public void removeBefore(long window) {
@@ -172,7 +200,7 @@ public final class PartitionState {
 
   /** Has it go on after the windows before that time, as if it had stored and forgotten them. */
   void startAt(long timeMicros) {
-    frontier = timeMicros;
+    settleBefore(timeMicros);
     finalBeforeMicros = timeMicros;
     storedBeforeMicros = timeMicros;
     releasedBeforeMicros = timeMicros;
@@ -221,6 +249,7 @@ public final class PartitionState {
         window.totals.reuseFor(window.startMicros, window.endMicros);
         spareTotals = null;
       }
+      totalsBytes += window.totals().memoryBytes();
       windows.put(startMicros, window);
     }
     return window;
@@ -259,7 +288,13 @@ public final class PartitionState {
     WindowState window = null;
     do {
       window = openAt(window == null ? Math.max(first, latest) : window.startMicros - 1);
-      window.tally(batch, from, to, weight, version);
+      long before = window.totals().memoryBytes();
+      boolean lackedKeys = window.lacksKeys;
+      window.tally(batch, from, to, weight, version, totalsBytes <= totalsLimitBytes);
+      totalsBytes += window.totals().memoryBytes() - before;
+      if (window.lacksKeys && !lackedKeys) {
+        incompleteEnds.add(window.endMicros);
+      }
     } while (window.startMicros > first);
   }
 
@@ -273,10 +308,21 @@ public final class PartitionState {
   }
 
   void finish(WindowState window, ResultBlock finals) {
-    spareTotals = window.totals().isOversized() ? null : window.totals;
-    window.totals = null;
+    // The room of a spare counts against the next window, so a large one would crowd out others.
+    boolean isLarge = window.totals().memoryBytes() > totalsLimitBytes / 2;
+    spareTotals = isLarge || window.totals().isOversized() ? null : window.totals;
+    dropTotals(window);
     window.finals = finals;
     finalBeforeMicros = window.endMicros;
+    settleBefore(settledBeforeMicros);
+  }
+
+  private void dropTotals(WindowState window) {
+    if (window.totals != null) {
+      totalsBytes -= window.totals.memoryBytes();
+      incompleteEnds.remove(window.endMicros);
+      window.totals = null;
+    }
   }
 
   /** Takes in a stored page at start. */
@@ -298,6 +344,7 @@ public final class PartitionState {
     Map<Long, WindowState> expired = windows.headMap(timeMicros);
     for (WindowState window : expired.values()) {
       window.pages.stream().filter(slot -> slot.page != null).forEach(pages::evict);
+      dropTotals(window);
     }
     expired.clear();
     expiredBeforeMicros = timeMicros;

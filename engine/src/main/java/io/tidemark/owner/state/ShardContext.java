@@ -23,10 +23,13 @@ public final class ShardContext {
   public final Catalog catalog;
   public final Loop loop;
 
+  final WorkMemory workMemory;
+
   private final int sharers;
   private final Map<ShardJobs.Line, Worker> workers = new EnumMap<>(ShardJobs.Line.class);
 
-  public ShardContext(Host host, Catalog catalog, Loop loop) {
+  public ShardContext(Host host, Catalog catalog, Loop loop, WorkMemory workMemory) {
+    this.workMemory = workMemory;
     this.host = host;
     this.settings = host.layout().settings();
     this.partition = catalog.id().number();
@@ -54,6 +57,13 @@ public final class ShardContext {
   }
 
   public PartitionState newState() {
-    return new PartitionState(settings, partition, host.tableHash());
+    return newState(host.memoryBudget());
+  }
+
+  /** For a shard that shares this budget with those of the node's other partitions. */
+  public PartitionState newState(long budgetBytes) {
+    PartitionState state = new PartitionState(settings, partition, host.tableHash());
+    state.limitTotals(shareOf(budgetBytes / 2));
+    return state;
   }
 }

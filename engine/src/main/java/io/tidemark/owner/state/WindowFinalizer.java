@@ -3,10 +3,13 @@ package io.tidemark.owner.state;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.host.Timing;
+import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.ArchiveWriter;
+import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.pairs.WindowJoin;
+import io.tidemark.owner.pairs.WindowRecount;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
@@ -33,6 +36,7 @@ public final class WindowFinalizer {
 
   private final PartitionState state;
   private final ShardJobs jobs;
+  private final ShardContext context;
   private final Loop loop;
   private final ArchiveWriter writer;
   private final long storeByMicros;
@@ -52,14 +56,15 @@ public final class WindowFinalizer {
   public WindowFinalizer(
       PartitionState state,
       ShardJobs jobs,
-      Loop loop,
+      ShardContext context,
       ArchiveWriter writer,
       long syncedBeforeMicros,
       long storeByMicros,
       Runnable onProgress) {
     this.state = state;
     this.jobs = jobs;
-    this.loop = loop;
+    this.context = context;
+    this.loop = context.loop;
     this.writer = writer;
     this.onProgress = onProgress;
     this.join = new WindowJoin(state.settings, state.hash);
@@ -84,16 +89,19 @@ public final class WindowFinalizer {
     }
     state.finalBeforeMicros =
         Math.min(state.totalsFinalBeforeMicros(), next == null ? Micros.NEVER : next.getKey());
-    if (next == null || !isComplete(next.getValue())) {
+    if (next == null || !isComplete(next.getValue()) || mustStoreFirst(next.getValue())) {
       return;
     }
     WindowState window = next.getValue();
     WindowTotals totals = window.totals();
     long within = state.settings.withinMicros();
+    boolean lacksKeys = window.lacksKeys;
+    long lastNeeded = lacksKeys ? window.endMicros - 1 : window.startMicros;
     PageScope scope =
         state.scope(
             Math.min(window.startMicros, window.firstEarliest - within),
-            Math.max(window.startMicros, window.lastLatest + within));
+            Math.max(lastNeeded, window.lastLatest + within));
+    long poolBytes = context.host.memoryBudget() / 4;
     counting = true;
     jobs.read(
         ShardJobs.Line.COUNT,
@@ -101,7 +109,7 @@ public final class WindowFinalizer {
           ResultBlock finals =
               block(
                   window.startMicros,
-                  totals.encode(KeyFilter.ALL, join.count(totals, scope, archive)));
+                  count(totals, lacksKeys, scope.pages(archive), archive, poolBytes));
           return new Counted(finals, Digests.of(finals));
         },
         counted -> {
@@ -112,9 +120,38 @@ public final class WindowFinalizer {
         });
   }
 
+  /** Runs in a job. */
+  private byte[] count(
+      WindowTotals totals, boolean lacksKeys, List<PageView> views, Archive archive, long poolBytes)
+      throws DamagedException {
+    long shareBytes = context.shareOf(poolBytes);
+    long limitBytes = context.workMemory.take(WindowJoin.mostBytes(views), poolBytes, shareBytes);
+    try {
+      return lacksKeys
+          ? new WindowRecount(state.settings, archive, totals.startMicros(), views)
+              .ofAll(limitBytes)
+          : totals.encode(KeyFilter.ALL, join.count(totals, views, archive, limitBytes));
+    } finally {
+      context.workMemory.giveBack(limitBytes);
+      if (join.peakBytes() > shareBytes) {
+        join.release();
+      }
+    }
+  }
+
+  /**
+   * Other finals are smaller than the totals that they replace. Those of windows that lack keys
+   * could fill the memory faster than they are stored.
+   */
+  private boolean mustStoreFirst(WindowState window) {
+    return window.lacksKeys
+        && state.resultBytes(state.storedBeforeMicros, state.finalBeforeMicros)
+            > context.shareOf(context.host.memoryBudget() / 4);
+  }
+
   private boolean isComplete(WindowState window) {
-    return state.frontier >= window.endMicros
-        && state.frontier > window.lastLatest + state.settings.withinMicros();
+    return state.settledBeforeMicros >= window.endMicros
+        && state.settledBeforeMicros > window.lastLatest + state.settings.withinMicros();
   }
 
   private void storeNext() {
@@ -193,7 +230,7 @@ public final class WindowFinalizer {
         state.finalBeforeMicros
             + state.settings.windowMicros()
             + state.settings.maxUncertaintyMicros();
-    return counting ? Math.min(state.frontier, due) : state.frontier;
+    return counting ? Math.min(state.settledBeforeMicros, due) : state.settledBeforeMicros;
   }
 
   public long syncedBeforeMicros() {

@@ -38,6 +38,12 @@ public final class WindowState {
   /** The partition state's version when the totals last changed. */
   long version;
 
+  /**
+   * Whether a key has got no row, for lack of memory. No later one gets any, so each row is whole.
+   * The finals are then counted from the pages.
+   */
+  boolean lacksKeys;
+
   WindowState(long startMicros, long endMicros) {
     this.startMicros = startMicros;
     this.endMicros = endMicros;
@@ -59,17 +65,29 @@ public final class WindowState {
     return version;
   }
 
+  public boolean lacksKeys() {
+    return lacksKeys;
+  }
+
   /** Adds events of one stretch to the totals, and leaves each one's row beside it. */
-  void tally(DecodedBatch batch, int from, int to, int weight, long version) {
+  void tally(DecodedBatch batch, int from, int to, int weight, long version, boolean hasRoom) {
+    boolean mayGrow = hasRoom && !lacksKeys;
     EventPage events = batch.events;
     long earliest = events.earliest[from];
     long latest = events.latest[from];
     WindowTotals totals = totals();
     int signals = 0;
     for (int i = from; i < to; i++) {
+      int hash = events.keyHashes[i];
       int row =
-          totals.row(events.keyHashes[i], events.bytes(), events.keyOffset(i), events.keyLength(i));
-      totals.add(row, earliest, latest, events.signal(i), batch.amounts[i], weight, version);
+          mayGrow
+              ? totals.row(hash, events.bytes(), events.keyOffset(i), events.keyLength(i))
+              : totals.keys().find(hash, events.bytes(), events.keyOffset(i), events.keyLength(i));
+      if (row >= 0) {
+        totals.add(row, earliest, latest, events.signal(i), batch.amounts[i], weight, version);
+      } else {
+        lacksKeys = true;
+      }
       events.rows[i] = row;
       signals += events.signal(i);
     }

@@ -1,0 +1,123 @@
+package io.tidemark.owner.pairs;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.PairCounts;
+import io.tidemark.result.Totals;
+import io.tidemark.window.WindowTotals;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Counts a window's totals and pairs from its pages alone, within a limit of memory, in a job. */
+public final class WindowRecount {
+  private static final long ALL_HASHES = 1L << 32;
+  private static final long ONE_KEY_LIMIT_BYTES = 16 << 20;
+
+  /** With less, the rounds would be too many. */
+  private static final long MIN_TOTALS_BYTES = 64 << 10;
+
+  /**
+   * One key's result.
+   *
+   * @param lastLatest the highest {@code latest} of its authorizations; {@code BEGINNING} if none
+   */
+  public record OfKey(Totals totals, PairCounts pairs, long lastLatest) {}
+
+  private interface KeyChoice {
+    boolean takes(EventPage page, int i);
+  }
+
+  private final Archive archive;
+  private final List<PageView> views;
+  private final long startMicros;
+  private final long endMicros;
+  private final WindowJoin join;
+
+  /** {@code views} must have every page with a stamp that touches the window or pairs with it. */
+  public WindowRecount(Settings settings, Archive archive, long window, List<PageView> views) {
+    this.archive = archive;
+    this.views = views;
+    this.startMicros = window;
+    this.endMicros = window + settings.windowMicros();
+    this.join = new WindowJoin(settings, archive.hash());
+  }
+
+  public OfKey of(String key) throws DamagedException {
+    byte[] name = key.getBytes(StandardCharsets.UTF_8);
+    int keyHash = (int) archive.hash().of(key);
+    WindowTotals totals = new WindowTotals(startMicros, endMicros, archive.hash());
+    totals.row(keyHash, name, 0, name.length);
+    tally(totals, (page, i) -> page.hasKey(i, keyHash, name), Long.MAX_VALUE);
+    join.countApart(totals, views, archive, ONE_KEY_LIMIT_BYTES);
+    return new OfKey(totals.of(key), join.pairsOf(0), join.lastLatest());
+  }
+
+  /**
+   * The bytes of a block with all keys. Each round takes the keys in one range of hashes, and a
+   * range whose totals don't fit is halved.
+   */
+  public byte[] ofAll(long limitBytes) throws DamagedException {
+    List<byte[]> parts = new ArrayList<>();
+    long width = ALL_HASHES;
+    for (long next = 0; next < ALL_HASHES; ) {
+      long from = next;
+      long until = next + width;
+      WindowTotals totals = new WindowTotals(startMicros, endMicros, archive.hash());
+      // A table finds a key by the low bits of its hash, so the ranges go by the high ones.
+      KeyChoice inRange =
+          (page, i) -> {
+            long hash = Integer.toUnsignedLong(page.keyHashes[i]);
+            return hash >= from && hash < until;
+          };
+      long totalsBytes = width == 1 ? Long.MAX_VALUE : Math.max(MIN_TOTALS_BYTES, limitBytes / 2);
+      if (tally(totals, inRange, totalsBytes)) {
+        parts.add(
+            totals.encode(KeyFilter.ALL, join.countApart(totals, views, archive, limitBytes / 2)));
+        next = until;
+      } else {
+        width /= 2;
+      }
+    }
+    return joined(parts);
+  }
+
+  /** Returns false, and gives up, once the totals take more than {@code limitBytes}. */
+  private boolean tally(WindowTotals totals, KeyChoice keys, long limitBytes)
+      throws DamagedException {
+    for (PageView view : views) {
+      if (!view.overlaps(startMicros, endMicros - 1)) {
+        continue;
+      }
+      EventPage page = archive.load(view);
+      for (int i = 0; i < view.count(); i++) {
+        if (keys.takes(page, i)
+            && page.earliest[i] < endMicros
+            && page.latest[i] >= startMicros
+            && view.marks().counts(i)) {
+          int row =
+              totals.row(page.keyHashes[i], page.bytes(), page.keyOffset(i), page.keyLength(i));
+          totals.add(row, page.earliest[i], page.latest[i], page.signal(i), page.amount(i), 1, 1);
+        }
+      }
+      if (totals.memoryBytes() > limitBytes) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static byte[] joined(List<byte[]> parts) {
+    byte[] all = new byte[Math.toIntExact(parts.stream().mapToLong(part -> part.length).sum())];
+    int at = 0;
+    for (byte[] part : parts) {
+      System.arraycopy(part, 0, all, at, part.length);
+      at += part.length;
+    }
+    return all;
+  }
+}
