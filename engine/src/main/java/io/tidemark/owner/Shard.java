@@ -87,6 +87,7 @@ final class Shard {
   private record Storage(WindowFinalizer finalizer, MemoryEvictor evictor, SegmentSink sink) {}
 
   private static final int SHORT_RUN_BYTES = 2048;
+  private static final long MIN_CHECK_BYTES = 1 << 20;
 
   private final ShardContext context;
   private final ShardHandle handle;
@@ -175,28 +176,45 @@ final class Shard {
             state,
             (reading, done) -> jobs.read(ShardJobs.Line.CONFIRM, reading, done),
             counters,
-            this::advance);
+            () -> {
+              advance();
+              handle.resume();
+            });
     PendingQueries queries = new PendingQueries(context, state, jobs, incarnation, this::damaged);
     stage = new Open(state, deduplicator, queries, storage);
     report();
     handle.opened(fromMicros);
   }
 
-  /** Takes events, after which all before {@code frontier} have come, or in a preview are old. */
-  void deliver(List<Run> runs, long frontier, ShardMemoryUsage nodeUsage, boolean current) {
-    if (stage instanceof Open open) {
-      take(runs, open.deduplicator());
-      this.nodeUsage = nodeUsage;
-      this.current = current;
-      fedBeforeMicros = Math.max(fedBeforeMicros, frontier);
-      advance();
+  /**
+   * Takes events, after which all before {@code frontier} have come, or in a preview are old.
+   * Returns the runs that must wait, together with the frontier, until some checks have been read.
+   */
+  List<Run> deliver(List<Run> runs, long frontier, ShardMemoryUsage nodeUsage, boolean current) {
+    if (!(stage instanceof Open open)) {
+      return List.of();
     }
+    int taken = take(runs, open.deduplicator());
+    this.nodeUsage = nodeUsage;
+    this.current = current;
+    if (taken == runs.size()) {
+      fedBeforeMicros = Math.max(fedBeforeMicros, frontier);
+    }
+    advance();
+    return stage instanceof Open ? List.copyOf(runs.subList(taken, runs.size())) : List.of();
   }
 
-  /** Joins short runs first, so that the cache misses of many events can overlap. */
-  private void take(List<Run> runs, Deduplicator deduplicator) {
+  /**
+   * Joins short runs first, so that the cache misses of many events can overlap. Returns how many
+   * it took: a check that waits for the disk is many times the size of its event.
+   */
+  private int take(List<Run> runs, Deduplicator deduplicator) {
+    long mostCheckBytes =
+        Math.max(MIN_CHECK_BYTES, context.shareOf(memoryBudgetBytes.getAsLong() / 4));
     long bytes = 0;
-    for (Run run : runs) {
+    int taken = 0;
+    while (taken < runs.size() && deduplicator.pendingCheckBytes() <= mostCheckBytes) {
+      Run run = runs.get(taken++);
       bytes += run.length();
       if (run.length() > SHORT_RUN_BYTES) {
         deduplicator.take(run.bytes(), run.offset(), run.length(), fedBeforeMicros);
@@ -210,6 +228,7 @@ final class Shard {
       context.host.counters().add(Counter.EVENT_BYTES_COMPUTED, bytes);
       handle.took(bytes);
     }
+    return taken;
   }
 
   private void takeShortRuns(Deduplicator deduplicator) {
@@ -339,5 +358,6 @@ final class Shard {
       open.queries().close();
     }
     stage = Idle.CLOSED;
+    handle.resume();
   }
 }

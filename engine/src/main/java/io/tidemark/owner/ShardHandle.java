@@ -33,6 +33,9 @@ final class ShardHandle {
   /** Tasks that take turns with other shards' tasks. Used only on the shard's loop. */
   private final Deque<Runnable> queued = new ArrayDeque<>();
 
+  /** Whether those tasks wait for the shard. Used only on the shard's loop. */
+  private boolean paused;
+
   private ShardGroup shardGroup;
   private List<Shard.Run> gathered = new ArrayList<>();
   private Shard.ShardStatus report = Shard.ShardStatus.NONE;
@@ -92,13 +95,23 @@ final class ShardHandle {
       bytes += runs.get(i).length();
       if (bytes >= host.tuning().get(SizeLimit.CATCH_UP_SLICE_BYTES)) {
         List<Shard.Run> slice = runs.subList(first, i + 1);
-        post(() -> shard.deliver(slice, Micros.BEGINNING, nodeUsage, false), true);
+        post(() -> hand(slice, Micros.BEGINNING, nodeUsage, false), true);
         first = i + 1;
         bytes = 0;
       }
     }
     List<Shard.Run> rest = runs.subList(first, runs.size());
-    post(() -> shard.deliver(rest, frontier, nodeUsage, current), !current);
+    post(() -> hand(rest, frontier, nodeUsage, current), !current);
+  }
+
+  /** What the shard can't take yet waits, with all later tasks, until it calls {@link #resume}. */
+  private void hand(
+      List<Shard.Run> runs, long frontier, ShardMemoryUsage nodeUsage, boolean current) {
+    List<Shard.Run> left = shard.deliver(runs, frontier, nodeUsage, current);
+    if (!left.isEmpty()) {
+      paused = true;
+      queued.addFirst(() -> hand(left, frontier, nodeUsage, current));
+    }
   }
 
   Cancellable ask(
@@ -147,7 +160,7 @@ final class ShardHandle {
 
   private void runQueued() {
     queued.remove().run();
-    if (!queued.isEmpty()) {
+    if (!queued.isEmpty() && !paused) {
       context.loop.execute(this::runQueued);
     }
   }
@@ -170,6 +183,13 @@ final class ShardHandle {
           openedFrom = OptionalLong.of(fromMicros);
           shardGroup.shardOpened();
         });
+  }
+
+  void resume() {
+    if (paused) {
+      paused = false;
+      context.loop.execute(this::runQueued);
+    }
   }
 
   void took(long bytes) {

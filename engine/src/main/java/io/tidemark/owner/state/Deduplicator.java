@@ -12,6 +12,12 @@ import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,8 +34,16 @@ import java.util.function.Consumer;
 public final class Deduplicator {
   private static final int FEW_COPIES = 4;
 
-  /** A copy that must still be held against one that may share its id, but is not in memory. */
-  private record PendingCheck(SavedCopy copy, PageSlot slot, int index) {}
+  /** With more copies of one id than this on the disk near a new one, some can be forgotten. */
+  private static final int MANY_COPIES = 8;
+
+  /**
+   * A copy that must still be held against one that may share its id, but is not in memory.
+   *
+   * @param thins whether the other is also read so that middles can be forgotten
+   */
+  private record PendingCheck(
+      SavedCopy copy, PageSlot slot, int index, long identity, boolean thins) {}
 
   /** Reads copies from the disk, away from the loop. */
   public interface CopyReader {
@@ -44,6 +58,10 @@ public final class Deduplicator {
   private final DecodedBatch batch;
   private final IntArrayList matches = new IntArrayList();
 
+  /** The identities that have checks which thin them out. */
+  private final LongSet thinning = new LongOpenHashSet();
+
+  private int checksBeingRead;
   private List<PendingCheck> waiting = new ArrayList<>();
   private long waitingFromMicros = Micros.NEVER;
   private long readingFromMicros = Micros.NEVER;
@@ -144,11 +162,17 @@ public final class Deduplicator {
     List<SavedCopy> others = inMemory(copy.event(), matches);
     state.add(slot, batch, arrival, arrival + 1);
     others.forEach(other -> settle(copy, other));
-    for (int locator : matches) {
+    long identity = batch.tableIdentities[arrival];
+    IntArrayList near = nearOnDisk(copy);
+    boolean thins = near.size() > MANY_COPIES && thinning.add(identity);
+    for (int locator : near) {
       PageSlot there = state.pages.find(locator);
-      boolean matters = (mayCount(copy) || there.window >= slot.window) && !isTooOld(there, copy);
-      if (there.page == null && there.window >= state.expiredBeforeMicros && matters) {
-        waiting.add(new PendingCheck(copy, there, PageSlot.indexOf(locator)));
+      int index = PageSlot.indexOf(locator);
+      boolean mayBeDropped = there.marks.counts(index) || state.withheld.contains(locator);
+      if (thins
+          || mayCount(copy)
+          || (mayBeDropped && there.startsAny(copy.earliest(), Micros.NEVER))) {
+        waiting.add(new PendingCheck(copy, there, index, identity, thins));
         waitingFromMicros = Math.min(waitingFromMicros, copy.earliest());
         if (copy.counts()) {
           state.withheld.add(copy.locator());
@@ -157,17 +181,27 @@ public final class Deduplicator {
       }
     }
     others.add(copy);
-    forgetMiddles(others, batch.tableIdentities[arrival]);
+    forgetMiddles(others, identity);
   }
 
   /**
-   * Whether all of a page precedes the copy by more than two horizons. It can't drop the copy, and
-   * must not be read for it: a doubt holds the frontier only at the copy, so {@code keep} may
-   * delete such a page's file before the read.
+   * The matches that are only on the disk, in pages that come within two horizons of the copy. An
+   * older page can't drop the copy, and must not be read for it: a doubt holds the frontier only at
+   * the copy, so {@code keep} may delete such a page's file before the read.
    */
-  private boolean isTooOld(PageSlot there, SavedCopy copy) {
-    return there.window + state.influence.window()
-        <= copy.earliest() - state.influence.repeatsMicros();
+  private IntArrayList nearOnDisk(SavedCopy copy) {
+    long repeats = state.influence.repeatsMicros();
+    IntArrayList near = new IntArrayList();
+    for (int i = 0; i < matches.size(); i++) {
+      PageSlot there = state.pages.find(matches.getInt(i));
+      if (there.page == null
+          && there.window >= state.expiredBeforeMicros
+          && PageSlot.indexOf(matches.getInt(i)) < there.count
+          && there.startsAny(copy.earliest() - repeats, copy.earliest() + repeats)) {
+        near.add(matches.getInt(i));
+      }
+    }
+    return near;
   }
 
   private List<SavedCopy> inMemory(Event event, IntArrayList locators) {
@@ -241,6 +275,7 @@ public final class Deduplicator {
     pendingChecks.sort(Comparator.comparingInt(check -> check.slot().number));
     List<PageView> views = pendingChecks.stream().map(check -> check.slot().view()).toList();
     readingFromMicros = waitingFromMicros;
+    checksBeingRead = pendingChecks.size();
     waiting = new ArrayList<>();
     waitingFromMicros = Micros.NEVER;
     copyReader.fetch(
@@ -256,18 +291,25 @@ public final class Deduplicator {
       if (page == null || pendingChecks.get(i).slot() != pendingChecks.get(i - 1).slot()) {
         page = archive.load(views.get(i));
       }
-      int index = pendingChecks.get(i).index();
-      events[i] = index < views.get(i).count() ? page.event(index) : null;
+      events[i] = page.event(pendingChecks.get(i).index());
     }
     return events;
   }
 
   private void settle(List<PendingCheck> pendingChecks, Event[] events) {
     state.version++;
+    Long2ObjectMap<List<SavedCopy>> crowds = new Long2ObjectLinkedOpenHashMap<>();
     for (int i = 0; i < events.length; i++) {
       PendingCheck check = pendingChecks.get(i);
-      if (events[i] != null && SavedCopy.sameIdentity(events[i], check.copy().event())) {
-        settle(check.copy(), new SavedCopy(events[i], check.slot(), check.index()));
+      if (check.thins()) {
+        crowds.putIfAbsent(check.identity(), new ArrayList<>());
+      }
+      if (SavedCopy.sameIdentity(events[i], check.copy().event())) {
+        SavedCopy other = new SavedCopy(events[i], check.slot(), check.index());
+        settle(check.copy(), other);
+        if (check.thins()) {
+          crowds.get(check.identity()).add(other);
+        }
       }
     }
     for (PendingCheck check : pendingChecks) {
@@ -275,9 +317,22 @@ public final class Deduplicator {
         setCounted(check.copy(), true);
       }
     }
+    crowds.forEach(this::thin);
     readingFromMicros = Micros.NEVER;
+    checksBeingRead = 0;
     readPendingChecks();
     onSettled.run();
+  }
+
+  /** Forgets the middles among copies that have been read from the disk. */
+  private void thin(long identity, List<SavedCopy> copies) {
+    thinning.remove(identity);
+    // Only a copy that is still remembered can stand in for another.
+    IntSet remembered = new IntOpenHashSet(state.ids.find(identity));
+    copies.removeIf(copy -> !remembered.contains(copy.locator()));
+    if (!copies.isEmpty()) {
+      forgetMiddles(copies, identity);
+    }
   }
 
   /** The frontier must not pass this: a copy there or later may yet turn out to be a repeat. */
@@ -286,6 +341,6 @@ public final class Deduplicator {
   }
 
   public long pendingCheckBytes() {
-    return 256L * waiting.size();
+    return 256L * (waiting.size() + checksBeingRead);
   }
 }

@@ -81,6 +81,11 @@ public final class PageSlot {
     return earliest <= toMicros && latest >= fromMicros;
   }
 
+  /** False only if no copy's {@code earliest} is in this closed range. */
+  boolean startsAny(long fromMicros, long toMicros) {
+    return earliest <= toMicros && lastEarliest >= fromMicros;
+  }
+
   public PageView view() {
     return new PageView(
         window, count, earliest, latest, lastEarliest, narrowestMicros, marks, page, location);
