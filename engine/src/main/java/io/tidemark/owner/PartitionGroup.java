@@ -194,7 +194,8 @@ final class PartitionGroup extends ShardGroup {
       LOG.warn(
           "Finals are stuck at {} and memory is short. Newer events wait in the lanes, and give provisional results only.",
           frontier.micros());
-      preview = new ProvisionalPreview(host, clock, contexts(), context.opener());
+      preview =
+          new ProvisionalPreview(host, clock, contexts(), context.opener(), this::closePreview);
     } else if (frontier.hasReached(dueMicros - Timing.FAILOVER_MICROS)) {
       closePreview();
     }

@@ -80,11 +80,12 @@ final class Shard {
       PartitionState state,
       Deduplicator deduplicator,
       PendingQueries queries,
+      MemoryEvictor evictor,
       Optional<Storage> storage)
       implements Stage {}
 
   /** The parts that make windows final, and keep them on disk. */
-  private record Storage(WindowFinalizer finalizer, MemoryEvictor evictor, SegmentSink sink) {}
+  private record Storage(WindowFinalizer finalizer, SegmentSink sink) {}
 
   private static final int SHORT_RUN_BYTES = 2048;
   private static final long MIN_CHECK_BYTES = 1 << 20;
@@ -134,9 +135,11 @@ final class Shard {
     }
   }
 
-  void openPreview(long fromMicros) {
+  /** It spills what it holds beyond a memory budget of its own. */
+  void openPreview(long fromMicros, long budgetBytes) {
     if (stage == Idle.OPENING) {
-      open(context.newState(), Optional.empty(), fromMicros, new Counters());
+      memoryBudgetBytes = () -> budgetBytes;
+      open(context.newState(budgetBytes), Optional.empty(), fromMicros, new Counters());
     }
   }
 
@@ -163,8 +166,7 @@ final class Shard {
             from.syncedBeforeMicros(),
             sink.untilMicros(),
             this::advance);
-    MemoryEvictor evictor = new MemoryEvictor(state, jobs, context.loop, spill);
-    open(state, Optional.of(new Storage(finalizer, evictor, sink)), state.frontier(), counters);
+    open(state, Optional.of(new Storage(finalizer, sink)), state.frontier(), counters);
   }
 
   private void open(
@@ -181,7 +183,8 @@ final class Shard {
               handle.resume();
             });
     PendingQueries queries = new PendingQueries(context, state, jobs, incarnation, this::damaged);
-    stage = new Open(state, deduplicator, queries, storage);
+    MemoryEvictor evictor = new MemoryEvictor(state, jobs, context.loop, spill, this::reportSoon);
+    stage = new Open(state, deduplicator, queries, evictor, storage);
     report();
     handle.opened(fromMicros);
   }
@@ -252,6 +255,10 @@ final class Shard {
     if (current && state.totalsFinalBeforeMicros() > totalsFinalBefore) {
       context.host.reached(Milestone.COMPUTED, state.totalsFinalBeforeMicros());
     }
+    reportSoon();
+  }
+
+  private void reportSoon() {
     if (!reportDue) {
       reportDue = true;
       context.loop.schedule(Timing.HEARTBEAT_MICROS, this::report);
@@ -265,8 +272,10 @@ final class Shard {
     }
     PartitionState state = open.state();
     long budget = memoryBudgetBytes.getAsLong();
-    open.storage()
-        .ifPresent(storage -> storage.evictor().evict(nodeUsage, budget, context.shareOf(budget)));
+    open.evictor().evict(nodeUsage, budget, context.shareOf(budget));
+    if (open.storage().isEmpty() && open.deduplicator().settledBeforeMicros() == Micros.NEVER) {
+      open.evictor().deleteSpillFiles();
+    }
     Optional<WindowFinalizer> finalizer = open.storage().map(Storage::finalizer);
     ShardMemoryUsage usage = MemoryEvictor.usageOf(state);
     boolean behind =
@@ -275,6 +284,7 @@ final class Shard {
                 > 2 * context.settings.windowMicros();
     long owed =
         open.deduplicator().pendingCheckBytes()
+            + open.evictor().owedBytes(nodeUsage, budget)
             + (behind && nodeUsage.unfinishedBytes() > memoryBudgetBytes.getAsLong() / 4
                 ? usage.unfinishedBytes()
                 : 0);
