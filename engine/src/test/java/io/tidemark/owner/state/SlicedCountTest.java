@@ -1,0 +1,91 @@
+package io.tidemark.owner.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.host.Counters;
+import io.tidemark.host.TableHash;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.pairs.WindowJoin;
+import io.tidemark.owner.pairs.WindowRecount;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import io.tidemark.window.WindowTotals;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** A window that is counted in little memory has the finals of one that is counted at once. */
+class SlicedCountTest {
+  private static final long LIMIT = 512 << 10;
+
+  private final TableHash hash = new TableHash(1);
+  private final Archive archive = Archive.none(hash);
+
+  @Test
+  void aHotKeyIsJoinedWithinTheLimit() throws IOException {
+    for (boolean matchDevice : List.of(false, true)) {
+      PartitionState state = stateOf(matchDevice, 1);
+      WindowJoin join = new WindowJoin(state.settings, hash);
+      byte[] atOnce = count(state, join, Long.MAX_VALUE);
+      assertThat(join.peakBytes()).isGreaterThan(6 * LIMIT);
+
+      assertThat(count(state, join, LIMIT)).isEqualTo(atOnce);
+      assertThat(join.peakBytes()).isLessThan(2 * LIMIT);
+    }
+  }
+
+  @Test
+  void manyKeysAreCountedFromThePagesInRounds() throws IOException {
+    PartitionState state = stateOf(true, 3_000);
+    ResultBlock atOnce = block(count(state, new WindowJoin(state.settings, hash), Long.MAX_VALUE));
+
+    ResultBlock inRounds =
+        block(new WindowRecount(state.settings, archive, 0, pages(state)).ofAll(0));
+
+    assertThat(inRounds.bytes()).hasSameSizeAs(atOnce.bytes());
+    assertThat(Digests.of(inRounds)).isEqualTo(Digests.of(atOnce));
+  }
+
+  private byte[] count(PartitionState state, WindowJoin join, long limitBytes) throws IOException {
+    WindowTotals totals = requireNonNull(state.windows.get(0L)).totals();
+    return totals.encode(KeyFilter.ALL, join.count(totals, pages(state), archive, limitBytes));
+  }
+
+  private List<PageView> pages(PartitionState state) throws IOException {
+    return state.scopeOf(0).pages(archive);
+  }
+
+  private static ResultBlock block(byte[] bytes) {
+    return new ResultBlock(0, 0, Stage.FINAL, true, bytes);
+  }
+
+  /** The events come roughly in order, each with a stamp of its own, and a few are repeats. */
+  private PartitionState stateOf(boolean matchDevice, int keys) {
+    Settings settings = Settings.of(Map.of("match_device", String.valueOf(matchDevice)));
+    PartitionState state = new PartitionState(settings, 0, hash);
+    SplittableRandom random = new SplittableRandom(1);
+    EventWriter run = new EventWriter(1 << 20);
+    for (int i = 0; i < 30_000; i++) {
+      String id = "e" + random.nextInt(300_000);
+      String key = "m" + random.nextInt(keys);
+      long earliest = 40L * i - 200 * Micros.MILLI + random.nextLong(200 * Micros.MILLI);
+      run.add(
+          (random.nextBoolean() ? Event.signal(id, key) : Event.authorization(id, key, i - 9_000))
+              .withDevice("d" + random.nextInt(3))
+              .withStamp(new Stamp(earliest, earliest + random.nextLong(30 * Micros.MILLI))));
+    }
+    new Deduplicator(state, (reading, done) -> {}, new Counters(), () -> {})
+        .take(run.array(), 0, run.size(), Micros.BEGINNING);
+    return state;
+  }
+}
