@@ -3,6 +3,7 @@ package io.tidemark.owner;
 import static io.tidemark.owner.EventFixtures.KEY;
 import static io.tidemark.owner.EventFixtures.authorization;
 import static io.tidemark.owner.EventFixtures.ms;
+import static io.tidemark.owner.EventFixtures.steady;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
@@ -62,6 +63,22 @@ class OwnerMemoryTest {
 
     fixture.settle(ms(1_000));
     assertAgrees(oracle, fixture.finals(ms(1_000)));
+  }
+
+  @Test
+  void thePagesThatManyOpenWindowsAreFillingSpillToo() {
+    Settings settings = Settings.of(Map.of("window", "10ms", "partitions", "1"));
+    OwnerFixture fixture = new OwnerFixture(1, settings, BUDGET, steady(1, 20_000));
+
+    for (int round = 0; round < 3; round++) {
+      fixture.settle(ms(0), ms(1_000));
+    }
+    assertThat(heldBy(fixture.feed())).isLessThan(4 * BUDGET);
+
+    fixture.settle(ms(2_000));
+    assertThat(fixture.finals(ms(2_000)))
+        .hasSize(100)
+        .allMatch(result -> result.totals().count() == 200);
   }
 
   @Test

@@ -259,7 +259,7 @@ public final class PartitionState {
   PageSlot pageFor(long earliest) {
     WindowState window = openAt(earliest);
     if (window.filling == null || window.filling.room() == 0) {
-      window.filling = pages.open(window.startMicros, window.pages.size());
+      window.filling = pages.open(window.startMicros, window.pagesInARow++);
       window.pages.add(window.filling);
     }
     return window.filling;

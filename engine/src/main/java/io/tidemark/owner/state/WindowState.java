@@ -30,6 +30,9 @@ public final class WindowState {
   /** The page that is being filled, if any. */
   @Nullable PageSlot filling;
 
+  /** How many pages have been opened since one was spilled before it was full. */
+  int pagesInARow;
+
   /** The span of the authorizations that are filed here. */
   long firstEarliest = Micros.NEVER;
 
