@@ -1,0 +1,11 @@
+# A million repeats of one event stopped a partition's finals for minutes
+
+**How it showed.** After ten million distinct events, one event was sent a million times. Its window was not final 98 s later.
+
+**Cause.** Each repeat entered the table of ids and was taken out again, which left a removed slot. Those were never used again, so each repeat walked past all earlier ones.
+
+**Fix.** A copy of a known id takes the first removed slot on its way. The million repeats now take 1 s.
+
+**Test.** `IdTableTest.anIdThatComesAgainAndAgainUsesUpNoRoom`.
+
+**Cost.** Nothing.

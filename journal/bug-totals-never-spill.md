@@ -1,0 +1,14 @@
+# With short windows, one batch ran every node out of memory, at every start
+
+**How it showed.** With `window=10ms`, one batch had 65,536 keys, each with a stamp of 500 ms. All three nodes exited.
+
+**Cause.** Each event made a row of totals in each of the 51 windows that it touched. Rows counted against the budget, but nothing could free them.
+
+**Fix.** Totals may take half of the budget. Beyond that a window takes no more keys. When it closes, `WindowRecount` counts it from its pages, in as many ranges of keys as it takes.
+The frontier that answers go by stays before the end of such a window until it is final, so its totals never pass for final ones. The next such window is counted only once few finals wait to be stored.
+
+**Test.** `OwnerMemoryTest.wideStampsOfManyKeysInShortWindowsStayWithinTheBudget` and `SlicedCountTest`.
+
+**Cost.** Only where totals outgrow their share: the window is slower, its totals are final no sooner than its pairs, and its provisional stream lacks the later keys. On a full disk, that node's finals of such windows wait.
+
+**What is left.** One window's finals are still one array on the heap, of about 30 bytes and the name for each key. A partition still can't have more than 2,097,152 pages in two horizons.
