@@ -103,7 +103,9 @@ public final class TidemarkClient implements AutoCloseable {
 
   /**
    * Sends the event with others, and again to other nodes until it is saved, refused for good or
-   * out of time. It counts once however often it is sent. Blocks while too much is in flight.
+   * out of time. It counts once however often it is sent with the same {@code sent}. If it has
+   * none, it gets the present, which an {@code Unknown} receipt gives back. Blocks while too much
+   * is in flight.
    */
   public CompletableFuture<Receipt> send(Event event) {
     return send(homeNode(), event);
@@ -183,7 +185,11 @@ public final class TidemarkClient implements AutoCloseable {
         .thenApply(answer -> expect(Answer.PairPage.class, answer));
   }
 
-  /** The copy of an event that counts. {@code sent} may be null; it finds older events. */
+  /**
+   * The copy of an event that counts. With {@code sent}, empty means that it had not been saved.
+   * With null instead, only the last two horizons are searched, so an older event is empty too.
+   * {@link #ask} gives an {@link Answer.NotFound}, which says how far back the search went.
+   */
   public CompletableFuture<Optional<Answer.Found>> findEvent(
       String key, Kind kind, String id, @Nullable Long sent, Duration wait) {
     return ask(new Query.FindEvent(layout().partitionOf(key), key, kind, id, sent), wait)
@@ -197,6 +203,11 @@ public final class TidemarkClient implements AutoCloseable {
   /** Any query, answered as by {@link HedgedReads#ask}. */
   public CompletableFuture<Answer> ask(Query query, Duration wait) {
     require(nodes.rights().mayRead(), "read");
+    if (!namesIn(query).allMatch(Event::isName)) {
+      return CompletableFuture.completedFuture(
+          new Answer.Invalid(
+              "A key or an id has 1 to " + Event.MAX_NAME_LENGTH + " printable ASCII characters."));
+    }
     return onLoop(
         () -> {
           CompletableFuture<Answer> answer = new CompletableFuture<>();
@@ -264,6 +275,18 @@ public final class TidemarkClient implements AutoCloseable {
       future.completeExceptionally(new TidemarkException(CLOSED));
     }
     return future;
+  }
+
+  /** Encoding would turn half a surrogate pair in one of these into another's name. */
+  private static Stream<String> namesIn(Query query) {
+    if (query instanceof Query.FindEvent find) {
+      return Stream.of(find.key(), find.id());
+    } else if (query instanceof Query.Pairs pairs) {
+      return Stream.concat(Stream.of(pairs.key()), Stream.ofNullable(pairs.authorization()));
+    } else if (query instanceof Query.Events events) {
+      return Stream.of(events.key());
+    }
+    return query instanceof Query.KeyResult result ? Stream.of(result.key()) : Stream.empty();
   }
 
   private void require(boolean allowed, String right) {
