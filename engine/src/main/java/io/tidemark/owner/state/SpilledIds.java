@@ -60,7 +60,8 @@ final class SpilledIds {
   }
 
   /** Visits the slots with this fingerprint. {@code buffer} has room for a block. */
-  void find(int fingerprint, ByteBuffer buffer, LongConsumer found) throws DamagedException {
+  void find(int fingerprint, byte[] buffer, LongConsumer found) throws DamagedException {
+    ByteBuffer slots = ByteBuffer.wrap(buffer);
     int block = 0;
     for (int last = firsts.length - 1; block < last; ) {
       int middle = (block + last + 1) >>> 1;
@@ -72,8 +73,8 @@ final class SpilledIds {
     }
     for (; block < firsts.length && firsts[block] <= fingerprint; block++) {
       for (int at = 0, end = read(block, buffer); at < end; at += Long.BYTES) {
-        if (buffer.getInt(at) == fingerprint) {
-          found.accept(buffer.getLong(at));
+        if (slots.getInt(at) == fingerprint) {
+          found.accept(slots.getLong(at));
         }
       }
     }
@@ -81,16 +82,17 @@ final class SpilledIds {
 
   /** Visits all slots, in order. */
   void forEach(LongConsumer visitor) throws DamagedException {
-    ByteBuffer buffer = ByteBuffer.allocate(BLOCK_BYTES);
+    byte[] buffer = new byte[BLOCK_BYTES];
+    ByteBuffer slots = ByteBuffer.wrap(buffer);
     for (int block = 0; block < firsts.length; block++) {
       for (int at = 0, end = read(block, buffer); at < end; at += Long.BYTES) {
-        visitor.accept(buffer.getLong(at));
+        visitor.accept(slots.getLong(at));
       }
     }
   }
 
-  private int read(int block, ByteBuffer into) throws DamagedException {
-    piece.read(block * BLOCK_BYTES, into.array(), lengthBytes(block), checksums[block]);
+  private int read(int block, byte[] into) throws DamagedException {
+    piece.read(block * BLOCK_BYTES, into, lengthBytes(block), checksums[block]);
     return lengthBytes(block);
   }
 
