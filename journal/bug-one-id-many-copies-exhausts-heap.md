@@ -5,7 +5,7 @@
 **Cause.** Needless copies were forgotten only among those in memory, so each round of spilling left two more. Every new copy was checked against each of those, even if both were dropped already.
 And a shard made checks for all that had been delivered, at hundreds of bytes each, before its feeds could be told to wait.
 
-**Fix.** A check is made only if one of the two may still count, and the page comes within two horizons. When an id has more than eight such copies on the disk, they are read once, and the middle ones are forgotten.
+**Fix.** A check is made only if one of the two may still count, and the page is near in time. When an id has more than eight such copies on the disk, they are read once, and the middle ones are forgotten.
 A shard with many checks outstanding leaves further events waiting as bytes, and the frontier with them.
 
 **Test.** `ManyCopiesTest`, and `OwnerMemoryTest.resendsWaitAsBytesWhileTheDiskIsBehindWithChecks`.

@@ -185,9 +185,18 @@ public final class Deduplicator {
   }
 
   /**
-   * The matches that are only on the disk, in pages that come within two horizons of the copy. An
-   * older page can't drop the copy, and must not be read for it: a doubt holds the frontier only at
-   * the copy, so {@code keep} may delete such a page's file before the read.
+   * Whether all of a page precedes the copy by more than two horizons. It can't drop the copy, and
+   * must not be read for it: a doubt holds the frontier only at the copy, so {@code keep} may
+   * delete such a page's file before the read.
+   */
+  private boolean isTooOld(PageSlot there, SavedCopy copy) {
+    return there.window + state.influence.window()
+        <= copy.earliest() - state.influence.repeatsMicros();
+  }
+
+  /**
+   * The matches that are only on the disk, and may bear on the copy or it on them. A window may be
+   * many horizons long, so pages that are far from the copy are left out too.
    */
   private IntArrayList nearOnDisk(SavedCopy copy) {
     long repeats = state.influence.repeatsMicros();
@@ -197,7 +206,8 @@ public final class Deduplicator {
       if (there.page == null
           && there.window >= state.expiredBeforeMicros
           && PageSlot.indexOf(matches.getInt(i)) < there.count
-          && there.startsAny(copy.earliest() - repeats, copy.earliest() + repeats)) {
+          && !isTooOld(there, copy)
+          && there.startsAny(copy.earliest() - 2 * repeats, copy.earliest() + repeats)) {
         near.add(matches.getInt(i));
       }
     }
