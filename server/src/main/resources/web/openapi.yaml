@@ -69,7 +69,10 @@ paths:
       summary: A result for each key that touches the window. 503 rather than a part of them.
       description: >-
         If every line's totals are final, no key is missing. No lines at all mean that the window
-        was idle, or that it is not yet due to be final.
+        was idle, or that it is not yet due to be final. The headers `Tidemark-Totals-Status` and
+        `Tidemark-Pairs-Status` tell which: each is `final` if that holds for the whole listing, and
+        else `provisional`. The body comes in chunks, or over HTTP/1.0 with a `Content-Length`, so
+        one that breaks off shows it.
       parameters:
         - $ref: "#/components/parameters/window"
         - $ref: "#/components/parameters/wait"
@@ -627,7 +630,7 @@ components:
         seen_from: {type: string}
         version: {type: integer, description: How many changes to the members there have been.}
         replicas: {type: integer, description: How many voters each lane has.}
-        whole: {type: boolean, description: Whether every node answered and is whole.}
+        whole: {type: boolean, description: "Whether every node answered and is whole, but for joining nodes that do not answer."}
         regions: {type: array, items: {type: string}}
         nodes:
           type: array
@@ -653,6 +656,7 @@ components:
         removed: {type: array, items: {type: string}}
         missing_copies: {type: array, items: {type: string}}
         stalls: {type: array, items: {type: string}, description: Why finals stand still already.}
+        warnings: {type: array, items: {type: string}, description: What to know before a node is restarted.}
         single_points_of_failure:
           type: array
           description: The nodes whose failure alone would stall finals.
