@@ -37,6 +37,7 @@ def accepted_jump(v):
     move_clocks(v, jump_ms=YEAR_MS)
     yield from all_become(v, "clock-untrusted")
     yield exits("clock accept", cluster.command("clock accept"), 0)
+    v.ahead = YEAR_MS * MS
     yield from all_become(v, "saved")
     later = save_everywhere(v)
     yield from ((is_final(result) and abs(result["window"] - now() - YEAR_MS * MS) < 70 * SECOND, result) for result in later)

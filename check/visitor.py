@@ -25,10 +25,11 @@ class Visitor:
     def __init__(self, cluster, random, port):
         self.cluster, self.random, self.port, self.rules = cluster, random, port, Rules(cluster.settings)
         self.node, self.turns, self.ids = cluster.names[0], itertools.cycle(cluster.names), itertools.count()
+        self.ahead = 0  # of true time, in microseconds: a producer's clock must follow a jump that the cluster has accepted
 
     def event(self, key="k", **fields):
         """An authorization, but for the fields given; None leaves one out. It is `sent` now, unless it has its own stamp."""
-        sent = None if {"earliest", "latest"} <= set(fields) else now()
+        sent = None if {"earliest", "latest"} <= set(fields) else now() + self.ahead
         event = {"id": f"e{next(self.ids)}", "key": key, "kind": "authorization", "amount": 100, "sent": sent, **fields}
         return {name: value for name, value in event.items() if value is not None}
 
