@@ -4,9 +4,9 @@
 
 **Cause.** Only rows with too many cells were refused.
 
-**Fix.** A row with too few is `malformed` too, and so is one whose quote is never closed. A cut inside an unquoted last cell
-still looks like a file without a final newline, which CSV allows.
+**Fix.** A row with too few is `malformed` too, and so is one whose quote is never closed. A cut inside the last cell
+looks like a file without a final newline, so a last row without one is `malformed` as well.
 
-**Test.** `EventLinesTest.aRowThatWasCutOffIsMalformed`.
+**Test.** `EventLinesTest.aRowThatWasCutOffIsMalformed` and `aLastRowWithoutALineEndMayHaveBeenCutInItsLastCell`.
 
-**Cost.** A row may no longer leave out its empty last cells.
+**Cost.** A row may no longer leave out its empty last cells, and the last row needs a newline, which RFC 4180 does not ask for.

@@ -3,6 +3,7 @@ package io.tidemark.history;
 import io.tidemark.history.FileIndex.Entry;
 import io.tidemark.history.FileIndex.Location;
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -53,6 +54,15 @@ final class HistoryFile implements Closeable {
     return saved.isEmpty() ? scan(sizeBytes()) : saved;
   }
 
+  /** As {@link #index}, but the headers also give it if the disk refuses to read the file's end. */
+  FileIndex readableIndex() throws IOException {
+    try {
+      return index();
+    } catch (DiskUnavailableException e) {
+      return scan(sizeBytes());
+    }
+  }
+
   /** Empty if it is damaged. */
   FileIndex savedIndex() throws IOException {
     try {
@@ -94,6 +104,12 @@ final class HistoryFile implements Closeable {
   StoredBlock read(Location location) throws IOException {
     byte[] stored = read(location.offset(), location.header().storedBytes());
     return new StoredBlock(location.header(), ByteBuffer.wrap(stored)).checked();
+  }
+
+  /** Some of a block's stored bytes, unchecked. Fewer if the block or the file ends first. */
+  byte[] readPart(Location location, int offset, int maxBytes) throws IOException {
+    int bytes = Math.min(maxBytes, location.header().storedBytes() - offset);
+    return read(location.offset() + offset, bytes);
   }
 
   /** Whether the disk has an entry just as it was written, with the headers that a read skips. */

@@ -21,6 +21,9 @@ final class CsvRows {
   private final BufferedReader in;
   private long linesRead;
 
+  /** The character that ended the last line, or -1 if the input did. */
+  private int lineEnd;
+
   CsvRows(BufferedReader in, long linesRead) {
     this.in = in;
     this.linesRead = linesRead;
@@ -28,14 +31,14 @@ final class CsvRows {
 
   /** Null at the end of the input. */
   @Nullable Row next() throws IOException {
-    String line = in.readLine();
+    String line = readLine();
     if (line == null) {
       return null;
     }
     long first = ++linesRead;
     StringBuilder text = new StringBuilder(line);
     for (boolean open = endsInQuotes(line, false); open; open = endsInQuotes(line, true)) {
-      line = in.readLine();
+      line = readLine();
       if (line == null) {
         return new Row(
             first, List.of(), "A quote is never closed, so nothing from here on was sent.");
@@ -43,12 +46,32 @@ final class CsvRows {
       linesRead++;
       text.append('\n').append(line);
     }
+    if (lineEnd < 0 && !text.toString().isBlank()) {
+      return new Row(
+          first,
+          List.of(),
+          "The row has no line end, so it may have been cut off. End it with a newline.");
+    }
     try {
       String[] cells = CELLS.readValue(text.append('\n').toString());
       return new Row(first, List.of(cells), null);
     } catch (JsonProcessingException e) {
       return new Row(first, List.of(), "The row is not valid CSV. " + e.getOriginalMessage());
     }
+  }
+
+  /** As {@link BufferedReader#readLine}, which does not tell how a line ended. */
+  private @Nullable String readLine() throws IOException {
+    StringBuilder line = new StringBuilder();
+    int next = in.read();
+    if (next == '\n' && lineEnd == '\r') {
+      next = in.read();
+    }
+    for (; next >= 0 && next != '\n' && next != '\r'; next = in.read()) {
+      line.append((char) next);
+    }
+    lineEnd = next;
+    return next < 0 && line.isEmpty() ? null : line.toString();
   }
 
   /** A quote opens only at the start of a cell, or as the second of a doubled pair. */
