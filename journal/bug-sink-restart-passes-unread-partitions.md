@@ -6,8 +6,8 @@
 silent partition to have reached the present. That was also wrong for an idle partition that got records while a `put` was slow.
 
 **Fix.** Silence starts again whenever most recent records are stale by their Kafka timestamps, or the task has stood still. A silent
-partition advances only with a fresh or empty poll, and only as far as that shows. A task can't see its consumer's lag, so a paused connector
-or an unreachable broker still looks like silence.
+partition advances only with a fresh or empty poll, and only as far as that shows. A task can't see its consumer's lag, so one unreachable broker
+among several still looks like its partitions' silence.
 
 **Test.** `TasksTest.aPartitionThatWaitsForItsTurnInABacklogKeepsItsHold`, and `StreamProgressTest`.
 

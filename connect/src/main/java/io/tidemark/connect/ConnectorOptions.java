@@ -36,6 +36,9 @@ final class ConnectorOptions extends AbstractConfig {
   static final String FROM = "tidemark.from";
   static final String FINAL = "tidemark.final";
 
+  /** Set by the sink for each task: its number. */
+  static final String TASK = "tidemark.task";
+
   static final ConfigDef SINK =
       common()
           .define(

@@ -33,6 +33,7 @@ public final class FinalsTask extends SourceTask {
   private String lastKey = "";
 
   @Override
+  @SuppressWarnings("NullAway.Init") // The client and its windows are used only once poll has them.
   public void start(Map<String, String> values) {
     options = new ConnectorOptions(ConnectorOptions.SOURCE, values);
     topic = options.getString(ConnectorOptions.TOPIC);

@@ -1,6 +1,7 @@
 package io.tidemark.connect;
 
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.ConfigDef;
@@ -18,7 +19,12 @@ public final class TidemarkSinkConnector extends SinkConnector {
 
   @Override
   public List<Map<String, String>> taskConfigs(int maxTasks) {
-    return Collections.nCopies(maxTasks, values);
+    List<Map<String, String>> tasks = new ArrayList<>();
+    for (int task = 0; task < maxTasks; task++) {
+      tasks.add(new HashMap<>(values));
+      tasks.get(task).put(ConnectorOptions.TASK, String.valueOf(task));
+    }
+    return tasks;
   }
 
   @Override

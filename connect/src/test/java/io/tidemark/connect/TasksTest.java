@@ -19,6 +19,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.metrics.JmxReporter;
+import org.apache.kafka.common.metrics.KafkaMetricsContext;
+import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -110,6 +113,34 @@ class TasksTest {
     put(second, stamped(0, start));
 
     assertThat(deadLettersOnceCommitted(second)).isEmpty();
+  }
+
+  @Test
+  void emptyPollsOfAConsumerThatDoesNotFetchAreNoSilence() throws Exception {
+    startCluster(3);
+    try (Metrics paused = new Metrics()) {
+      JmxReporter reporter = new JmxReporter();
+      reporter.contextChange(new KafkaMetricsContext("kafka.consumer"));
+      paused.addReporter(reporter);
+      paused.addMetric(
+          paused.metricName(
+              "fetch-total",
+              "consumer-fetch-manager-metrics",
+              Map.of("client-id", "connector-consumer-test-0")),
+          (config, now) -> 7);
+      EventsTask sink = sink(0, HOLD, 0);
+      put(sink, plain(0, now()));
+      put(sink);
+      long start = now();
+
+      for (int poll = 0; poll < 30; poll++) {
+        Thread.sleep(100);
+        put(sink);
+      }
+      put(sink, stamped(0, start));
+
+      assertThat(deadLettersOnceCommitted(sink)).isEmpty();
+    }
   }
 
   @Test
