@@ -5,13 +5,14 @@
 
 **Cause.** Relays had read further than the lane now reached. Their position was only a number, so they skipped the new entries up to it.
 
-**Fix.** A relay now remembers the term and frontier of its last entry, and names them in each request. So does a hello, for a disk that comes back late. A holder whose committed entries rule that entry out
+**Fix.** A node now remembers the term and frontier of the last entry that it has read of each lane, saves them every 10 s, and names them in each request. So does a hello, for a disk that comes back late. A holder whose committed entries rule that entry out
 notes a rollback in the lane's membership (step 21 of [the protocol](../docs/lane-protocol.md)). The lane then stops, across restarts too, status says why, and the audit fails.
 `--accept-loss` names the time, and the lane goes on from its longest copy. Relays read again from where it went back, so what was saved meanwhile counts.
 The model leaves this out: it only takes steps away, in runs that have already broken the invariants.
 
-**Test.** `LostEntriesTest`, in four stories with running relays and one with a stand-in's disk; `IncompleteFoldersTest.aLaneThatIsStoppedForHavingGoneBackIsDamage`.
+**Test.** `LostEntriesTest`, in four stories with running relays, and three in which only a disk knows; `IncompleteFoldersTest.aLaneThatIsStoppedForHavingGoneBackIsDamage`.
 
-**Cost.** The membership on disk has one more field, so the format is new. Hellos and feed requests grow by about 15 bytes, a feed's message by about 4, and a change of leader costs a feed up to two more messages.
+**Cost.** The membership on disk and `progress/stored` have one more field each, so the format is new. Hellos and feed requests grow by about 15 bytes, a feed's message by about 4, and a change of leader costs a feed up to two more messages.
 
 **What is left.** Finals that are given before any node with such proof is heard may lack the lost events. Their time is among those that `--accept-loss` names.
+A rollback goes unnoticed if no other disk has the entries, and all that read them stopped before they had saved that. A `*.damaged` file is not taken as proof, since damage can make an entry in it look committed: it only gives a floor, and fails the audit.

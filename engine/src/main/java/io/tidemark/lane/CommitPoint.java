@@ -19,6 +19,12 @@ public record CommitPoint(int losses, long number, long term, long frontierMicro
     return out.varint(losses).varint(number).varint(term).int64(frontierMicros);
   }
 
+  public CommitPoint later(CommitPoint other) {
+    return other.losses > losses || (other.losses == losses && other.number > number)
+        ? other
+        : this;
+  }
+
   /** Whether no one log can have both. */
   public boolean contradicts(CommitPoint other) {
     return losses == other.losses && (isAheadOfItsPlace(other) || other.isAheadOfItsPlace(this));

@@ -231,7 +231,6 @@ final class RowMerge {
     private final int lane;
     private final StreamConsumer consumer;
     private long position = StreamRequest.NOWHERE;
-    private Optional<CommitPoint> lastRead = Optional.empty();
     private Frontier frontier = Frontier.UNKNOWN;
     private long completeAsOfMicros = Micros.BEGINNING;
     private boolean current;
@@ -300,12 +299,13 @@ final class RowMerge {
           partitions,
           fromMicros,
           position,
-          lastRead);
+          context.progress().lastRead(lane));
     }
 
     /** The holder finds that out too from the next request, and stops the lane. */
     @Override
     public boolean contradicts(StreamMark mark) {
+      Optional<CommitPoint> lastRead = context.progress().lastRead(lane);
       return lastRead.isPresent()
           && LaneFeed.entryOf(mark).filter(lastRead.get()::contradicts).isPresent();
     }
@@ -366,9 +366,7 @@ final class RowMerge {
       boolean stepped =
           FrontierSteps.passes(host.layout(), frontier.micros(), mark.frontier().micros());
       position = mark.position();
-      if (mark.term() != Lane.NO_TERM) {
-        lastRead = LaneFeed.entryOf(mark);
-      }
+      LaneFeed.entryOf(mark).ifPresent(entry -> context.progress().noteRead(lane, entry));
       frontier = frontier.max(mark.frontier());
       completeAsOfMicros = Math.max(completeAsOfMicros, mark.completeAsOfMicros());
       current = mark.current();

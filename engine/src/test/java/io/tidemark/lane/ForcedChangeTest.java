@@ -8,6 +8,7 @@ import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -17,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an operator's word may and may not do to lane 0. All times are simulated. */
 class ForcedChangeTest {
+  private static final int POLL_BYTES = 26;
+
   private LaneFixture fixture;
   private World world;
   private int second;
@@ -207,6 +210,58 @@ class ForcedChangeTest {
         .drop((from, to, message) -> to == 1 && LaneFixture.isReport(message) && from == 2);
     world.machine(2).start();
     assertThat(fixture.confirmsWithin(0, 5 * SECOND)).isFalse();
+  }
+
+  @Test
+  void aHolderThatHasJustStartedDoesNotTakeARunningNodeForGone() {
+    start(3);
+    world.machine(0).kill();
+    world.machine(0).start();
+
+    fixture.lanes(0).declareGone(Set.of(1), false);
+
+    fixture.assertRecovers();
+  }
+
+  /** The spare is a former holder whose disk still has what the first change gave up. */
+  @Test
+  void aSecondForcedChangeKeepsNothingOfASpareThatMissedTheFirst() {
+    fixture = new LaneFixture(1, 5, Map.of("away_after", "60s"));
+    world = fixture.world;
+    second = world.layout().holders(0)[1];
+    third = world.layout().holders(0)[2];
+    fixture.awaitWhole();
+    fixture.believeOnlyOnceCaughtUp = true;
+    Cancellable lag =
+        world.network().drop((from, to, message) -> to == third && LaneFixture.isAppend(message));
+    world.runFor(20 * SECOND);
+    IntStream.of(0, second).mapToObj(world::machine).forEach(SimulatedMachine::crash);
+    lag.cancel();
+    fixture.forgetEntries();
+    acceptLossOf(Set.of(0, second));
+    assertThat(fixture.confirmsWithin(0, 10 * SECOND)).isTrue();
+
+    Set<Integer> spares = new HashSet<>(Set.of(1, 2, 3, 4));
+    spares.removeAll(Set.of(second, third));
+    spares.forEach(node -> world.machine(node).crash());
+    world.machine(0).disk().wipe();
+    // It hears the questions of a poll, which are short, and nothing that would bring it up to
+    // date.
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                to == second && LaneFixture.isAbout(0, message) && message.length > POLL_BYTES);
+    IntStream.of(0, second).mapToObj(world::machine).forEach(SimulatedMachine::start);
+    world.runFor(2 * SECOND);
+    long survived = fixture.lane(third, 0).committed();
+    assertThat(fixture.lane(second, 0).committed()).isGreaterThan(survived);
+    fixture.forgetEntries();
+    acceptLossOf(spares);
+
+    assertThat(world.runUntil(() -> fixture.lane(third, 0).loss().count() == 2, 10 * SECOND))
+        .isTrue();
+    assertThat(fixture.lane(third, 0).loss().keptEntries()).isEqualTo(survived);
   }
 
   private void acceptLossOf(Set<Integer> nodes) {

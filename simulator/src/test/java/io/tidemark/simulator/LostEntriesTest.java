@@ -8,6 +8,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
+import io.tidemark.host.Disk;
 import io.tidemark.lane.fenced.LaneRollback;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.SavedLane;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Tag("slow")
 class LostEntriesTest {
   private static final String LOG = "lanes/0000000001.log";
+  private static final String PROGRESS = "progress/stored";
 
   enum Rollback {
     BY_A_MOMENT,
@@ -160,6 +162,50 @@ class LostEntriesTest {
     assertSameEntries(holders);
   }
 
+  /** Nothing runs through it all, and no other disk has the lane. */
+  @Test
+  void nodesThatHadReadFurtherBeforeTheyStoppedStopALaneWhoseHoldersAllWentBack() {
+    boot(12);
+    int[] holders = world.layout().holders(0);
+    List<SimulatedDisk> backups = backUp(holders);
+    long window = save("shop");
+    world.runFor(15 * SECOND);
+    cutPower();
+    IntStream.range(0, holders.length).forEach(i -> restore(holders[i], backups.get(i)));
+
+    startAll();
+
+    assertThat(world.runUntil(nodes[0].lanes().get(0)::stranded, 20 * SECOND)).isTrue();
+    world.runFor(SECOND);
+    assertThat(tellAll(setOf(holders), Declaration.DRY_RUN, false))
+        .flatExtracting(DiskLoss::tails)
+        .filteredOn(tail -> tail.lane() == 0)
+        .isNotEmpty()
+        .allMatch(tail -> tail.fromMicros() < window);
+    acceptLoss(setOf(holders));
+    awaitWhole();
+    assertThat(finalSums("after", save("after"))).containsOnly(1_200L);
+  }
+
+  /** Its files are from two moments, as in a copy that was made while it ran. */
+  @Test
+  void aClusterOfOneHasTheSameWayOut() throws IOException {
+    boot(1);
+    SimulatedDisk backup = backUp(0).get(0);
+    world.runFor(15 * SECOND);
+    byte[] progress = contentOf(backUp(0).get(0), PROGRESS);
+    world.machine(0).crash();
+    world.machine(0).disk().rollBackTo(backup);
+    write(world.machine(0).disk(), PROGRESS, progress);
+
+    startAll();
+
+    assertThat(world.runUntil(nodes[0].lanes().get(0)::stranded, 20 * SECOND)).isTrue();
+    acceptLoss(Set.of(0));
+    awaitWhole();
+    assertThat(finalSums("after", save("after"))).containsOnly(1_200L);
+  }
+
   @Test
   void aLaneIsNotFoundedAgainThoughItsEmptiedHoldersStartFirst() {
     boot(6);
@@ -259,6 +305,22 @@ class LostEntriesTest {
     world.machine(node).crash();
     world.machine(node).disk().rollBackTo(backup);
     world.machine(node).start();
+  }
+
+  private static byte[] contentOf(SimulatedDisk disk, String path) throws IOException {
+    try (Disk.File file = disk.open(path)) {
+      byte[] bytes = new byte[(int) file.sizeBytes()];
+      file.read(0, bytes, 0, bytes.length);
+      return bytes;
+    }
+  }
+
+  private static void write(SimulatedDisk disk, String path, byte[] bytes) throws IOException {
+    try (Disk.File file = disk.open(path)) {
+      file.truncate(0);
+      file.write(0, bytes, 0, bytes.length);
+      file.sync();
+    }
   }
 
   private static Set<Integer> setOf(int[] some) {

@@ -1,0 +1,11 @@
+# A holder that had just started marked a running node as gone
+
+**How it showed.** In random runs of the lanes alone, a holder was told `--gone` just after its own start. It marked the named node's running process as gone, which then exited with 78.
+
+**Cause.** A named node is marked unless it was heard in the last second. A process that has just opened the lane has heard nobody.
+
+**Fix.** It marks nobody in its first second, as after a change of voters. The command repeats its word. A named node whose lane messages are lost for a whole second can still be marked.
+
+**Test.** `ForcedChangeTest.aHolderThatHasJustStartedDoesNotTakeARunningNodeForGone`.
+
+**Cost.** `--gone` takes effect up to a second later on a node that has just started.
