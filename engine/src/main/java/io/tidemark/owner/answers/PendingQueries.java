@@ -247,6 +247,7 @@ public final class PendingQueries {
 
   private boolean canBegin(JobQueue queue) {
     return !queue.waiting.isEmpty()
+        && !queue.gathering
         && queue.running < size(SizeLimit.QUERY_JOBS_BY_TOKEN)
         && queue.untakenBytes < 2L * size(SizeLimit.ANSWER_BYTES);
   }
@@ -272,6 +273,7 @@ public final class PendingQueries {
     return value -> {
       outcome.accept(value);
       queue.running--;
+      queue.gathering = false;
       offerTurn(queue);
     };
   }
@@ -386,6 +388,20 @@ public final class PendingQueries {
 
   void answerBy(PendingQuery pending, ShardJobs.Reading<Answer> reading) {
     compute(pending, ShardJobs.Line.QUERY, reading, pending::answer);
+  }
+
+  /** One search for several look-ups of one queue. They are queued again even if it fails. */
+  <T> void prepare(List<PendingQuery> sharing, ShardJobs.Reading<T> reading, Consumer<T> done) {
+    JobQueue queue = sharing.get(0).queue();
+    queue.running++;
+    sharing.forEach(queue.waiting::remove);
+    Runnable again = () -> sharing.stream().filter(each -> !each.hasEnded()).forEach(this::enqueue);
+    jobs.tryToRead(
+        ShardJobs.Line.SEARCH,
+        reading,
+        ending(queue, done.andThen(value -> again.run())),
+        ending(queue, damage -> again.run()),
+        ending(queue, error -> again.run()));
   }
 
   <T> void compute(

@@ -7,7 +7,6 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.time.Micros;
 import java.io.File;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,11 +144,6 @@ public final class SimulatedDisk implements Disk {
     return capacity == Long.MAX_VALUE ? 1L << 40 : Math.max(0, capacity - usedBytes());
   }
 
-  @Override
-  public ByteBuffer spill(int bytes) {
-    return ByteBuffer.allocate(bytes);
-  }
-
   /** Every file's path, sorted. */
   public List<String> paths() {
     return List.copyOf(files.keySet());
@@ -206,6 +200,16 @@ public final class SimulatedDisk implements Disk {
   /** Makes every opening of the files with these paths fail, until it is given other paths. */
   public void failToOpen(Predicate<String> paths) {
     unreadable = paths;
+  }
+
+  /**
+   * Makes every read of some of a file's bytes fail, under whatever name, as on a bad sector.
+   * Returns what makes them readable again.
+   */
+  public Runnable spoilSectors(String path, long from, long until) {
+    SimulatedFile file = requireNonNull(files.get(path), path);
+    file.refuseReads(from, until);
+    return () -> file.refuseReads(0, 0);
   }
 
   private void beforeOpening(String path) {
