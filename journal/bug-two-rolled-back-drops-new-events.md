@@ -13,6 +13,7 @@ The model leaves this out: it only takes steps away, in runs that have already b
 **Test.** `LostEntriesTest`, in four stories with running relays, and three in which only a disk knows; `IncompleteFoldersTest.aLaneThatIsStoppedForHavingGoneBackIsDamage`.
 
 **Cost.** The membership on disk and `progress/stored` have one more field each, so the format is new. Hellos and feed requests grow by about 15 bytes, a feed's message by about 4, and a change of leader costs a feed up to two more messages.
+An operator who gives up entries by moving `*.damaged` files away now mostly needs `--accept-loss` as well, since the nodes remember having read them. `UnreadableLogsTest` has that step now.
 
 **What is left.** Finals that are given before any node with such proof is heard may lack the lost events. Their time is among those that `--accept-loss` names.
 A rollback goes unnoticed if no other disk has the entries, and all that read them stopped before they had saved that. A `*.damaged` file is not taken as proof, since damage can make an entry in it look committed: it only gives a floor, and fails the audit.

@@ -128,7 +128,13 @@ class UnreadableLogsTest {
     world.machines().forEach(SimulatedMachine::crash);
     world.machines().forEach(machine -> machine.disk().lose(LOG + ".damaged"));
     world.machines().forEach(SimulatedMachine::start);
-    world.runFor(20 * SECOND);
+    world.runFor(10 * SECOND);
+    // Each node has also saved how far it had read, so the lanes still need the operator's word.
+    for (Node node : nodes) {
+      assertThat(node.status().notReady()).anyMatch(why -> why.contains("has gone back"));
+      node.declareGone(Set.of(0, 1, 2), true);
+    }
+    world.runFor(10 * SECOND);
     assertThat(nodes).allMatch(node -> node.status().whole());
   }
 
