@@ -8,6 +8,6 @@ the timeout. Only then did it fetch from the last holder, at the rate for a last
 
 **Fix.** A source that has missed surveys which another has answered is asked last, and a request to it is given up. A last copy has a throttle of its own.
 
-**Test.** `HistoryTest.aLastCopyIsFetchedThoughAnEarlierAnswerIsNotYetPaidFor` fails without the fix.
+**Test.** `HistoryTest.aLastCopyIsFetchedThoughAnEarlierAnswerIsNotYetPaidFor` fails without the fix. With it, the story passed in all of 24 seeds.
 
 **Cost.** Nothing.

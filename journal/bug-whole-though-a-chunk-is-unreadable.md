@@ -12,5 +12,6 @@ Its readable blocks are copied back, and it is deleted only once all of its rang
 Renaming a fetched copy over the file was the other option. It can't mend a file that has a different bad sector on each node, and needs a second way of copying.
 
 **Tests.** `HarmedHistoryTest.aChunkThatGoesBadOnOneDiskAfterAnotherIsNotLost` fails without the fix. `ScrubberTest` has the details.
+The simulation now has the fault `HARMED_HISTORY`, which flips, deletes or spoils a closed file under a running node, and the promise `WHOLE_HAS_ITS_HISTORY`.
 
 **Cost.** A data folder may hold `*.unreadable` files, so its format is now 5. An inventory has one more field. Any failed read of history makes a node not `whole` for about a second.

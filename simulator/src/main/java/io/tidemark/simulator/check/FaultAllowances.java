@@ -23,6 +23,8 @@ public final class FaultAllowances {
   private final BitSet notYetWhole = new BitSet();
   private final BitSet corrupted = new BitSet();
   private final BitSet failedSyncs = new BitSet();
+  private final Map<Integer, Integer> timesDamaged = new HashMap<>();
+  private final Map<Integer, Integer> harmedFiles = new HashMap<>();
   private final Map<Integer, Long> liedUntil = new HashMap<>();
   private final Map<Integer, Long> falsifiedDigests = new HashMap<>();
   private boolean lossAccepted;
@@ -46,10 +48,28 @@ public final class FaultAllowances {
 
   /** Whether the node's disk has lost synced data, and has not yet got all of it back. */
   public boolean isDamaged(int node) {
-    return damage.containsKey(node);
+    return damage.containsKey(node) || harmedFiles.getOrDefault(node, 0) > 0;
+  }
+
+  /** One history file was harmed. Returns what to run once that is repaired, restart or not. */
+  public Runnable harmedHistory(int node) {
+    corrupted(node);
+    harmedFiles.merge(node, 1, Integer::sum);
+    return () -> harmedFiles.merge(node, -1, Integer::sum);
+  }
+
+  /** How often {@link #damaged} has been called for the node. */
+  public int timesDamaged(int node) {
+    return timesDamaged.getOrDefault(node, 0);
+  }
+
+  /** Whether a shorter {@code keep} or an operator may have let nodes do without some history. */
+  public boolean mayHaveGivenUpHistory() {
+    return lossAccepted || !shortKeeps.isEmpty();
   }
 
   public void damaged(int node) {
+    timesDamaged.merge(node, 1, Integer::sum);
     damage.put(node, new Object());
     notYetWhole.set(node);
   }

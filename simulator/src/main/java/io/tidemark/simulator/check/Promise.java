@@ -43,6 +43,8 @@ public enum Promise {
   DAMAGE_IS_REAL,
   /** A running node halts only when a sync fails, or its log is corrupt beyond repair. */
   NO_HALTS,
+  /** A node is not whole while a history file is missing, or is harmed and has been scrubbed. */
+  WHOLE_HAS_ITS_HISTORY,
   /** No owner reports that its finals differ, and no message is unreadable. */
   NO_ALARMS,
   /** Once all is healed, every node serves again and finals catch up. */

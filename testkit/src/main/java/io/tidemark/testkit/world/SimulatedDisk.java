@@ -207,9 +207,7 @@ public final class SimulatedDisk implements Disk {
    * Returns what makes them readable again.
    */
   public Runnable spoilSectors(String path, long from, long until) {
-    SimulatedFile file = requireNonNull(files.get(path), path);
-    file.refuseReads(from, until);
-    return () -> file.refuseReads(0, 0);
+    return requireNonNull(files.get(path), path).refuseReads(from, until);
   }
 
   private void beforeOpening(String path) {

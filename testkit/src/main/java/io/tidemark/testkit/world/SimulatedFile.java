@@ -21,15 +21,14 @@ final class SimulatedFile implements Disk.File {
   /** A write, or with no bytes a truncation. */
   private record Change(int position, byte @Nullable [] bytes) {}
 
+  /** A read of any of these fails. */
+  private record BadBytes(long from, long until) {}
+
   private final SimulatedDisk disk;
   private final FileImage durable;
   private final List<Change> unsynced = new ArrayList<>();
+  private final List<BadBytes> bad = new ArrayList<>();
   private FileImage cache;
-
-  /** A read of any byte from the first up to the second fails. */
-  private long badFrom;
-
-  private long badUntil;
 
   SimulatedFile(SimulatedDisk disk, FileImage durable) {
     this.disk = disk;
@@ -48,7 +47,8 @@ final class SimulatedFile implements Disk.File {
     if (position + length > sizeBytes()) {
       throw new EOFException(length + " bytes at " + position + " of " + sizeBytes());
     }
-    if (position < badUntil && badFrom < position + length) {
+    if (!bad.isEmpty()
+        && bad.stream().anyMatch(one -> position < one.until && one.from < position + length)) {
       throw new DiskUnavailableException(new SimulatedDisk.Failure("Input/output error"));
     }
     cache.read((int) position, into, offset, length);
@@ -94,9 +94,11 @@ final class SimulatedFile implements Disk.File {
     return durable;
   }
 
-  void refuseReads(long from, long until) {
-    badFrom = from;
-    badUntil = until;
+  /** Returns what ends that. */
+  Runnable refuseReads(long from, long until) {
+    BadBytes bytes = new BadBytes(from, until);
+    bad.add(bytes);
+    return () -> bad.remove(bytes);
   }
 
   void flip(int position, int mask) {
