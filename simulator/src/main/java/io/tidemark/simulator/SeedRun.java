@@ -13,9 +13,11 @@ import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.simulator.client.EventGenerator;
 import io.tidemark.simulator.client.QueryClient;
+import io.tidemark.simulator.client.RecoveryReader;
 import io.tidemark.simulator.client.SimulatedProducer;
 import io.tidemark.simulator.client.SimulatedSubscriber;
 import io.tidemark.simulator.fault.BrokenLinks;
+import io.tidemark.simulator.fault.Fault;
 import io.tidemark.simulator.fault.FaultSchedule;
 import io.tidemark.simulator.fault.FaultSequence;
 import io.tidemark.simulator.fault.Nemesis;
@@ -45,6 +47,7 @@ final class SeedRun {
   private static final long MAX_HOLD_UP_MICROS = 2 * Micros.SECOND;
 
   private static final int SEEDS_PER_OVERLOAD = 5;
+  private static final int SEEDS_PER_RECOVERY_READER = 8;
 
   /** The load controls, by their names in the report. Back-pressure is counted by its messages. */
   private static final Map<String, Counter> LOAD_CONTROLS =
@@ -65,6 +68,7 @@ final class SeedRun {
   private final RecoveryCheck recovery;
   private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
   private final Optional<OverloadFault> overload;
+  private final Optional<RecoveryReader> recoveryReader;
 
   private SeedRun(Scenario scenario, World world, RandomDraws draws, RandomDraws overloadDraws) {
     this.scenario = scenario;
@@ -79,6 +83,14 @@ final class SeedRun {
     overload =
         scenario.isChaos() && overloadDraws.oneIn(SEEDS_PER_OVERLOAD)
             ? Optional.of(new OverloadFault(nodes, generator, overloadDraws))
+            : Optional.empty();
+    boolean readsRecoveries =
+        scenario.faults().contains(Fault.DAMAGED_ARCHIVES)
+            || overloadDraws.oneIn(SEEDS_PER_RECOVERY_READER);
+    // Under an overload, each of its events would stand for thousands.
+    recoveryReader =
+        readsRecoveries && scenario.isChaos() && overload.isEmpty()
+            ? Optional.of(new RecoveryReader(nodes, generator, overloadDraws.split()))
             : Optional.empty();
   }
 
@@ -100,6 +112,7 @@ final class SeedRun {
         scenario.batchGapMicros(), scenario.tolerable() ? Micros.NEVER : 4 * Micros.SECOND);
     Cancellable asking =
         world.loop().every(2 * scenario.batchGapMicros(), queryClient::askAnything);
+    Optional<Cancellable> probing = recoveryReader.map(RecoveryReader::start);
     addRoamingSubscriber();
     if (scenario.tolerable()) {
       endureSingleFaults();
@@ -125,8 +138,10 @@ final class SeedRun {
     LOG.info("Healing");
     nemesis.heal();
     producer.stop();
+    recoveryReader.ifPresent(RecoveryReader::stopSending);
     recovery.require(generator, queryClient, subscribers);
     asking.cancel();
+    probing.ifPresent(Cancellable::cancel);
     return checkResults();
   }
 
@@ -136,6 +151,9 @@ final class SeedRun {
       world.network().makePathsAsymmetric();
     }
     Map<SizeLimit, Integer> sizes = scenario.drawSizes(draws.split());
+    recoveryReader.ifPresent(
+        reader ->
+            sizes.put(SizeLimit.SNAPSHOT_CHUNK_BYTES, SizeLimit.SNAPSHOT_CHUNK_BYTES.least()));
     overload.map(OverloadFault::sizes).ifPresent(sizes::putAll);
     LOG.info("Sizes that differ from the usual: {}", sizes);
     for (SimulatedMachine machine : world.machines()) {

@@ -40,6 +40,7 @@ public final class AnswerChecker {
   private final Map<String, Long> digests = new HashMap<>();
   private final Map<Long, List<Pair>> pairsByDigest = new HashMap<>();
   private final Map<Integer, NavigableMap<Long, List<String>>> keysByWindow = new HashMap<>();
+  private final Map<List<Object>, Long> checksums = new HashMap<>();
   private Oracle oracle;
   private long heardAtMicros;
 
@@ -55,10 +56,10 @@ public final class AnswerChecker {
       return;
     }
     note(List.of(query, "from node", owner), () -> judge(query, answer));
-    if (answer instanceof Answer.NotFound) {
+    if (answer instanceof Answer.NotFound denial) {
       note(
           List.of(query, "from node", owner),
-          () -> judgeDenial((Query.FindEvent) query, askedAtMicros));
+          () -> judgeDenial((Query.FindEvent) query, denial, askedAtMicros));
     }
   }
 
@@ -121,9 +122,13 @@ public final class AnswerChecker {
       judge(one.result(), true);
     } else if (answer instanceof Answer.Found found && found.isFinal()) {
       judge(found);
+      judgeNaming((Query.FindEvent) query, found);
     } else if (answer instanceof Answer.Events events) {
-      int filed = oracle.copiesFiled(((Query.Events) query).key(), ((Query.Events) query).window());
-      require(events.events().size() <= filed, events, "at most " + filed + " events");
+      judgeList((Query.Events) query, events);
+    } else if (answer instanceof Answer.Digest digest) {
+      List<Object> range = List.of(query, digest.untilMicros());
+      long first = checksums.computeIfAbsent(range, unused -> digest.checksum());
+      require(digest.checksum() == first, digest, "the checksum " + first);
     } else if (answer instanceof Answer.Removed removed) {
       long keep = layout.settings().keepMicros();
       require(keep > 0, removed, "nothing removed");
@@ -219,16 +224,52 @@ public final class AnswerChecker {
     }
   }
 
-  /** Without {@code sent}, a look-up goes back two horizons. */
-  private void judgeDenial(Query.FindEvent query, long askedAtMicros) {
+  /** With {@code sent}, the answer must be the copy that counts for one that was sent then. */
+  private void judgeNaming(Query.FindEvent query, Answer.Found found) {
+    Long sent = query.sent();
+    if (sent == null) {
+      return;
+    }
+    Oracle.Identity identity = new Oracle.Identity(query.key(), query.kind(), query.id());
+    List<Event> counted = oracle.counted(identity);
+    Event counting = null;
+    boolean named = false;
+    for (Event copy : oracle.copies(identity)) {
+      counting = counted.contains(copy) ? copy : counting;
+      named |=
+          found.event().equals(counting)
+              && Math.abs(copy.savedStamp().earliest() - sent) <= layout.settings().horizonMicros();
+    }
+    require(named, found, "what counts for a copy near 'sent' among " + oracle.copies(identity));
+  }
+
+  private void judgeList(Query.Events query, Answer.Events list) {
+    int filed = oracle.copiesFiled(query.key(), query.window());
+    require(list.events().size() <= filed, list, "at most " + filed + " events");
+    if (list.isFinal()) {
+      requireClosed(query.window() + layout.settings().windowMicros());
+      List<Event> expected =
+          oracle.counted(query.key()).stream()
+              .filter(event -> oracle.filedIn(event) == query.window())
+              .limit(query.limit())
+              .toList();
+      require(list.events().equals(expected), list, expected);
+    }
+  }
+
+  /**
+   * Without {@code sent}, a look-up goes back two horizons, or as far as it says. A repeat has been
+   * saved as much as a copy that counts.
+   */
+  private void judgeDenial(Query.FindEvent query, Answer.NotFound denial, long askedAtMicros) {
     long horizon = layout.settings().horizonMicros();
     // The lane's clock may be ahead, and the owner's behind.
     long error = 2 * replication.clockErrorMicros();
-    for (Event copy : oracle.counted(new Oracle.Identity(query.key(), query.kind(), query.id()))) {
+    for (Event copy : oracle.copies(new Oracle.Identity(query.key(), query.kind(), query.id()))) {
       long earliest = copy.savedStamp().earliest();
       boolean inScope =
           query.sent() == null
-              ? earliest >= heardAtMicros - 2 * horizon + error
+              ? earliest >= Math.min(heardAtMicros - 2 * horizon + error, denial.lookedFromMicros())
               : Math.abs(earliest - query.sent()) <= horizon;
       Promise.NO_FALSE_DENIALS.require(
           !inScope || replication.savedAt(copy) + error >= askedAtMicros,

@@ -2,6 +2,7 @@ package io.tidemark.simulator.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
@@ -38,26 +39,46 @@ public final class QueryClient {
   }
 
   public void askAnything() {
-    Event event = generator.earlier();
-    String key = event.key();
-    int partition = nodes.world().layout().partitionOf(key);
-    long window = nodes.world().layout().settings().windowOf(requireNonNull(event.sent()));
-    Query query =
-        switch (draws.below(9)) {
-          case 0 -> new Query.Finals(partition, window, interest().stage(), generator.filter());
-          case 1 -> new Query.Changes(partition, 0, generator.filter(), draws.oneIn(2));
-          case 2 -> new Query.Window(partition, window);
-          case 3 -> new Query.KeyResult(partition, key, window);
-          case 4 -> new Query.Events(partition, key, window, 1 + draws.below(50));
-          case 5 -> new Query.Busiest(partition, 1 + draws.below(5));
-          case 6 -> find(event, draws.oneIn(2) ? event.sent() : null);
-          default -> firstPage(event, window);
-        };
+    Query query = anyAbout(generator.earlier());
     if (query instanceof Query.Pairs first) {
       turnPage(first, null, new ArrayList<>());
     } else {
       ask(query, answer -> {});
     }
+  }
+
+  /** Asks that owner itself, without a wait, for anything about an event or its window. */
+  void askAtOnce(int owner, Event event) {
+    Query query = anyAbout(event);
+    nodes
+        .querySender(owner)
+        .ask(
+            owner,
+            query,
+            0,
+            answer -> {
+              if (answer instanceof Answer.PairPage page && page.isFinal() && page.next() == null) {
+                nodes.answers().listed((Query.Pairs) query, page.pairs());
+              }
+            });
+  }
+
+  private Query anyAbout(Event event) {
+    String key = event.key();
+    int partition = nodes.world().layout().partitionOf(key);
+    Settings settings = nodes.world().layout().settings();
+    long window = settings.windowOf(requireNonNull(event.sent()));
+    return switch (draws.below(10)) {
+      case 0 -> new Query.Finals(partition, window, interest().stage(), generator.filter());
+      case 1 -> new Query.Changes(partition, 0, generator.filter(), draws.oneIn(2));
+      case 2 -> new Query.Window(partition, window);
+      case 3 -> new Query.KeyResult(partition, key, window);
+      case 4 -> new Query.Events(partition, key, window, 1 + draws.below(50));
+      case 5 -> new Query.Busiest(partition, 1 + draws.below(5));
+      case 6 -> find(event, draws.oneIn(2) ? event.sent() : null);
+      case 7 -> new Query.Digest(partition, window, window + settings.windowMicros());
+      default -> firstPage(event, window);
+    };
   }
 
   /** Looks for a saved event whose neighbourhood is final on every owner. It must be found. */

@@ -108,6 +108,18 @@ final class DiskDamage {
     }
   }
 
+  /** Flips a byte in the segment that each archive is writing, so that its ids can't be read. */
+  Runnable corruptArchives(int node) {
+    return damage(
+        node,
+        disk -> {
+          allowances.corrupted(node);
+          disk.paths().stream()
+              .filter(path -> path.matches("history/archive-.*\\.open") && disk.size(path) > 0)
+              .forEach(path -> disk.corrupt(path, draws.between(0, disk.size(path) - 1)));
+        });
+  }
+
   private Runnable damage(int node, Consumer<SimulatedDisk> harm) {
     if (!mayDamage(node)) {
       LOG.info("Spared: its lanes have no disk to lose");

@@ -165,6 +165,7 @@ public final class Nemesis {
       case SHORT_KEEP ->
           new LostOwners(nodes, power, damage, draws).keepLess(node, this::healAfter);
       case LOST_ARCHIVES -> new LostOwners(nodes, power, damage, draws).deleteArchives(node);
+      case DAMAGED_ARCHIVES -> damage.corruptArchives(node);
       case ATTRITION -> new RollingHolderFailures(nodes, power, damage, draws).start(node);
     };
   }

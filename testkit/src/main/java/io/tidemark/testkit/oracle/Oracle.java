@@ -44,6 +44,7 @@ public final class Oracle {
 
   private final Settings settings;
   private final Map<String, List<Event>> counted = new HashMap<>();
+  private final Map<Identity, List<Event>> copies = new HashMap<>();
   private final Map<Cell, Integer> copiesFiled = new HashMap<>();
   private final NavigableMap<Long, Set<String>> keysByWindow = new TreeMap<>();
   private final Map<Cell, List<Pair>> pairs = new HashMap<>();
@@ -53,6 +54,7 @@ public final class Oracle {
     Map<Identity, Long> lastSeen = new HashMap<>();
     for (Event copy : saved.stream().sorted(COPY_ORDER).toList()) {
       copiesFiled.merge(new Cell(copy.key(), filedIn(copy)), 1, Integer::sum);
+      copies.computeIfAbsent(Identity.of(copy), unused -> new ArrayList<>()).add(copy);
       Long before = lastSeen.put(Identity.of(copy), copy.savedStamp().earliest());
       if (before == null || copy.savedStamp().earliest() - before > 2 * settings.horizonMicros()) {
         count(copy);
@@ -78,6 +80,11 @@ public final class Oracle {
     return counted(identity.key).stream()
         .filter(event -> event.id().equals(identity.id) && event.kind() == identity.kind)
         .toList();
+  }
+
+  /** An id's saved copies in order, whether they count or not. */
+  public List<Event> copies(Identity identity) {
+    return copies.getOrDefault(identity, List.of());
   }
 
   /** For each window in the range that a counted event touches, the keys of all that do. */
