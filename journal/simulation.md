@@ -13,6 +13,8 @@ then holds every receipt and answer against the logs. `check.Promise` lists what
   each window must be final within 2 s. In a third of the seeds with overlapping faults, one or two links stay broken.
 - **Answers are judged at the end**, against all the logs, by a brute-force oracle. So a final that a
   later event would have changed is wrong, whenever it was given.
+- **Owners that are catching up are asked every kind of query,** 400 times a second, in one in eight of the seeds with overlapping faults (`RecoveryReader`).
+  One key's events are sent again up to two horizons later. Random faults seldom start an owner over windows that it has stored, so one sequence in six does only that (`OwnersStartOver`).
 - **"Synced" is checked without the journal's reader:** at each receipt and commit, the bytes must be
   found among the synced bytes of a majority's disks.
 - **A job runs at one instant**, so a crash between jobs never finds a half-written batch. A separate

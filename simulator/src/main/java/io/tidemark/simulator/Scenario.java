@@ -111,6 +111,9 @@ record Scenario(
         draws.oneIn(2)
             ? FaultSequence.SUCCESSIVE_DISK_LOSSES
             : draws.pick(List.of(FaultSequence.ONE_DISK_GONE, FaultSequence.MOST_DISKS_GONE));
+    if (draws.oneIn(6)) {
+      sequence = FaultSequence.OWNERS_START_OVER;
+    }
     // The last copy of an entry must stay where it was found, when all the others are destroyed.
     boolean lastCopies = sequence == FaultSequence.MOST_DISKS_GONE;
     List<Fault> faults = new ArrayList<>();

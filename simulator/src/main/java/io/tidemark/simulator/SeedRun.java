@@ -17,7 +17,6 @@ import io.tidemark.simulator.client.RecoveryReader;
 import io.tidemark.simulator.client.SimulatedProducer;
 import io.tidemark.simulator.client.SimulatedSubscriber;
 import io.tidemark.simulator.fault.BrokenLinks;
-import io.tidemark.simulator.fault.Fault;
 import io.tidemark.simulator.fault.FaultSchedule;
 import io.tidemark.simulator.fault.FaultSequence;
 import io.tidemark.simulator.fault.Nemesis;
@@ -84,12 +83,14 @@ final class SeedRun {
         scenario.isChaos() && overloadDraws.oneIn(SEEDS_PER_OVERLOAD)
             ? Optional.of(new OverloadFault(nodes, generator, overloadDraws))
             : Optional.empty();
+    // Under an overload, each of the reader's events would stand for thousands.
     boolean readsRecoveries =
-        scenario.faults().contains(Fault.DAMAGED_ARCHIVES)
-            || overloadDraws.oneIn(SEEDS_PER_RECOVERY_READER);
-    // Under an overload, each of its events would stand for thousands.
+        scenario.sequence() == FaultSequence.OWNERS_START_OVER
+            || (scenario.isChaos()
+                && overload.isEmpty()
+                && overloadDraws.oneIn(SEEDS_PER_RECOVERY_READER));
     recoveryReader =
-        readsRecoveries && scenario.isChaos() && overload.isEmpty()
+        readsRecoveries
             ? Optional.of(new RecoveryReader(nodes, generator, overloadDraws.split()))
             : Optional.empty();
   }

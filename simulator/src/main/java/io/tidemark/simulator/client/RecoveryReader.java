@@ -24,8 +24,14 @@ import java.util.stream.IntStream;
  * first copy, and would show that only for a moment.
  */
 public final class RecoveryReader {
+  public static final String KEY = "resent";
+
   private static final long SEND_MICROS = 100 * Micros.MILLI;
   private static final long PROBE_MICROS = 100 * Micros.MILLI;
+
+  /** How long a batch takes to its node. A stamp of that time is neither late nor in the future. */
+  private static final long ARRIVAL_MICROS = Micros.MILLI;
+
   private static final int QUERIES_PER_PROBE = 40;
 
   /** An owner that stays behind is asked less, so that a long stall is not dear to check. */
@@ -39,7 +45,6 @@ public final class RecoveryReader {
   private final Settings settings;
   private final QueryClient queries;
   private final RandomDraws draws;
-  private final String key = "resent";
   private final String neighbour;
   private final int partition;
   private final List<Event> sent = new ArrayList<>();
@@ -52,7 +57,7 @@ public final class RecoveryReader {
     this.settings = nodes.world().layout().settings();
     this.queries = new QueryClient(nodes, generator, draws.split());
     this.draws = draws;
-    partition = nodes.world().layout().partitionOf(key);
+    partition = nodes.world().layout().partitionOf(KEY);
     neighbour =
         IntStream.iterate(0, n -> n + 1)
             .mapToObj(n -> "beside" + n)
@@ -74,19 +79,23 @@ public final class RecoveryReader {
 
   /** The other key's wide stamp keeps a window's pairs open after its totals are final. */
   private void sendNew() {
-    long now = loop.nowMicros();
+    long now = loop.nowMicros() + ARRIVAL_MICROS;
     Event wide = Event.authorization(now + "", neighbour, 1);
-    submit(wide.withStamp(new Stamp(now + 2_000, now + settings.maxUncertaintyMicros())));
+    submit(wide.withStamp(new Stamp(now, now + settings.maxUncertaintyMicros())));
     String id = sent.size() + PADDING;
     send(
-        (draws.oneIn(4) ? Event.signal(id, key) : Event.authorization(id, key, 100))
+        (draws.oneIn(4) ? Event.signal(id, KEY) : Event.authorization(id, KEY, 100))
             .withDevice(PADDING));
   }
 
-  /** Each copy has its own {@code sent}, so that repeats can form a chain of any length. */
+  /**
+   * Each copy has its own {@code sent}, so that repeats can form a chain of any length. Its stamp
+   * is narrow, so that this key is final as soon as the frontier is at a window's end.
+   */
   private void send(Event event) {
     if (sending) {
-      sent.add(event.withSent(loop.nowMicros()));
+      long now = loop.nowMicros() + ARRIVAL_MICROS;
+      sent.add(event.withSent(now).withStamp(new Stamp(now, now)));
       submit(sent.get(sent.size() - 1));
       if (!draws.oneIn(3)) {
         long longest = 2 * settings.horizonMicros();
@@ -120,7 +129,7 @@ public final class RecoveryReader {
 
   /** Mostly about the windows that an owner is fed only for their ids. */
   private void ask(int owner) {
-    long from = loop.nowMicros() - 2 * settings.horizonMicros() - 6 * Micros.SECOND;
+    long from = loop.nowMicros() - 2 * settings.horizonMicros() - 4 * Micros.SECOND;
     int first = sent.size() - 1;
     while (first > 0 && requireNonNull(sent.get(first).sent()) > from) {
       first--;

@@ -83,6 +83,18 @@ final class DiskDamage {
     return damage(node, disk -> flipBytes(node));
   }
 
+  /** Flips one byte, unless the file has been closed under another name, or cut short. */
+  Runnable corrupt(int node, String path, long position) {
+    return damage(
+        node,
+        disk -> {
+          allowances.corrupted(node);
+          if (disk.paths().contains(path) && position < disk.size(path)) {
+            disk.corrupt(path, position);
+          }
+        });
+  }
+
   /** Under a running node, whose caches may hide it. So it counts as damaged until a restart. */
   void rot(int node) {
     if (mayDamage(node)) {
@@ -106,18 +118,6 @@ final class DiskDamage {
         disk.corrupt(path, position);
       }
     }
-  }
-
-  /** Flips a byte in the segment that each archive is writing, so that its ids can't be read. */
-  Runnable corruptArchives(int node) {
-    return damage(
-        node,
-        disk -> {
-          allowances.corrupted(node);
-          disk.paths().stream()
-              .filter(path -> path.matches("history/archive-.*\\.open") && disk.size(path) > 0)
-              .forEach(path -> disk.corrupt(path, draws.between(0, disk.size(path) - 1)));
-        });
   }
 
   private Runnable damage(int node, Consumer<SimulatedDisk> harm) {

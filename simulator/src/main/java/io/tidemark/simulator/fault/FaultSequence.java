@@ -6,6 +6,8 @@ package io.tidemark.simulator.fault;
  */
 public enum FaultSequence {
   NONE,
+  /** See {@link OwnersStartOver}. */
+  OWNERS_START_OVER,
   /** See {@link SuccessiveDiskLosses}. */
   SUCCESSIVE_DISK_LOSSES,
   /** See {@link GoneDisks#loseOne}. */

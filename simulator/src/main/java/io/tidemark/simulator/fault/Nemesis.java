@@ -82,6 +82,7 @@ public final class Nemesis {
       case SUCCESSIVE_DISK_LOSSES -> new SuccessiveDiskLosses(nodes, power, damage, draws).run();
       case ONE_DISK_GONE -> new GoneDisks(nodes, power, damage, draws, this::heal).loseOne();
       case MOST_DISKS_GONE -> new GoneDisks(nodes, power, damage, draws, this::heal).loseMajority();
+      case OWNERS_START_OVER -> new OwnersStartOver(nodes, power, damage, draws).run();
       case NONE -> {}
     }
   }
@@ -165,7 +166,6 @@ public final class Nemesis {
       case SHORT_KEEP ->
           new LostOwners(nodes, power, damage, draws).keepLess(node, this::healAfter);
       case LOST_ARCHIVES -> new LostOwners(nodes, power, damage, draws).deleteArchives(node);
-      case DAMAGED_ARCHIVES -> damage.corruptArchives(node);
       case ATTRITION -> new RollingHolderFailures(nodes, power, damage, draws).start(node);
     };
   }
