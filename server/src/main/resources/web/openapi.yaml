@@ -596,6 +596,14 @@ components:
         not_ready: {type: array, items: {type: string}, description: Why not.}
         whole: {type: boolean, description: "It is ready, and also has all the history that it should hold."}
         missing: {type: array, items: {type: string}, description: The history that it still lacks.}
+        history_scrub:
+          description: How far the reading of all history files has come, for `lanes` and for `archives`.
+          type: object
+          additionalProperties:
+            type: object
+            properties:
+              age: {type: [integer, "null"], format: int64, description: "How many microseconds ago the last complete pass began. Any older damage has been found."}
+              unread_before: {type: object, additionalProperties: {type: integer, format: int64}, description: "For each series that the present pass has not finished, the position down to which it has been read."}
         state: {enum: [joining, active, leaving, removed]}
         frontier: {type: [integer, "null"], format: int64, description: "The cluster's, as known here."}
         now: {type: [integer, "null"], format: int64, description: This node's best idea of the true time.}
@@ -630,7 +638,7 @@ components:
         seen_from: {type: string}
         version: {type: integer, description: How many changes to the members there have been.}
         replicas: {type: integer, description: How many voters each lane has.}
-        whole: {type: boolean, description: Whether every node answered and is whole.}
+        whole: {type: boolean, description: "Whether every node answered and is whole, but for joining nodes that do not answer."}
         regions: {type: array, items: {type: string}}
         nodes:
           type: array
@@ -656,6 +664,7 @@ components:
         removed: {type: array, items: {type: string}}
         missing_copies: {type: array, items: {type: string}}
         stalls: {type: array, items: {type: string}, description: Why finals stand still already.}
+        warnings: {type: array, items: {type: string}, description: What to know before a node is restarted.}
         single_points_of_failure:
           type: array
           description: The nodes whose failure alone would stall finals.

@@ -11,6 +11,7 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,10 +31,12 @@ public final class FencedLanes {
   private final FencedLane.Shared shared;
   private final Map<Integer, FencedLane> byNumber = new TreeMap<>();
   private final List<Consumer<Lane>> openListeners = new ArrayList<>();
+  private final Set<Integer> declaredGone = new HashSet<>();
   private final FencedLane home;
   private int layoutVersion = -1;
   private boolean replicaDiskFull;
   private boolean stopping;
+  private ForcingGate gate = ForcingGate.OPEN;
 
   /**
    * Reads the disk.
@@ -58,10 +61,24 @@ public final class FencedLanes {
     LaneDirectory directory = new LaneDirectory(host, polls, available, this);
     shared =
         new FencedLane.Shared(
-            host, store, clock, passedMicros, available, defers, polls, directory);
+            host,
+            store,
+            clock,
+            passedMicros,
+            available,
+            defers,
+            declaredGone::contains,
+            polls,
+            directory,
+            (nodes, withinMicros) -> gate.awaited(nodes, withinMicros));
     home = open(host.self());
     followLayout();
     host.loop().every(Timing.TICK_MICROS, this::tick);
+  }
+
+  /** From now on, this node forces no lane before every member that was not named has passed. */
+  public void forceOnlyAfter(ForcingGate gate) {
+    this.gate = gate;
   }
 
   /** The lanes that need this node: those in which it votes, or ought to. They come and go. */
@@ -170,6 +187,11 @@ public final class FencedLanes {
         .toList();
   }
 
+  /** What keeps this node's own lane from being founded, in words. */
+  public Optional<String> blockerToFounding() {
+    return home.blockerToFounding();
+  }
+
   /** True while too much waits in memory for this node's own disk, even if others have saved it. */
   public boolean diskBackedUp() {
     return store.isBackedUp();
@@ -188,15 +210,21 @@ public final class FencedLanes {
    *     accepted, nothing has changed
    */
   public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
-    List<String> atRisk = atRiskWithout(nodes);
+    return declareGone(nodes, acceptLoss, Set.of());
+  }
+
+  /** The same, after a survey has shown which lanes have a voter that runs and has its copy. */
+  public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss, Set<Integer> held) {
+    List<String> atRisk = atRiskWithout(nodes, held);
     if (atRisk.isEmpty() || acceptLoss) {
+      declaredGone.addAll(nodes);
       byNumber.values().forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss));
     }
     return atRisk;
   }
 
   /** What {@link #declareGone} would return. It declares nothing. */
-  public List<String> atRiskWithout(Set<Integer> nodes) {
+  public List<String> atRiskWithout(Set<Integer> nodes, Set<Integer> held) {
     Layout layout = host.layout();
     for (int lane = 0; lane < layout.cluster().size(); lane++) {
       if (!isAbandoned(lane) && ForcedChange.forcer(layout, lane, nodes) == host.self()) {
@@ -204,7 +232,7 @@ public final class FencedLanes {
       }
     }
     return byNumber.values().stream()
-        .filter(lane -> lane.forcedChange.risksLossWithout(nodes))
+        .filter(lane -> lane.forcedChange.risksLossWithout(nodes, held.contains(lane.id())))
         .map(lane -> layout.cluster().name(lane.id()))
         .toList();
   }

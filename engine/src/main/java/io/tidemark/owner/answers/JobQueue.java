@@ -12,6 +12,9 @@ final class JobQueue {
   final Set<PendingQuery> waiting = new LinkedHashSet<>();
   int running;
 
+  /** Until a job ends, nothing begins: the look-ups that come during one search share the next. */
+  boolean gathering;
+
   /** Of answers that the node's loop has not taken yet. */
   long untakenBytes;
 

@@ -12,6 +12,7 @@ import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.NodeAddresses;
 import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.RetriableSetupException;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.security.Tls;
 import io.tidemark.server.transport.LayoutRequest;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +40,9 @@ import org.slf4j.LoggerFactory;
  * file. A node that joined later finds itself in the layout on its disk or, if that is empty, in
  * one that it gets from a peer.
  *
- * <p>The file also tells a node that its disk is behind: it lists added nodes that the disk does
- * not know. A node whose disk is empty then waits for a peer, so as not to found the cluster anew.
+ * <p>The file also tells a node that its disk is behind: it lists added or removed nodes that the
+ * disk does not know. A node whose disk is empty then waits for a peer, so as not to found the
+ * cluster anew.
  */
 record NodeIdentity(Layout layout, int self, NodeEntry entry) {
   private static final Logger LOG = LoggerFactory.getLogger("Node");
@@ -63,7 +66,13 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
       LOG.info("{}: Asking its peers for its place in the cluster.", name);
       layout = awaitMembership(shared, name, layout, listed);
     } else if (saved.isEmpty() && !unknownTo(layout, file).isEmpty()) {
-      layout = awaitGrownLayout(shared, name, layout);
+      String listing = "the added nodes " + unknownTo(layout, file);
+      int founders = layout.cluster().size();
+      layout =
+          awaitChangedLayout(shared, name, listing, newer -> newer.cluster().size() > founders);
+    } else if (saved.isEmpty() && !file.removed().isEmpty()) {
+      String listing = "the removed nodes " + file.removed();
+      layout = awaitChangedLayout(shared, name, listing, newer -> newer.version() > 0);
     } else if (layout.cluster().size() < file.nodes().size()) {
       // The peers that this layout names may all have left, so those in the file are asked too.
       layout = askPeers(shared, name, layout).orElse(layout);
@@ -104,8 +113,16 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
         | DiskUnavailableException
         | UnusableFolderException
         | MalformedException e) {
-      throw new SetupException("Refusing to start from " + folder + ". " + e.getMessage(), e);
+      throw failedStart(folder, e);
     }
+  }
+
+  /** What a folder holds stays as it is, but a call to the disk may succeed the next time. */
+  static SetupException failedStart(Path folder, Exception cause) {
+    String reason = cause instanceof IOException ? cause.toString() : cause.getMessage();
+    return cause instanceof IOException || cause instanceof DiskUnavailableException
+        ? new RetriableSetupException("Can't start from " + folder + " just now. " + reason, cause)
+        : new SetupException("Refusing to start from " + folder + ". " + reason, cause);
   }
 
   /** The names of the nodes that the file says were added, and that the layout has never had. */
@@ -117,14 +134,16 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
   }
 
   /** Without this wait, founders with empty disks would found their lanes again. */
-  private static Layout awaitGrownLayout(ProcessContext shared, String name, Layout known) {
+  private static Layout awaitChangedLayout(
+      ProcessContext shared, String name, String listing, Predicate<Layout> showsChange) {
+    Layout known = shared.founding();
     LOG.warn(
-        "{}: Its disk is empty, and the cluster file lists the added nodes {}. It waits for a peer that knows them. If they were never added, take them out of the file and restart it.",
+        "{}: Its disk is empty, and the cluster file lists {}. It waits for a peer that knows of that. If it never happened, take them out of the file and restart it.",
         name,
-        unknownTo(known, shared.file()));
+        listing);
     while (true) {
       Layout answer = askPeers(shared, name, known).orElse(known);
-      if (answer.cluster().size() > known.cluster().size()) {
+      if (showsChange.test(answer)) {
         return answer;
       }
       LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
@@ -139,9 +158,10 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
       if (answer.isPresent() && answer.get().cluster().numberOf(name) >= 0) {
         return answer.get();
       } else if (!listed && (answer.isEmpty() || System.nanoTime() > deadline)) {
-        throw new SetupException(
+        String message =
             "There is no node named '%s' in the cluster file, and %s. A new node is first added with `tidemark members add`."
-                .formatted(name, answer.isEmpty() ? "no peer answers" : "the cluster has none"));
+                .formatted(name, answer.isEmpty() ? "no peer answers" : "the cluster has none");
+        throw answer.isEmpty() ? new RetriableSetupException(message) : new SetupException(message);
       }
       LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
     }

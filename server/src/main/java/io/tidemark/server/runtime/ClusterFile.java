@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -68,14 +69,31 @@ public record ClusterFile(
     } catch (NoSuchFileException e) {
       throw new SetupException(
           "There is no cluster file " + path + ". `tidemark up` and `tidemark init` make one.");
-    } catch (IOException | IllegalArgumentException e) {
+    } catch (CharacterCodingException | IllegalArgumentException e) {
       throw new SetupException("Can't use " + path + ". " + e.getMessage(), e);
+    } catch (IOException e) {
+      throw new RetriableSetupException("Can't use " + path + ". " + e.getMessage(), e);
     }
   }
 
+  /** Fails by {@link SetupException}, and writes nothing, if no node could start from it. */
   public void write(Path path) throws IOException {
-    AtomicFile.write(
-        path, ClusterFileWriter.format(this, requireNonNull(path.toAbsolutePath().getParent())));
+    AtomicFile.write(path, loadableText(path));
+  }
+
+  /** What {@link #write} would write. It fails as that does. */
+  public String loadableText(Path path) {
+    Path folder = requireNonNull(path.toAbsolutePath().getParent());
+    String text = ClusterFileWriter.format(this, folder);
+    try {
+      ClusterFileReader.parse(text, folder);
+    } catch (IllegalArgumentException e) {
+      throw new SetupException(
+          "No node could start from %s after this, so it is not written. %s"
+              .formatted(path, e.getMessage()),
+          e);
+    }
+    return text;
   }
 
   /**

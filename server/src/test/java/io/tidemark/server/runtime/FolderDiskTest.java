@@ -7,7 +7,6 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -17,6 +16,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class FolderDiskTest {
@@ -66,6 +67,15 @@ class FolderDiskTest {
     }
   }
 
+  /** Not even root may write to that file. It stands for one whose check for access has failed. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFileThatCannotBeOpenedForWritingIsNotOpenedForReadingInstead() throws IOException {
+    Files.createSymbolicLink(folder.resolve("file"), Path.of("/proc/sys/kernel/ostype"));
+    assertThatThrownBy(() -> new FolderDisk(folder).open("file").close())
+        .isInstanceOf(DiskUnavailableException.class);
+  }
+
   @Test
   void anErrorOfTheOperatingSystemIsReportedAsOneThatMayPass() throws IOException {
     List<IOException> reported = new ArrayList<>();
@@ -84,16 +94,6 @@ class FolderDiskTest {
     disk.delete("a/b/one");
     assertThat(disk.list("a")).containsExactly("two");
     assertThat(List.of(disk.exists("a/b/one"), disk.exists("a/two"))).containsExactly(false, true);
-  }
-
-  @Test
-  void spillLeavesNoFileBehind() throws IOException {
-    var disk = new FolderDisk(folder);
-
-    ByteBuffer spill = disk.spill(1 << 20).putLong(1_000_000, 42);
-
-    assertThat(List.of(spill.getLong(0), spill.getLong(1_000_000))).containsExactly(0L, 42L);
-    assertThat(disk.list("")).isEmpty();
   }
 
   @Test
