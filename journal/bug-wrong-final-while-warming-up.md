@@ -13,7 +13,7 @@ archive, however far the frontier has come. If the archive lacks it, the reader 
 A preview has no archive, so it no longer takes notice when its feed leaves events out. Before, it then looked for its windows in the archive, and failed.
 
 **Tests.** `WarmUpAnswersTest`, and `PreviewAnswersTest.aPreviewWhoseFeedLeavesEventsOutGoesOnWithoutAnArchive`.
-The simulation now questions owners that are catching up, and the bug is kept as the plant `warm-up-totals-called-final`. With the old test put back, 13 of the first 30 seeds that have the sequence
+The simulation now questions owners that are catching up, and the bug is kept as the plant `warm-up-totals-called-final`. With the old test put back, 11 of the first 30 seeds that have the sequence
 `OWNERS_START_OVER` found it. With damage at random places and times instead, none of 60 did.
 
 **Cost.** Nothing.
