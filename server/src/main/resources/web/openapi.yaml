@@ -163,8 +163,8 @@ paths:
       x-right: read
       summary: The copy that counts and, for an authorization, its own pairs.
       description: >-
-        The call names a saved copy: one within a horizon of `sent`, or without `sent` the newest in
-        the last two horizons. If that is a repeat, the answer is the copy that counts in its place,
+        The call names a saved copy: one within a horizon of `sent`, or without `sent` the newest that
+        the owner has of the last two horizons. If that is a repeat, the answer is the copy that counts in its place,
         however old. 404 means that no such copy had been saved when the call began, and its
         `looked_from` says how far back the search went. 503 if no owner can know, and 410 if `keep`
         has removed the time around `sent`, or the copy that counts.

@@ -100,7 +100,10 @@ public final class GetCommand implements Callable<Integer> {
       }
       options
           .err()
-          .println(refused.getMessage().replace("?sent=", "--sent ").replace("?wait=", "--wait "));
+          .println(
+              String.valueOf(refused.getMessage())
+                  .replace("?sent=", "--sent ")
+                  .replace("?wait=", "--wait "));
       return false;
     }
   }
