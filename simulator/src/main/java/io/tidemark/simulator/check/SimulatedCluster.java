@@ -31,6 +31,7 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -497,9 +498,10 @@ public final class SimulatedCluster {
       world.machine(node).disk().wipe();
       return;
     }
-    if (!starting
+    // A folder was emptied under a running process, which may first miss any of its files.
+    if (nodes.containsKey(node)
         && !world.machine(node).disk().paths().contains("lanes/cluster")
-        && reason.contains("lanes/cluster was deleted")) {
+        && (reason.contains("lanes/cluster was deleted") || cause instanceof NoSuchFileException)) {
       return;
     }
     for (Throwable link = cause; link != null; link = link.getCause()) {
