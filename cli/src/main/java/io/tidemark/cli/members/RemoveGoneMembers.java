@@ -22,6 +22,9 @@ public final class RemoveGoneMembers {
   private final boolean acceptLoss;
   private final RetryLoop waiting;
 
+  /** The named nodes that have answered any survey. A removal can't be undone, so they stay. */
+  private final Set<String> back = new TreeSet<>();
+
   /** The first frontier that was seen once nothing else was awaited, or 0. */
   private long resumedAtMicros;
 
@@ -35,7 +38,7 @@ public final class RemoveGoneMembers {
 
   /** Says what would be done. Fails by {@link SetupException} if it would be refused. */
   public ObjectNode dryRun() {
-    MembersResponse members = client.list();
+    MembersResponse members = list();
     EventsAtRisk risk = requireAllowed(members);
     if (!risk.isEmpty()) {
       waiting.say("These saved events may be lost:" + risk.describe());
@@ -48,13 +51,13 @@ public final class RemoveGoneMembers {
 
   /** Returns once finals flow, and the nodes that can be removed have been. */
   public ObjectNode declare() {
-    EventsAtRisk lost = requireAllowed(client.list());
+    EventsAtRisk lost = requireAllowed(list());
     if (!lost.isEmpty()) {
       waiting.say("Going on without these saved events, which may be lost:" + lost.describe());
     }
     waiting.until(
         () -> {
-          MembersResponse members = client.list();
+          MembersResponse members = list();
           EventsAtRisk risk = tellAll(members, acceptLoss);
           lost.addAll(risk);
           return awaited(members, risk);
@@ -65,13 +68,19 @@ public final class RemoveGoneMembers {
           "The cluster may have lost saved events. Run `tidemark audit`, and look at these times:"
               + lost.describe());
     }
-    List<String> removable = removable(client.list());
+    List<String> removable = removable(list());
     // The loss that was accepted is over. A further one needs the operator's word again.
     ObjectNode moved =
         removable.isEmpty()
             ? body(List.of())
-            : removal(removable).remove(() -> tellAll(client.list(), false));
+            : removal(removable).remove(() -> tellAll(list(), false));
     return outcome(moved, removable, lost).put("dry_run", false);
+  }
+
+  private MembersResponse list() {
+    MembersResponse members = client.list();
+    names.stream().filter(members::answered).forEach(back::add);
+    return members;
   }
 
   /**
@@ -149,10 +158,13 @@ public final class RemoveGoneMembers {
 
   /** The named nodes that can be removed. It says why each of the others stays a member. */
   private List<String> removable(MembersResponse members) {
-    names.stream()
-        .filter(members::answered)
-        .forEach(name -> waiting.say(name + " runs again, and stays a member."));
-    List<String> silent = silent(members);
+    for (String name : names.stream().filter(back::contains).toList()) {
+      waiting.say(
+          members.answered(name)
+              ? name + " runs again, and stays a member."
+              : name + " answered earlier, and stays a member. If it is lost, run this again.");
+    }
+    List<String> silent = names.stream().filter(name -> !back.contains(name)).toList();
     Optional<String> objection = silent.isEmpty() ? Optional.empty() : removal(silent).objection();
     if (objection.isEmpty()) {
       return silent;

@@ -1,0 +1,64 @@
+package io.tidemark.cli.members;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** The command, against a server that plays the cluster. */
+class RemoveGoneMembersTest {
+  private final AtomicInteger looksAtTheFrontier = new AtomicInteger();
+  private final AtomicInteger removals = new AtomicInteger();
+
+  @Test
+  void aNodeThatCameBackEmptyIsNotRemovedForMissingTheLastSurvey() throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    String url = "http://127.0.0.1:" + server.getAddress().getPort();
+    server.createContext(
+        "/",
+        call -> {
+          call.getRequestBody().readAllBytes();
+          byte[] body = answer(call.getRequestURI().getPath(), url).getBytes(UTF_8);
+          call.sendResponseHeaders(200, body.length);
+          call.getResponseBody().write(body);
+          call.close();
+        });
+    server.start();
+    try {
+      var client = new MembersClient(List.of(url), null, null);
+      var progress = new PrintWriter(new StringWriter());
+
+      var outcome = new RemoveGoneMembers(client, List.of("c"), false, progress).declare();
+
+      assertThat(removals).hasValue(0);
+      assertThat(MembersResponse.texts(outcome.get("stay_members"))).containsExactly("c");
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  /** Node c answers until the command has seen the frontier move. */
+  private String answer(String path, String url) {
+    String row = "{\"name\": \"%s\", \"http\": \"%s\", \"state\": \"active\", \"answered\": %b}";
+    return switch (path) {
+      case "/v1/status" -> "{\"frontier\": %d}".formatted(looksAtTheFrontier.incrementAndGet());
+      case "/v1/members/gone" -> "{\"unheard\": [], \"at_risk\": []}";
+      case "/v1/members/remove" -> "{\"calls\": %d}".formatted(removals.incrementAndGet());
+      default ->
+          "{\"version\": 0, \"replicas\": 3, \"stalls\": [], \"removed\": [%s], \"nodes\": [%s, %s, %s]}"
+              .formatted(
+                  removals.get() > 0 ? "\"c\"" : "",
+                  row.formatted("a", url, true),
+                  row.formatted("b", url, true),
+                  row.formatted("c", url, looksAtTheFrontier.get() < 2));
+    };
+  }
+}
