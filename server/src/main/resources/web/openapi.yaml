@@ -69,7 +69,10 @@ paths:
       summary: A result for each key that touches the window. 503 rather than a part of them.
       description: >-
         If every line's totals are final, no key is missing. No lines at all mean that the window
-        was idle, or that it is not yet due to be final.
+        was idle, or that it is not yet due to be final. The headers `Tidemark-Totals-Status` and
+        `Tidemark-Pairs-Status` tell which: each is `final` if that holds for the whole listing, and
+        else `provisional`. The body comes in chunks, or over HTTP/1.0 with a `Content-Length`, so
+        one that breaks off shows it.
       parameters:
         - $ref: "#/components/parameters/window"
         - $ref: "#/components/parameters/wait"
@@ -593,6 +596,14 @@ components:
         not_ready: {type: array, items: {type: string}, description: Why not.}
         whole: {type: boolean, description: "It is ready, and also has all the history that it should hold."}
         missing: {type: array, items: {type: string}, description: The history that it still lacks.}
+        history_scrub:
+          description: How far the reading of all history files has come, for `lanes` and for `archives`.
+          type: object
+          additionalProperties:
+            type: object
+            properties:
+              age: {type: [integer, "null"], format: int64, description: "How many microseconds ago the last complete pass began. Any older damage has been found."}
+              unread_before: {type: object, additionalProperties: {type: integer, format: int64}, description: "For each series that the present pass has not finished, the position down to which it has been read."}
         state: {enum: [joining, active, leaving, removed]}
         frontier: {type: [integer, "null"], format: int64, description: "The cluster's, as known here."}
         now: {type: [integer, "null"], format: int64, description: This node's best idea of the true time.}

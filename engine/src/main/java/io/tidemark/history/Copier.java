@@ -9,7 +9,6 @@ import io.tidemark.history.Sources.Offer;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
-import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
@@ -47,9 +46,18 @@ final class Copier {
   private record Resting(long untilMicros) implements State {}
 
   /** A piece of which some has come, last from that node, in an excerpt with that revision. */
-  private record Draft(HistoryWriter file, Span piece, int node, long revision) {
+  private record Draft(HistoryWriter file, Span piece, int node, long revision, PartialBlock next) {
     Range rest() {
       return new Range(file.span().end().position(), piece.end().position());
+    }
+
+    /** Until a new source's first block is complete, the file has the old one's attachments. */
+    Resume resume() {
+      int attachments =
+          next.parts().isEmpty()
+              ? file.waitingAttachments()
+              : next.parts().get(0).header().attachmentsBefore();
+      return new Resume(revision, attachments, next.bytes());
     }
   }
 
@@ -71,6 +79,10 @@ final class Copier {
   private final Sources sources;
   private final Runnable onWritten;
   private final Throttle recentThrottle;
+
+  /** A last copy must not wait until what came at the slower rate is paid for. */
+  private final Throttle lastCopyThrottle;
+
   private State state = new Idle();
   private Optional<Draft> draft = Optional.empty();
 
@@ -92,12 +104,13 @@ final class Copier {
     this.onWritten = onWritten;
     host = context.host();
     recentThrottle = new Throttle(host.loop(), recentBytesPerSecond(), () -> {});
+    lastCopyThrottle =
+        new Throttle(host.loop(), Urgency.LAST_COPY.speed * recentBytesPerSecond(), () -> {});
   }
 
   /** Takes the next step, if one is due. It may be called at any time. */
   void advance() {
-    if (state instanceof Fetching fetching
-        && context.nowMicros() - fetching.sentAtMicros() > fetching.limitMicros()) {
+    if (state instanceof Fetching fetching && isOverdue(fetching)) {
       lastAnswerMicros = fetching.limitMicros();
       sources.forget(fetching.source().node());
       state = new Idle();
@@ -107,6 +120,13 @@ final class Copier {
     if (state instanceof Idle || state instanceof Throttled) {
       plan().map(plan -> throttleFor(plan.urgency())).ifPresent(this::waitFor);
     }
+  }
+
+  /** After a slow answer, a source that seems silent may only be busy with the next. */
+  private boolean isOverdue(Fetching fetching) {
+    return context.nowMicros() - fetching.sentAtMicros() > fetching.limitMicros()
+        || (lastAnswerMicros < context.paced(Context.ANSWER_MICROS)
+            && sources.isFromSilentNode(fetching.source()));
   }
 
   /** A more urgent request does not wait behind the throttle of a less urgent one. */
@@ -145,8 +165,7 @@ final class Copier {
     if (!want.isRecent()) {
       return Urgency.OLD;
     }
-    long roundMicros = context.paced(Timing.RETRY_MICROS + Context.ANSWER_MICROS);
-    return sources.isOnlyOfferSince(offer, context.nowMicros() - roundMicros)
+    return sources.isOnlyOfferSince(offer, context.nowMicros() - sources.roundMicros())
         ? Urgency.LAST_COPY
         : Urgency.RECENT;
   }
@@ -156,8 +175,7 @@ final class Copier {
       dropDraft();
     }
     Offer source = plan.source();
-    Optional<Resume> resume =
-        draft.map(one -> new Resume(one.revision(), one.file().waitingAttachments()));
+    Optional<Resume> resume = draft.map(Draft::resume);
     long fromMicros = policy.fetchedFromMicros(plan.urgency());
     Fetch request =
         new Fetch(host.random().nextLong(), source.range(), fromMicros, plan.urgency(), resume);
@@ -184,7 +202,7 @@ final class Copier {
     }
     lastAnswerMicros = context.nowMicros() - fetching.sentAtMicros();
     Urgency urgency = fetching.request().urgency();
-    throttleFor(urgency).charge(excerpt.storedBytes() / urgency.speed, fetching.sentAtMicros());
+    throttleFor(urgency).charge(excerpt.storedBytes(), fetching.sentAtMicros());
     Optional<Draft> resumed = draft;
     int epoch = rules.epoch(catalog.id().number());
     draft = Optional.empty();
@@ -212,8 +230,16 @@ final class Copier {
           return new Outcome(Verdict.REFUSED, open);
         }
         HistoryWriter file = open.map(Draft::file).orElseGet(() -> catalog.draft(span.start()));
-        open = Optional.of(new Draft(file, span, source.node(), excerpt.revision()));
-        file.copy(piece.blocks());
+        PartialBlock next = open.map(Draft::next).orElse(PartialBlock.NONE);
+        open =
+            Optional.of(
+                new Draft(file, span, source.node(), excerpt.revision(), PartialBlock.NONE));
+        if (!piece.blocks().isEmpty()) {
+          file.copy(piece.blocks());
+        }
+        if (!open.get().rest().isEmpty() && excerpt.part().isPresent()) {
+          open = Optional.of(withPart(open.get(), next.with(excerpt.part().get())));
+        }
         if (!open.get().rest().isEmpty()) {
           return new Outcome(Verdict.TAKEN, open);
         }
@@ -233,6 +259,22 @@ final class Copier {
       catalog.discard(open.get().file());
     }
     return new Outcome(verdict, Optional.empty());
+  }
+
+  /** Writes the block if that was its last part. A source cuts only what it sends whole. */
+  private static Draft withPart(Draft draft, PartialBlock next) throws IOException {
+    Optional<StoredBlock> block = next.complete();
+    if (block.isEmpty()) {
+      return new Draft(draft.file(), draft.piece(), draft.node(), draft.revision(), next);
+    }
+    BlockHeader header = block.get().header();
+    if (!header.isAttachment() && !header.span().range().overlaps(draft.rest())) {
+      throw new MalformedException("A block lies outside its piece.");
+    }
+    draft
+        .file()
+        .copy(List.of(header.isAttachment() ? block.get() : block.get().within(draft.rest())));
+    return draft;
   }
 
   private void afterWrite(Outcome outcome, Offer source, Excerpt excerpt) {
@@ -262,7 +304,11 @@ final class Copier {
   }
 
   private Throttle throttleFor(Urgency urgency) {
-    return urgency == Urgency.OLD ? context.throttle() : recentThrottle;
+    return switch (urgency) {
+      case OLD -> context.throttle();
+      case RECENT -> recentThrottle;
+      case LAST_COPY -> lastCopyThrottle;
+    };
   }
 
   private long recentBytesPerSecond() {

@@ -183,8 +183,7 @@ final class SeriesPolicy {
   Optional<Boundary> removal(Sources sources, List<LaneStart> ownLanes) {
     Coverage coverage = catalog.coverage();
     List<Inventory> inventories = sources.inventories();
-    Ranges elsewhere =
-        inventories.stream().map(Inventory::present).reduce(Ranges.NONE, Ranges::with);
+    Ranges elsewhere = sources.possible().with(catalog.doubtful());
     for (Span gap : coverage.gapSpans()) {
       if (!elsewhere.within(gap.range()).isEmpty()) {
         continue;
@@ -231,7 +230,7 @@ final class SeriesPolicy {
   }
 
   /** Any of these may have history, however long it has been silent. */
-  private IntStream membersWithDisks() {
+  IntStream membersWithDisks() {
     return IntStream.of(context.host().layout().members())
         .filter(context.conditions().isGone().negate());
   }
@@ -247,7 +246,7 @@ final class SeriesPolicy {
     if (!hasFilesToRelease()) {
       return Optional.empty();
     }
-    Ranges own = catalog.coverage().present();
+    Ranges own = catalog.inFiles();
     boolean isSafe =
         IntStream.of(rules.properNodes(number))
             .allMatch(node -> sources.latest(node).filter(has -> covers(has, own)).isPresent());
@@ -261,6 +260,7 @@ final class SeriesPolicy {
   private boolean covers(Inventory other, Ranges own) {
     return other.layoutVersion() == context.host().layout().version()
         && other.epoch() == rules.epoch(number)
+        && own.within(other.doubtful()).end() <= other.removedBefore()
         && own.without(other.present()).end() <= other.removedBefore();
   }
 

@@ -80,13 +80,15 @@ final class Shard {
       PartitionState state,
       Deduplicator deduplicator,
       PendingQueries queries,
+      MemoryEvictor evictor,
       Optional<Storage> storage)
       implements Stage {}
 
   /** The parts that make windows final, and keep them on disk. */
-  private record Storage(WindowFinalizer finalizer, MemoryEvictor evictor, SegmentSink sink) {}
+  private record Storage(WindowFinalizer finalizer, SegmentSink sink) {}
 
   private static final int SHORT_RUN_BYTES = 2048;
+  private static final long MIN_CHECK_BYTES = 1 << 20;
 
   private final ShardContext context;
   private final ShardHandle handle;
@@ -125,7 +127,7 @@ final class Shard {
   /** Computes only the windows of a gap in the archive, within a memory budget of its own. */
   void openForGap(Range gap, long budgetBytes) {
     if (stage == Idle.OPENING) {
-      PartitionState empty = context.newState();
+      PartitionState empty = context.newState(budgetBytes);
       empty.warmUpFor(gap.from());
       memoryBudgetBytes = () -> budgetBytes;
       Recovered nothing = new Recovered(empty, newAuthor(), Micros.BEGINNING);
@@ -133,9 +135,11 @@ final class Shard {
     }
   }
 
-  void openPreview(long fromMicros) {
+  /** It spills what it holds beyond a memory budget of its own. */
+  void openPreview(long fromMicros, long budgetBytes) {
     if (stage == Idle.OPENING) {
-      open(context.newState(), Optional.empty(), fromMicros, new Counters());
+      memoryBudgetBytes = () -> budgetBytes;
+      open(context.newState(budgetBytes), Optional.empty(), fromMicros, new Counters());
     }
   }
 
@@ -157,45 +161,63 @@ final class Shard {
         new WindowFinalizer(
             state,
             jobs,
-            context.loop,
+            context,
             writer,
             from.syncedBeforeMicros(),
             sink.untilMicros(),
             this::advance);
-    MemoryEvictor evictor = new MemoryEvictor(state, jobs, context.loop, spill);
-    open(state, Optional.of(new Storage(finalizer, evictor, sink)), state.frontier(), counters);
+    open(state, Optional.of(new Storage(finalizer, sink)), state.frontier(), counters);
   }
 
   private void open(
       PartitionState state, Optional<Storage> storage, long fromMicros, Counters counters) {
     fedBeforeMicros = fromMicros;
+    state.ids.onDamage(this::idsDamaged);
     Deduplicator deduplicator =
         new Deduplicator(
             state,
             (reading, done) -> jobs.read(ShardJobs.Line.CONFIRM, reading, done),
             counters,
-            this::advance);
+            () -> {
+              advance();
+              handle.resume();
+            });
     PendingQueries queries = new PendingQueries(context, state, jobs, incarnation, this::damaged);
-    stage = new Open(state, deduplicator, queries, storage);
+    MemoryEvictor evictor = new MemoryEvictor(state, jobs, context.loop, spill, this::reportSoon);
+    stage = new Open(state, deduplicator, queries, evictor, storage);
     report();
     handle.opened(fromMicros);
   }
 
-  /** Takes events, after which all before {@code frontier} have come, or in a preview are old. */
-  void deliver(List<Run> runs, long frontier, ShardMemoryUsage nodeUsage, boolean current) {
-    if (stage instanceof Open open) {
-      take(runs, open.deduplicator());
-      this.nodeUsage = nodeUsage;
-      this.current = current;
-      fedBeforeMicros = Math.max(fedBeforeMicros, frontier);
-      advance();
+  /**
+   * Takes events, after which all before {@code frontier} have come, or in a preview are old.
+   * Returns the runs that must wait, together with the frontier, until some checks have been read.
+   */
+  List<Run> deliver(List<Run> runs, long frontier, ShardMemoryUsage nodeUsage, boolean current) {
+    if (!(stage instanceof Open open)) {
+      return List.of();
     }
+    int taken = take(runs, open.deduplicator());
+    this.nodeUsage = nodeUsage;
+    this.current = current;
+    if (taken == runs.size()) {
+      fedBeforeMicros = Math.max(fedBeforeMicros, frontier);
+    }
+    advance();
+    return stage instanceof Open ? List.copyOf(runs.subList(taken, runs.size())) : List.of();
   }
 
-  /** Joins short runs first, so that the cache misses of many events can overlap. */
-  private void take(List<Run> runs, Deduplicator deduplicator) {
+  /**
+   * Joins short runs first, so that the cache misses of many events can overlap. Returns how many
+   * it took: a check that waits for the disk is many times the size of its event.
+   */
+  private int take(List<Run> runs, Deduplicator deduplicator) {
+    long mostCheckBytes =
+        Math.max(MIN_CHECK_BYTES, context.shareOf(memoryBudgetBytes.getAsLong() / 4));
     long bytes = 0;
-    for (Run run : runs) {
+    int taken = 0;
+    while (taken < runs.size() && deduplicator.pendingCheckBytes() <= mostCheckBytes) {
+      Run run = runs.get(taken++);
       bytes += run.length();
       if (run.length() > SHORT_RUN_BYTES) {
         deduplicator.take(run.bytes(), run.offset(), run.length(), fedBeforeMicros);
@@ -209,6 +231,7 @@ final class Shard {
       context.host.counters().add(Counter.EVENT_BYTES_COMPUTED, bytes);
       handle.took(bytes);
     }
+    return taken;
   }
 
   private void takeShortRuns(Deduplicator deduplicator) {
@@ -232,6 +255,10 @@ final class Shard {
     if (current && state.totalsFinalBeforeMicros() > totalsFinalBefore) {
       context.host.reached(Milestone.COMPUTED, state.totalsFinalBeforeMicros());
     }
+    reportSoon();
+  }
+
+  private void reportSoon() {
     if (!reportDue) {
       reportDue = true;
       context.loop.schedule(Timing.HEARTBEAT_MICROS, this::report);
@@ -244,16 +271,20 @@ final class Shard {
       return;
     }
     PartitionState state = open.state();
-    open.storage()
-        .ifPresent(storage -> storage.evictor().evict(nodeUsage, memoryBudgetBytes.getAsLong()));
+    long budget = memoryBudgetBytes.getAsLong();
+    open.evictor().evict(nodeUsage, budget, context.shareOf(budget));
+    if (open.storage().isEmpty() && open.deduplicator().settledBeforeMicros() == Micros.NEVER) {
+      open.evictor().deleteSpillFiles();
+    }
     Optional<WindowFinalizer> finalizer = open.storage().map(Storage::finalizer);
     ShardMemoryUsage usage = MemoryEvictor.usageOf(state);
     boolean behind =
         finalizer.filter(WindowFinalizer::isBusy).isPresent()
-            && state.totalsFinalBeforeMicros() - state.storedBeforeMicros()
+            && context.settings.windowOf(state.settledBeforeMicros()) - state.storedBeforeMicros()
                 > 2 * context.settings.windowMicros();
     long owed =
         open.deduplicator().pendingCheckBytes()
+            + open.evictor().owedBytes(nodeUsage, budget)
             + (behind && nodeUsage.unfinishedBytes() > memoryBudgetBytes.getAsLong() / 4
                 ? usage.unfinishedBytes()
                 : 0);
@@ -320,13 +351,26 @@ final class Shard {
     }
   }
 
+  /** A repeat may have been taken for new, so nothing more may come of this shard. */
+  private void idsDamaged(DamagedException damage) {
+    if (stage instanceof Open) {
+      close();
+      handle.damaged(damage);
+    }
+  }
+
   void close() {
+    if (stage == Idle.CLOSED) {
+      return;
+    }
     jobs.close();
+    jobs.write(spill.ids()::delete);
     jobs.write(() -> spill.deleteBefore(Micros.NEVER));
     if (stage instanceof Open open) {
       open.storage().ifPresent(storage -> jobs.write(storage.sink()::abandon));
       open.queries().close();
     }
     stage = Idle.CLOSED;
+    handle.resume();
   }
 }

@@ -20,10 +20,20 @@ class EventLinesTest {
 
   @Test
   void aRowThatWasCutOffIsMalformed() throws IOException {
-    read(new StringReader(HEADER + "a1,m,authorization,1200,5,\n\na2,m,authorization,12"));
+    read(new StringReader(HEADER + "a1,m,authorization,1200,5,\n\na2,m,authorization,12\n"));
 
     assertThat(lines).hasSize(2).startsWith("2: a1");
     assertThat(lines.get(1)).startsWith("4: The row has only 4 cells");
+  }
+
+  @Test
+  void aLastRowWithoutALineEndMayHaveBeenCutInItsLastCell() throws IOException {
+    read(
+        new StringReader(
+            "id,key,kind,sent,amount\r\na1,m,authorization,5,1200\r\na2,m,authorization,5,12"));
+
+    assertThat(lines).hasSize(2).startsWith("2: a1");
+    assertThat(lines.get(1)).startsWith("3: The row has no line end");
   }
 
   @Test

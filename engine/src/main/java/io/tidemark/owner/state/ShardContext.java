@@ -23,19 +23,29 @@ public final class ShardContext {
   public final Catalog catalog;
   public final Loop loop;
 
+  final WorkMemory workMemory;
+
+  private final int sharers;
   private final Map<ShardJobs.Line, Worker> workers = new EnumMap<>(ShardJobs.Line.class);
 
-  public ShardContext(Host host, Catalog catalog, Loop loop) {
+  public ShardContext(Host host, Catalog catalog, Loop loop, WorkMemory workMemory) {
+    this.workMemory = workMemory;
     this.host = host;
     this.settings = host.layout().settings();
     this.partition = catalog.id().number();
     this.catalog = catalog;
     this.loop = loop;
+    this.sharers = Math.max(1, host.layout().partitionsOf(host.self()).length);
     for (ShardJobs.Line line : ShardJobs.Line.values()) {
       workers.put(
           line,
           host.worker("owner-" + line.name().toLowerCase(Locale.ROOT) + "-" + partition, loop));
     }
+  }
+
+  /** One partition's even share of a budget for all of this node's. */
+  public long shareOf(long budgetBytes) {
+    return budgetBytes / sharers;
   }
 
   Worker worker(ShardJobs.Line line) {
@@ -47,6 +57,13 @@ public final class ShardContext {
   }
 
   public PartitionState newState() {
-    return new PartitionState(settings, partition, host.tableHash());
+    return newState(host.memoryBudget());
+  }
+
+  /** For a shard that shares this budget with those of the node's other partitions. */
+  public PartitionState newState(long budgetBytes) {
+    PartitionState state = new PartitionState(settings, partition, host.tableHash());
+    state.limitTotals(shareOf(budgetBytes / 2));
+    return state;
   }
 }
