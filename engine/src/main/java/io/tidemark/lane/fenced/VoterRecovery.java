@@ -152,13 +152,20 @@ final class VoterRecovery {
     LogPosition floor =
         replica
             .log
-            .endBeforeDamage()
+            .endBeforeDamage(holders::isGone)
             .map(end -> new LogPosition(end.term(), end.number()))
             .filter(end -> !isGivenUp(end))
             .map(setAside::max)
             .orElse(setAside);
     for (LanePeer peer : witnesses) {
       floor = holders.isGone(peer.node) || hasDropped(peer) ? floor : floor.max(peer.firstEnd());
+      // That peer may have set aside the only other copy of what this disk has lost.
+      if (replica.state().blank()
+          && !peer.current().is(HolderReport.BLANK)
+          && !holders.isGone(peer.node)
+          && !hasDropped(peer)) {
+        floor = floor.max(peer.current().floor());
+      }
     }
     return floor;
   }

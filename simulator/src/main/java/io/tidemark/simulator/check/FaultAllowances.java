@@ -7,7 +7,9 @@ import io.tidemark.time.Micros;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** What the faults have done that a promise's own wording makes allowance for. */
 public final class FaultAllowances {
@@ -21,8 +23,11 @@ public final class FaultAllowances {
   private final Map<Integer, Object> damage = new HashMap<>();
   private final Map<Integer, SimulatedDisk> destroyedDisks = new HashMap<>();
   private final BitSet notYetWhole = new BitSet();
+  private final BitSet everDamaged = new BitSet();
   private final BitSet corrupted = new BitSet();
   private final BitSet failedSyncs = new BitSet();
+  private final Map<Integer, Integer> timesDamaged = new HashMap<>();
+  private final Map<Integer, Integer> harmedFiles = new HashMap<>();
   private final Map<Integer, Long> liedUntil = new HashMap<>();
   private final Map<Integer, Long> falsifiedDigests = new HashMap<>();
   private boolean lossAccepted;
@@ -46,12 +51,41 @@ public final class FaultAllowances {
 
   /** Whether the node's disk has lost synced data, and has not yet got all of it back. */
   public boolean isDamaged(int node) {
-    return damage.containsKey(node);
+    return damage.containsKey(node) || harmedFiles.getOrDefault(node, 0) > 0;
+  }
+
+  /** One history file was harmed. Returns what to run once that is repaired, restart or not. */
+  public Runnable harmedHistory(int node) {
+    corrupted(node);
+    harmedFiles.merge(node, 1, Integer::sum);
+    return () -> harmedFiles.merge(node, -1, Integer::sum);
+  }
+
+  /** How often {@link #damaged} has been called for the node. */
+  public int timesDamaged(int node) {
+    return timesDamaged.getOrDefault(node, 0);
+  }
+
+  /** Whether a shorter {@code keep} or an operator may have let nodes do without some history. */
+  public boolean mayHaveGivenUpHistory() {
+    return lossAccepted || !shortKeeps.isEmpty();
   }
 
   public void damaged(int node) {
+    timesDamaged.merge(node, 1, Integer::sum);
     damage.put(node, new Object());
     notYetWhole.set(node);
+    everDamaged.set(node);
+  }
+
+  /** Tells whether the node's latest damage is still the one that it has now. */
+  public BooleanSupplier hasNoNewDamage(int node) {
+    Object soFar = damage.get(node);
+    return () -> Objects.equals(damage.get(node), soFar);
+  }
+
+  boolean wasDamaged(int node) {
+    return everDamaged.get(node);
   }
 
   /**
