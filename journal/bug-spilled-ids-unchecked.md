@@ -9,6 +9,7 @@ The simulated disk gave plain heap for it, so no seed could damage it.
 **Fix.** `Disk.spill` is gone, and nothing is mapped. A job merges a table with its earlier spilled ids, and writes them sorted into one ordinary file for each partition (`IdSpill`, `ScratchFile`).
 The heap keeps each block's checksum, and a Bloom filter (`SpilledIds`). A look-up that meets damage or a lasting error closes its shard at once, and the partition starts again.
 A write that fails leaves the ids on the heap. The simulator now spills ids under its small budgets, so its read errors and full disks reach them, and `CORRUPT_DISK` damages each such file.
+That found a flaw in the first version, in 6 of 1,600 seeds: it reported a failed read as damage to stored finals.
 
 **Test.** `SpilledIdsTest` and `IdTableTest`. The plant `spilled-ids-unchecked` takes the checksum out, and resends then count twice.
 On real processes, 28 million events in 134 partitions needed at most 832 mappings, and a node on a full btrfs went on.

@@ -311,7 +311,9 @@ final class PartitionGroup extends ShardGroup {
   @Override
   void damaged(int partition, DamagedException damage) {
     LOG.error("{} The partition starts again.", damage.getMessage());
-    host.counters().add(Counter.ARCHIVE_REBUILDS, 1);
+    if (!damage.mayPass()) {
+      host.counters().add(Counter.ARCHIVE_REBUILDS, 1);
+    }
     restart();
   }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
+import io.tidemark.host.Counter;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Totals;
@@ -59,6 +60,9 @@ class SpilledIdsTest {
     disk.failReads(0);
     fixture.world.runFor(Micros.SECOND);
     assertEachCountsOnce();
+    assertThat(fixture.machine.host().counters().get(Counter.ARCHIVE_REBUILDS))
+        .as("an error is not damage")
+        .isZero();
   }
 
   @Test

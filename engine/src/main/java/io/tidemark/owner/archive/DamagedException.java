@@ -8,11 +8,22 @@ public final class DamagedException extends IOException {
 
   private final long window;
   private final long untilMicros;
+  private final boolean mayPass;
 
   DamagedException(long window, long untilMicros, String message) {
+    this(window, untilMicros, message, false);
+  }
+
+  DamagedException(long window, long untilMicros, String message, boolean mayPass) {
     super(message);
+    this.mayPass = mayPass;
     this.untilMicros = untilMicros;
     this.window = window;
+  }
+
+  /** Whether nothing was found wrong, and only a read of spilled ids failed that could not wait. */
+  public boolean mayPass() {
+    return mayPass;
   }
 
   /** The window that was asked for. */

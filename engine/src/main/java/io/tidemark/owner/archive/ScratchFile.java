@@ -18,9 +18,7 @@ public final class ScratchFile {
 
   /** Bytes that stay as they are until they are freed. */
   public record Piece(Disk.File file, String path, long offset, int lengthBytes) {
-    /**
-     * Reads a part. A reader can't wait for an error to pass, so one that lasts counts as damage.
-     */
+    /** Reads a part. A reader can't wait for an error to pass, so it gives up after a few tries. */
     public void read(int fromBytes, byte[] into, int length, int checksum) throws DamagedException {
       for (int tries = 1; ; tries++) {
         try {
@@ -28,18 +26,21 @@ public final class ScratchFile {
           break;
         } catch (IOException | DiskUnavailableException e) {
           if (tries == READ_TRIES) {
-            throw damaged(String.valueOf(e.getMessage()));
+            throw damaged(String.valueOf(e.getMessage()), e instanceof DiskUnavailableException);
           }
         }
       }
       if (Checksums.of(into, 0, length) != checksum) {
-        throw damaged("They are not the ones that were written");
+        throw damaged("They are not the ones that were written", false);
       }
     }
 
-    private DamagedException damaged(String reason) {
+    private DamagedException damaged(String reason, boolean mayPass) {
       return new DamagedException(
-          Micros.NEVER, Micros.NEVER, "The ids in %s can't be read: %s.".formatted(path, reason));
+          Micros.NEVER,
+          Micros.NEVER,
+          "The ids in %s can't be read: %s.".formatted(path, reason),
+          mayPass);
     }
   }
 

@@ -34,10 +34,20 @@ final class IdSpill {
     this.filterBits = filterBits;
   }
 
-  /** Returns false if the disk would not take all the tables. It may be repeated. */
+  /**
+   * Returns false if the disk would not take all the tables, or gave an error. It may be repeated.
+   */
   boolean write(ScratchFile file) throws DamagedException {
     for (Table table : tables.subList(written.size(), tables.size())) {
-      long[] merged = merge(table);
+      long[] merged;
+      try {
+        merged = merge(table);
+      } catch (DamagedException e) {
+        if (e.mayPass()) {
+          return false;
+        }
+        throw e;
+      }
       SpilledIds spilled =
           merged.length == 0 ? null : SpilledIds.write(file, merged, lastLocator, filterBits);
       if (spilled == null && merged.length > 0) {
