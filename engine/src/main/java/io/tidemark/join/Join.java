@@ -91,6 +91,21 @@ public final class Join {
     counter.signals.add(group, earliest, latest);
   }
 
+  /**
+   * Counts signals that pair for certain with every authorization of their group in the slice.
+   *
+   * @param signalsByGroup how many there are
+   */
+  public void countCertain(int[] signalsByGroup) {
+    for (int a = 0; a < counter.authorizations.size; a++) {
+      int at = keyOfAuthorization[a] * WIDTH;
+      int signals = signalsByGroup[counter.authorizations.groups[a]];
+      sums[at] += signals;
+      sums[at + 1] += signals;
+      sums[at + 2] += signals;
+    }
+  }
+
   /** Ends a slice. Digests and counts stay. */
   public void clearAuthorizations() {
     counter.authorizations.clear();

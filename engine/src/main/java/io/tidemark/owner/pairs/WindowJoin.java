@@ -13,6 +13,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.window.WindowTotals;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the pairs of all keys of a window, in a job. It keeps its arrays for the next window.
@@ -41,6 +42,12 @@ public final class WindowJoin {
 
   private final Reach ofSlice = new Reach();
   private long peakBytes;
+
+  /**
+   * By group, the signals that pair for certain with all of the slice. A hot key's slices are
+   * short, so that is most of them, and they need no sorting.
+   */
+  private int @Nullable [] certainToAll;
 
   private static final class Reach {
     long fromMicros;
@@ -138,6 +145,7 @@ public final class WindowJoin {
       WindowTotals totals, List<PageView> views, Archive archive, boolean digests, long limitBytes)
       throws DamagedException {
     Reach reach = digests ? ofAll : ofSlice;
+    certainToAll = null;
     for (PageView view : views) {
       if (reach.touches(view.earliest(), view.latest())) {
         addSignals(totals, view, archive.load(view), reach, digests);
@@ -147,6 +155,9 @@ public final class WindowJoin {
       }
     }
     countSignalsSoFar(totals);
+    if (certainToAll != null) {
+      join.countCertain(certainToAll);
+    }
   }
 
   private void countSignalsSoFar(WindowTotals totals) {
@@ -225,11 +236,21 @@ public final class WindowJoin {
           join.digestSignal(row, earliest, latest, devices.hash(page, i));
         }
         int group = ofSlice.touches(earliest, latest) ? devices.find(row, page, i) : -1;
-        if (group >= 0) {
+        if (group >= 0 && isCertainToAll(earliest, latest)) {
+          if (certainToAll == null) {
+            certainToAll = new int[devices.groups(totals.keys().size())];
+          }
+          certainToAll[group]++;
+        } else if (group >= 0) {
           join.pairSignal(group, earliest, latest);
         }
       }
     }
+  }
+
+  private boolean isCertainToAll(long earliest, long latest) {
+    long twice = 2 * settings.withinMicros();
+    return latest <= ofSlice.fromMicros + twice && earliest >= ofSlice.toMicros - twice;
   }
 
   /** Lists the counted events of one kind without branching on it: the kinds come in no pattern. */

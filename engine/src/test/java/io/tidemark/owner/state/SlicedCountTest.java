@@ -34,7 +34,7 @@ class SlicedCountTest {
   @Test
   void aHotKeyIsJoinedWithinTheLimit() throws IOException {
     for (boolean matchDevice : List.of(false, true)) {
-      PartitionState state = stateOf(matchDevice, 1);
+      PartitionState state = stateOf(Map.of("match_device", String.valueOf(matchDevice)), 1);
       WindowJoin join = new WindowJoin(state.settings, hash);
       byte[] atOnce = count(state, join, Long.MAX_VALUE);
       assertThat(join.peakBytes()).isGreaterThan(6 * LIMIT);
@@ -45,8 +45,16 @@ class SlicedCountTest {
   }
 
   @Test
+  void slicesThatAreShorterThanWithinComeToTheSameCounts() throws IOException {
+    PartitionState state = stateOf(Map.of("match_device", "true", "within", "200ms"), 2);
+    WindowJoin join = new WindowJoin(state.settings, hash);
+
+    assertThat(count(state, join, 0)).isEqualTo(count(state, join, Long.MAX_VALUE));
+  }
+
+  @Test
   void manyKeysAreCountedFromThePagesInRounds() throws IOException {
-    PartitionState state = stateOf(true, 3_000);
+    PartitionState state = stateOf(Map.of("match_device", "true"), 3_000);
     ResultBlock atOnce = block(count(state, new WindowJoin(state.settings, hash), Long.MAX_VALUE));
 
     ResultBlock inRounds =
@@ -70,9 +78,8 @@ class SlicedCountTest {
   }
 
   /** The events come roughly in order, each with a stamp of its own, and a few are repeats. */
-  private PartitionState stateOf(boolean matchDevice, int keys) {
-    Settings settings = Settings.of(Map.of("match_device", String.valueOf(matchDevice)));
-    PartitionState state = new PartitionState(settings, 0, hash);
+  private PartitionState stateOf(Map<String, String> settings, int keys) {
+    PartitionState state = new PartitionState(Settings.of(settings), 0, hash);
     SplittableRandom random = new SplittableRandom(1);
     EventWriter run = new EventWriter(1 << 20);
     for (int i = 0; i < 30_000; i++) {
