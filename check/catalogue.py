@@ -7,6 +7,7 @@ import detours
 import disks
 import files
 import gone
+import harms
 import members
 import polls
 import processes
@@ -82,6 +83,10 @@ MOVES = {"stand-ins give work back": (files.work_moves, False), "a new node take
 AUDITED = {"audit damaged chunks": (files.audit_damaged_chunks,)}
 READ_DETOUR = {"read across broken links": (detours.reads_go_round,)}
 COPY_DETOUR = {"copy across broken links": (detours.copies_go_round,)}
+JOURNALS = {"each journal rots in turn": (harms.rot_in_turn,), "each journal is deleted in turn": (harms.delete_journals_in_turn,)}
+EMPTIED = {"empty a running node's folder": (harms.empty_while_running,)}
+MISSING = {"delete closed files, and ask whether whole": (harms.whole_without_a_file,)}
+WARMING = {"ask owners that warm up among resends": (harms.ask_warming_owners,)}
 
 # A trial's faults are dealt out to as many clusters as it has `parts`, so that those can run side by side.
 # `rate` and `flood` are in events a second. The longest trials come first.
@@ -97,6 +102,8 @@ TRIALS = {
     "moves": Trial(6, ("horizon=5s",), {**MOVES, **READ_DETOUR, **AUDITED, **COPY_DETOUR}, parts=2, **LIGHT),
     "gone": Trial(6, (), {**HEALTHY, **ONLY_COPIES, **FORCED, **HALF}, parts=2, **LIGHT),
     "stalls": Trial(3, (), {**GONE_OF_THREE, **FORCED, **FORCED_EARLY, **UNREADABLE, **POLLS}, **LIGHT),
+    "harms": Trial(3, (), {**JOURNALS, **EMPTIED, **MISSING}, **LIGHT),
+    "warming": Trial(6, (), WARMING, **LIGHT),
     "stale": Trial(9, ("partitions=9",), STALE, **LIGHT),
     "replay": Trial(9, ("partitions=9", "horizon=3s"), UNAVAILABLE, **LIGHT),
     "backup": Trial(6, (), RESTORE, **LIGHT),
@@ -117,4 +124,5 @@ NEEDS = {
     79: NO_SPARE, 80: RESTORE | RESTORE_GROWN, 81: HEALTHY, 82: ONLY_COPIES, 83: FORCED | FORCED_EARLY, 84: HALF, 85: UNREADABLE, 86: KEEP,
     87: POLLS, 88: STALLS | NO_SPARE | GONE | GONE_OF_THREE | FORCED | FORCED_EARLY, 92: STALE, 93: SNAPSHOT, 94: HOLD, 95: UNAVAILABLE,
     97: CHUNKS, 98: DAMAGE, 100: READ_DETOUR, 101: COPY_DETOUR, 102: AUDITED,
+    103: JOURNALS, 104: EMPTIED, 105: MISSING, 106: WARMING,
 }

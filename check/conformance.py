@@ -3,11 +3,13 @@ import random
 import subprocess
 import traceback
 
+import contract_attacks as attacks
 import contract_changes as changes
 import contract_cli as cli
 import contract_http as http
 import contract_limits as limits
 import contract_refusals as refusals
+import contract_security as security
 import contract_settings as settings
 import deployment
 import operations
@@ -61,6 +63,18 @@ LONG = [
     (89, "Sizes that can't keep the promises are refused", refusals.sizes, (1,)),
     (89, "Five replicas need five nodes", refusals.five_stay_five, (5, ("replicas=5",))),
     (91, "init and status warn of a cluster's weak points", refusals.warnings, (3,)),
+    (107, "Look-ups and lists after late repeats, and after an id is used again", attacks.late_repeats, (3, ("horizon=3s",))),
+    (108, "A listing says whether it is whole and final, also over HTTP/1.0", attacks.listings, (3,)),
+    (109, "Numbers have one spelling, and no bytes on any port stop a node", attacks.hostile_bytes, (3,)),
+    (110, "Two holders that are rolled back together are noticed", attacks.two_rolled_back, (6,)),
+    (111, "A lane that has lost all its disks waits, and its past never reads as zeros", attacks.all_holders_lost, (6,)),
+    (112, "A rolling restart stalls nothing", attacks.rolling_restart_stalls_nothing, (3,)),
+    (113, "send and tail outlive each node", attacks.commands_outlive_nodes, (3,)),
+    (114, "keep deletes in time", attacks.keep_deletes, (3, ("horizon=2s", "keep=8s"))),
+    (115, "Peers need TLS 1.3, and their own certificate from the cluster's authority", security.peers, (3, (), ("--secure",))),
+    (116, "No token goes to an impostor, or in clear", security.impostors, (1, (), ("--secure",))),
+    (117, "Without [security] only loopback, and no fault controls unless simulated", security.unsecured, (1,)),
+    (118, "Neither strangers nor one token fill a small heap", security.heap_stays_bounded, (3, (), ("--secure",), security.SMALL_HEAP)),
 ]
 
 

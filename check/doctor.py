@@ -222,6 +222,12 @@ FORGERIES = [
     (100, "took a node behind a broken link for absent", *fails("reads go round")),
     (101, "copied nothing across a broken link", *fails("copies go round")),
     (102, "passed a damaged chunk", *fails("audits chunks")),
+    (103, "kept a damaged journal", *fails("writes its journal anew")),
+    (104, "went on without its folder", *fails("stops without its folder")),
+    (105, "was whole without a chunk", *fails("is not whole without a file")),
+    (106, "counted a resend while it warmed up", "result", lambda line: line.get("warming") and final(line), add(("body", "totals", "count"), 1)),
+    (106, "left an event out of a final list", "listed", lambda line: saved(line) and line["body"].get("status") == "final" and line["body"]["events"],
+     lambda line: line["body"]["events"].pop()),
 ]
 
 

@@ -636,6 +636,33 @@ def chunks_are_audited(history):
     return seen(history, "audits chunks")
 
 
+@promise(103, "A running node whose journal is damaged or deleted writes it anew")
+def journals_are_watched(history):
+    return seen(history, "writes its journal anew")
+
+
+@promise(104, "A node whose folder is emptied under it confirms nothing more, and exits with 70")
+def emptied_nodes_stop(history):
+    return seen(history, "stops without its folder")
+
+
+@promise(105, "A node is not whole while a history file is missing")
+def whole_has_its_files(history):
+    return seen(history, "is not whole without a file")
+
+
+@promise(106, "An owner that warms up gives no wrong final, and a final list of events has just those that count")
+def warming_owners_are_honest(history):
+    finals = [line for line in history.answered("result") if line.get("warming") and line["body"]["totals"]["status"] == "final"]
+    yield from ((history.truth.agrees(line["body"]), line) for line in finals)
+    lists = [line for line in history.answered("listed") if line["body"].get("status") != "provisional"]
+    for line in lists:
+        due = [event for event in history.truth.near[line["key"], line["window"]] if history.rules.reference.window_of(event) == line["window"]]
+        got = [saved_copy({"key": line["key"], **event}, event) for event in line["body"]["events"]]
+        yield Counter(map(frozen, got)) == Counter(map(frozen, due)), (line, due)
+    yield bool(finals and lists), "The owners gave no final, or no final list."
+
+
 def delays(history):
     """{fault: the longest time from a window's end until a subscriber had all its finals}, for single failures."""
     had = defaultdict(dict)
