@@ -57,7 +57,10 @@ public final class Coverage {
     return removed;
   }
 
-  /** How far {@link #removed} has ever been, perhaps under a shorter {@code keep}. */
+  /**
+   * How far {@link #removed} has been, perhaps under a shorter {@code keep}. That is forgotten once
+   * all of it is back, so that it can't explain a later loss.
+   */
   public Boundary furthestRemoval() {
     return furthestRemoval;
   }
@@ -108,7 +111,13 @@ public final class Coverage {
   /** With a span that files now cover. If it starts beyond the end, that leaves a gap. */
   Coverage with(Span held) {
     Ranges newGaps = gaps.with(end.position(), held.start().position()).without(held.range());
-    return new Coverage(removed, furthestRemoval, end.orLater(held.end()), newGaps, edgesAnd(held));
+    boolean isAllBack = newGaps.firstFrom(removed.position()) >= furthestRemoval.position();
+    return new Coverage(
+        removed,
+        isAllBack ? removed : furthestRemoval,
+        end.orLater(held.end()),
+        newGaps,
+        edgesAnd(held));
   }
 
   Coverage withGap(Span lost) {

@@ -67,7 +67,7 @@ public final class History {
     Throttle throttle =
         new Throttle(
             host.loop(),
-            (host.layout().settings().copyBytesPerSecond() * megabyte) >> 20,
+            (long) (host.layout().settings().copyBytesPerSecond() / (double) (1 << 20) * megabyte),
             () -> host.counters().add(Counter.COPY_THROTTLE_WAITS, 1));
     Worker writer = host.worker("history-writes", host.loop());
     context = new Context(host, () -> conditions, writer, throttle);

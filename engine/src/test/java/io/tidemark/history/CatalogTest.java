@@ -356,6 +356,15 @@ class CatalogTest {
   }
 
   @Test
+  void aFileThatWasLeftInsideAnotherHidesNoneOfIt() throws IOException {
+    appendEntries(lane, 20);
+    disk.open(new FileTree(disk, LANE).pathOf(new Span(boundary(5), boundary(10)))).close();
+
+    assertThat(Catalog.open(disk, LANE).reader().block(2).span().range())
+        .isEqualTo(new Range(0, 5));
+  }
+
+  @Test
   void aReaderBesideARunningNodeFollowsTheOpenFileWhenThatIsClosed() throws IOException {
     appendEntries(lane, 10);
     Catalog auditor = Catalog.open(disk, LANE);

@@ -31,7 +31,12 @@ final class HistoryCluster {
   private final Map<Integer, TestNode> nodes = new HashMap<>();
 
   HistoryCluster(String keep) {
-    Map<String, String> settings = Map.of("copy_delay", "30s", "copy_mb_per_s", "8", "keep", keep);
+    this(keep, 8);
+  }
+
+  HistoryCluster(String keep, int copyRate) {
+    Map<String, String> settings =
+        Map.of("copy_delay", "30s", "copy_mb_per_s", String.valueOf(copyRate), "keep", keep);
     world = new World(1, Cluster.standard(12, Settings.of(settings)));
     world.machines().forEach(machine -> machine.setTuning(HistoryCluster::size));
     world.network().drop((from, to, message) -> away.contains(from) || away.contains(to));

@@ -478,6 +478,34 @@ class HistoryTest {
     assertThat(cluster.node(0).lane().coverage().present()).isEqualTo(Ranges.of(0, 1000));
   }
 
+  @Test
+  void aRemovalThatWasUndoneDoesNotExplainALaterLoss() throws IOException {
+    appendEntries(node.lane(), 100);
+    appendEntries(cluster.node(1).lane(), 100);
+    node.history.removeBefore(SeriesKind.LANE, 50 * SECOND);
+    cluster.runSeconds(1);
+    TestNode restarted = cluster.restart(0);
+    cluster.runSeconds(5);
+    assertThat(restarted.lane().coverage().present()).isEqualTo(Ranges.of(0, 100));
+
+    node.disk.lose(LANE.folder() + "/0/0/0_");
+    cluster.node(1).disk.lose(LANE.folder() + "/0/0/0_");
+    cluster.runSeconds(20);
+    assertThat(restarted.history.lacking(LANE)).isEqualTo(Ranges.of(0, 20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1 << 23, 1 << 24, Integer.MAX_VALUE})
+  void historyIsCopiedHoweverHighTheThrottleIsSet(int copyRate) throws IOException {
+    HistoryCluster fast = new HistoryCluster("0", copyRate);
+    fast.world.machine(0).setTuning(SizeLimit::usual);
+    appendEntries(fast.node(1).lane(), 100);
+    TestNode empty = fast.restart(0);
+    empty.lane().skipTo(boundary(100));
+    fast.runSeconds(5);
+    assertThat(empty.history.lacking(LANE)).isEqualTo(Ranges.NONE);
+  }
+
   private void leaveOnlyEntriesFrom40() throws IOException {
     appendEntries(cluster.node(1).lane(), 100);
     cluster.node(1).lane().removeBefore(boundary(40));

@@ -1,0 +1,11 @@
+# A file that lay inside another's range hid the positions before it
+
+**How it showed.** Found by reading: a failed delete, or a backup that is copied over a folder, can leave such a file. The earlier positions then read as missing, and were never mended.
+
+**Cause.** `FileTree.at` looked only at the file that ends first.
+
+**Fix.** It takes the first file of that folder that has the position. A small file in an earlier folder than the large one still hides it.
+
+**Test.** `CatalogTest.aFileThatWasLeftInsideAnotherHidesNoneOfIt` fails without the fix.
+
+**Cost.** Nothing.
