@@ -358,6 +358,7 @@ class CatalogTest {
   @Test
   void aFileThatWasLeftInsideAnotherHidesNoneOfIt() throws IOException {
     appendEntries(lane, 20);
+    lane.tidy();
     disk.open(new FileTree(disk, LANE).pathOf(new Span(boundary(5), boundary(10)))).close();
 
     assertThat(Catalog.open(disk, LANE).reader().block(2).span().range())

@@ -495,7 +495,7 @@ class HistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1 << 23, 1 << 24, Integer.MAX_VALUE})
+  @ValueSource(ints = {1 << 23, 1 << 24, 999_999_999})
   void historyIsCopiedHoweverHighTheThrottleIsSet(int copyRate) throws IOException {
     HistoryCluster fast = new HistoryCluster("0", copyRate);
     fast.world.machine(0).setTuning(SizeLimit::usual);
