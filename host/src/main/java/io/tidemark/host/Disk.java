@@ -32,6 +32,12 @@ public interface Disk {
   /** Unlike {@link #list}, this takes no longer in a large folder. */
   boolean exists(String path) throws IOException;
 
+  /**
+   * What tells the file with that name from any other that takes the name, for as long as somebody
+   * keeps it open. Empty if there is no such file.
+   */
+  Optional<Object> identity(String path) throws IOException;
+
   /** Folders that this leaves empty go too. */
   void delete(String path) throws IOException;
 

@@ -7,7 +7,9 @@ import io.tidemark.time.Micros;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** What the faults have done that a promise's own wording makes allowance for. */
 public final class FaultAllowances {
@@ -21,6 +23,7 @@ public final class FaultAllowances {
   private final Map<Integer, Object> damage = new HashMap<>();
   private final Map<Integer, SimulatedDisk> destroyedDisks = new HashMap<>();
   private final BitSet notYetWhole = new BitSet();
+  private final BitSet everDamaged = new BitSet();
   private final BitSet corrupted = new BitSet();
   private final BitSet failedSyncs = new BitSet();
   private final Map<Integer, Integer> timesDamaged = new HashMap<>();
@@ -72,6 +75,17 @@ public final class FaultAllowances {
     timesDamaged.merge(node, 1, Integer::sum);
     damage.put(node, new Object());
     notYetWhole.set(node);
+    everDamaged.set(node);
+  }
+
+  /** Tells whether the node's latest damage is still the one that it has now. */
+  public BooleanSupplier hasNoNewDamage(int node) {
+    Object soFar = damage.get(node);
+    return () -> Objects.equals(damage.get(node), soFar);
+  }
+
+  boolean wasDamaged(int node) {
+    return everDamaged.get(node);
   }
 
   /**
