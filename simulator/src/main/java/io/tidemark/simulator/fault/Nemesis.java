@@ -86,6 +86,7 @@ public final class Nemesis {
       case SUCCESSIVE_DISK_LOSSES -> new SuccessiveDiskLosses(nodes, power, damage, draws).run();
       case ONE_DISK_GONE -> new GoneDisks(nodes, power, damage, draws, this::heal).loseOne();
       case MOST_DISKS_GONE -> new GoneDisks(nodes, power, damage, draws, this::heal).loseMajority();
+      case OWNERS_START_OVER -> new OwnersStartOver(nodes, power, damage, draws).run();
       case NONE -> {}
     }
   }
