@@ -58,7 +58,7 @@ public final class HistoryDecoders implements FuzzTarget {
     if (catalog.adopt(draft)) {
       Range range = draft.span().range();
       Range middle = new Range(range.from() + range.size() / 2, range.until());
-      ExcerptReader.read(catalog, fetch(middle), 0, 1 << 20);
+      ExcerptReader.read(catalog, fetch(middle), 0, 1 << 20, 1 << 20);
       try (HistoryReader reader = catalog.reader()) {
         reader.lastBoundaryBefore(END / 2);
         reader.attachment(range.from(), 0);
