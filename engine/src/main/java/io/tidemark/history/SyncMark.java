@@ -1,7 +1,6 @@
 package io.tidemark.history;
 
 import io.tidemark.host.Disk;
-import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
@@ -73,13 +72,14 @@ record SyncMark(long sequence, Span written, long emptyUntil, long bytes) {
     }
   }
 
-  /** Notes a position after the two slots, without a sync. A note that is lost only says less. */
+  /**
+   * Notes a position after the two slots, without a sync. So after a power cut the note may say
+   * more than the files do, until a start has taken it back.
+   */
   static void noteEnd(Disk disk, SeriesId series, long position) throws IOException {
     WireWriter note = Checksums.prefixed(new WireWriter().int64(position).toBytes());
     try (Disk.File file = disk.open(path(series))) {
       file.write(2 * SLOT_BYTES, note.array(), 0, note.size());
-    } catch (DiskUnavailableException full) {
-      // Nothing but an audit reads it.
     }
   }
 

@@ -1,0 +1,81 @@
+package io.tidemark.cli.audit;
+
+import static io.tidemark.time.Micros.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.node.Node;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A simulated cluster with short logs, in which every node takes five events a second. */
+final class BusyCluster {
+  final World world;
+
+  private final Map<Integer, Node> nodes = new HashMap<>();
+  private int sent;
+
+  BusyCluster(int size, Map<String, String> settings) {
+    world = new World(1, Cluster.standard(size, Settings.of(settings)));
+    world.boot(
+        host -> {
+          Node node = Node.open(host, 16 << 10);
+          nodes.put(host.self(), node);
+          host.loop().every(200 * MILLI, () -> submit(node));
+          return node::receive;
+        });
+  }
+
+  private void submit(Node node) {
+    EventWriter events = new EventWriter(64);
+    events.add(Event.authorization("a" + sent++, "m1", 100).withSent(world.nowMicros()));
+    node.submit(events.array(), 0, events.size(), receipts -> {});
+  }
+
+  void propose(int node, MemberChange change) {
+    world.machine(node).host().loop().execute(() -> nodes.get(node).propose(change, outcome -> {}));
+  }
+
+  void await(BooleanSupplier condition) {
+    for (int step = 0; step < 1_200 && !condition.getAsBoolean(); step++) {
+      world.runFor(100 * MILLI);
+    }
+    assertThat(condition.getAsBoolean()).isTrue();
+  }
+
+  boolean allAreWhole() {
+    return IntStream.of(world.layout().members())
+        .mapToObj(node -> nodes.get(node).status())
+        .allMatch(status -> status.ready() && status.whole());
+  }
+
+  /** Puts the present files in the place of all that are in the folder. */
+  void export(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        Files.delete(file);
+      }
+    }
+    for (SimulatedMachine machine : world.machines()) {
+      FileTamperer.export(machine.disk(), folder.resolve("node-" + machine.node()));
+    }
+  }
+
+  AuditReport audit(Path folder) throws IOException {
+    export(folder);
+    return new Audit(DataFolders.find(List.of(folder))).run();
+  }
+}
