@@ -172,6 +172,6 @@ final class Archives implements SeriesRules {
 
   @Override
   public long recomputableFrom(long lanesRemovedUpToMicros) {
-    return influence.roundUp(lanesRemovedUpToMicros + 1) + influence.warmUpMicros();
+    return influence.recomputableFrom(lanesRemovedUpToMicros);
   }
 }

@@ -79,7 +79,8 @@ public final class CommittedLane {
     this.lane = lane;
     this.findings = findings;
     name = folders.name(lane);
-    open(folders.nodesWithLane(lane, findings));
+    DataFolders now = folders.again();
+    open(now, folders.nodesWithLane(lane, now, findings));
     last = best == null ? 0 : best.last();
     frontier = best == null ? Micros.BEGINNING : best.saved.lastFrontier();
     if (best == null) {
@@ -164,7 +165,8 @@ public final class CommittedLane {
     }
     Ranges before = allRanges();
     finish();
-    open(folders.byNode().keySet());
+    DataFolders now = folders.again();
+    open(now, now.byNode().keySet());
     number--;
     long absentAfter = number;
     if (copies.stream().anyMatch(copy -> copy.removed() > absentAfter)) {
@@ -210,10 +212,10 @@ public final class CommittedLane {
     copies.forEach(copy -> copy.saved.damage().forEach(what -> findings.damage(copy.node, what)));
   }
 
-  private void open(Collection<Integer> nodes) throws IOException {
+  private void open(DataFolders now, Collection<Integer> nodes) throws IOException {
     copies = new ArrayList<>();
     for (int node : nodes) {
-      JournalReader journal = JournalReader.open(folders.disk(node).orElseThrow());
+      JournalReader journal = JournalReader.open(now.disk(node).orElseThrow());
       if (Arrays.stream(journal.lanes()).anyMatch(held -> held == lane)) {
         copies.add(new FolderCopy(folders.name(node), journal.lane(lane)));
       }

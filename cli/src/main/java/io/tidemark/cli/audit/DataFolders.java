@@ -18,6 +18,7 @@ import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,9 +35,11 @@ import org.jspecify.annotations.Nullable;
 public final class DataFolders {
   private static final int SEARCH_DEPTH = 3;
 
+  private final List<Path> roots;
   private final Map<Integer, Path> byNode = new TreeMap<>();
   private final Map<Path, String> unreadable = new TreeMap<>();
   private final Map<Integer, Set<Integer>> nodesByPartition = new HashMap<>();
+  private final Map<Integer, Set<Integer>> nodesByChunks = new HashMap<>();
   private final Map<Integer, Long> keepMicros = new HashMap<>();
   private @Nullable Map<Integer, List<Integer>> nodesByLane;
   private final Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside = new TreeMap<>();
@@ -44,7 +47,9 @@ public final class DataFolders {
   private @Nullable Layout layout;
   private String clusterId = "";
 
-  private DataFolders() {}
+  private DataFolders(List<Path> roots) {
+    this.roots = List.copyOf(roots);
+  }
 
   /**
    * Finds the data folders at or a little below these paths.
@@ -52,13 +57,15 @@ public final class DataFolders {
    * @throws SetupException if there are none, or they are not of one cluster
    */
   public static DataFolders find(List<Path> roots) throws IOException {
-    DataFolders folders = new DataFolders();
+    DataFolders folders = new DataFolders(roots);
     for (Path root : roots) {
       if (!Files.isDirectory(root)) {
         throw new SetupException(
             root + " is not a folder. Name a cluster's folder, or a node's data folder.");
       }
-      folders.search(root, SEARCH_DEPTH);
+      for (Path folder : search(root, SEARCH_DEPTH)) {
+        folders.add(folder);
+      }
     }
     if (folders.layout == null) {
       throw new SetupException(
@@ -68,6 +75,37 @@ public final class DataFolders {
     }
     folders.readChanges();
     return folders;
+  }
+
+  /**
+   * The folders as they are now, under this layout. Since these were found, nodes may have been
+   * added, have taken on other work, or have been removed and their folders deleted.
+   */
+  DataFolders again() throws IOException {
+    DataFolders now = new DataFolders(roots);
+    now.layout = layout;
+    now.clusterId = clusterId;
+    for (Path folder : byNode.values()) {
+      now.add(folder);
+    }
+    for (Path root : roots) {
+      for (Path folder : search(root, SEARCH_DEPTH)) {
+        if (!byNode.containsValue(folder)) {
+          now.addIfItFits(folder);
+        }
+      }
+    }
+    return now;
+  }
+
+  /** What has turned up beside the folders may as well be a backup, or half of one. */
+  private void addIfItFits(Path folder) throws IOException {
+    try {
+      add(folder);
+      unreadable.remove(folder);
+    } catch (SetupException foreign) {
+      // It was not among those that the audit was asked to check.
+    }
   }
 
   public Layout layout() {
@@ -85,25 +123,31 @@ public final class DataFolders {
   }
 
   /**
-   * The nodes that hold the lane or once did, as of the first call for any lane. That call also
-   * reports damaged journals, since one may be too damaged to show any lane.
+   * The nodes of {@code now} that hold the lane or once did. Only the first call for any lane reads
+   * the journals. It also reports damaged ones, since one may be too damaged to show any lane.
    */
-  synchronized List<Integer> nodesWithLane(int lane, AuditFindings findings) throws IOException {
+  synchronized Set<Integer> nodesWithLane(int lane, DataFolders now, AuditFindings findings)
+      throws IOException {
+    now.reportUnreadable(findings);
     if (nodesByLane == null) {
       nodesByLane = new HashMap<>();
-      for (int node : byNode.keySet()) {
-        JournalReader journal = JournalReader.open(disk(node).orElseThrow());
+      for (int node : now.byNode.keySet()) {
+        Disk disk = now.disk(node).orElseThrow();
+        JournalReader journal = JournalReader.open(disk);
         journal.damage().ifPresent(what -> findings.damage(name(node), what));
-        if (QuarantinedSegments.exists(disk(node).orElseThrow())) {
-          setAside.put(node, QuarantinedSegments.lastCommittedEntries(disk(node).orElseThrow()));
-          setAsideEnds.put(node, QuarantinedSegments.lastSyncedEntries(disk(node).orElseThrow()));
+        if (QuarantinedSegments.exists(disk)) {
+          setAside.put(node, QuarantinedSegments.lastCommittedEntries(disk));
+          setAsideEnds.put(node, QuarantinedSegments.lastSyncedEntries(disk));
         }
         for (int held : journal.lanes()) {
           nodesByLane.computeIfAbsent(held, unused -> new ArrayList<>()).add(node);
         }
       }
     }
-    return nodesByLane.getOrDefault(lane, List.of());
+    Set<Integer> nodes = new TreeSet<>(nodesByLane.getOrDefault(lane, List.of()));
+    nodes.retainAll(now.byNode.keySet());
+    nodes.addAll(now.nodesByChunks.getOrDefault(lane, Set.of()));
+    return nodes;
   }
 
   /**
@@ -166,8 +210,12 @@ public final class DataFolders {
     return node < layout().cluster().size() ? layout().cluster().name(node) : "node " + node;
   }
 
-  void reportTo(AuditFindings findings) {
+  private void reportUnreadable(AuditFindings findings) {
     unreadable.forEach((folder, why) -> findings.damage(folder.toString(), why));
+  }
+
+  void reportTo(AuditFindings findings) {
+    reportUnreadable(findings);
     for (int node : byNode.keySet()) {
       if (node >= layout().cluster().size()) {
         findings.damage(name(node), "it was added, but no folder's members/layout says so");
@@ -180,17 +228,23 @@ public final class DataFolders {
     }
   }
 
-  private void search(Path folder, int depth) throws IOException {
-    if (Files.isDirectory(folder.resolve("lanes"))) {
-      add(folder.toRealPath());
-    } else if (depth > 0) {
-      try (Stream<Path> children = Files.list(folder)) {
-        for (Path child :
-            children.filter(Files::isDirectory).filter(Files::isReadable).sorted().toList()) {
-          search(child, depth - 1);
+  private static List<Path> search(Path folder, int depth) throws IOException {
+    List<Path> found = new ArrayList<>();
+    try {
+      if (Files.isDirectory(folder.resolve("lanes"))) {
+        found.add(folder.toRealPath());
+      } else if (depth > 0) {
+        try (Stream<Path> children = Files.list(folder)) {
+          for (Path child :
+              children.filter(Files::isDirectory).filter(Files::isReadable).sorted().toList()) {
+            found.addAll(search(child, depth - 1));
+          }
         }
       }
+    } catch (NoSuchFileException deleted) {
+      // It has gone since it was named.
     }
+    return found;
   }
 
   private static boolean startAlike(List<Member> one, List<Member> other) {
@@ -200,6 +254,9 @@ public final class DataFolders {
 
   private void add(Path folder) throws IOException {
     Disk disk = FolderDisk.forReading(folder);
+    // A node that is just starting on an empty disk writes lanes/cluster before any log.
+    boolean hasLogs =
+        disk.list("lanes").stream().anyMatch(name -> !name.matches("format-.*|cluster.*"));
     Optional<SavedCluster> saved;
     try {
       saved = SavedCluster.read(disk);
@@ -208,9 +265,7 @@ public final class DataFolders {
           "Can't audit " + folder + ". " + otherFormat.getMessage(), otherFormat);
     }
     if (saved.isEmpty()) {
-      // A node that is just starting on an empty disk has written only its format and a draft of
-      // that file.
-      if (disk.list("lanes").stream().anyMatch(name -> !name.matches("format-.*|cluster.*"))) {
+      if (hasLogs) {
         unreadable.put(folder, "lanes/cluster is missing or damaged");
       }
       return;
@@ -224,23 +279,27 @@ public final class DataFolders {
         || !cluster.settings().binding().equals(layout.settings().binding())) {
       throw new SetupException(
           "%s and %s are of different clusters. Audit one at a time."
-              .formatted(folder, byNode.values().iterator().next()));
+              .formatted(
+                  folder,
+                  byNode.isEmpty()
+                      ? "the folders found before"
+                      : byNode.values().iterator().next()));
     }
     // The folder of a node that was added lists more nodes than the founders.
     if (cluster.size() < layout.founding().size()) {
       layout = new Layout(cluster);
     }
-    for (int partition : archivedPartitions(disk)) {
-      nodesByPartition
-          .computeIfAbsent(partition, unused -> new TreeSet<>())
-          .add(saved.get().node());
-    }
-    keepMicros.put(saved.get().node(), cluster.settings().keepMicros());
-    Path other = byNode.put(saved.get().node(), folder);
+    Path other = byNode.putIfAbsent(saved.get().node(), folder);
     if (other != null && !other.equals(folder)) {
       throw new SetupException(
           "%s and %s are both of node %s. Name the folders to audit with --data."
               .formatted(other, folder, name(saved.get().node())));
     }
+    for (SeriesId id : Catalog.list(disk)) {
+      (id.kind() == SeriesKind.ARCHIVE ? nodesByPartition : nodesByChunks)
+          .computeIfAbsent(id.number(), unused -> new TreeSet<>())
+          .add(saved.get().node());
+    }
+    keepMicros.put(saved.get().node(), cluster.settings().keepMicros());
   }
 }

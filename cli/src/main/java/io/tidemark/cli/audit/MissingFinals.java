@@ -1,50 +1,131 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.LongSupplier;
 
-/** Finds the windows of one partition whose finals should have been compared, and were not. */
+/**
+ * Finds the windows of one partition whose finals should have been compared, and were not.
+ *
+ * <p>The archives were opened before the logs, perhaps long before, and running nodes store, move
+ * and remove finals. So a window is missing only if a new look at all folders does not find it.
+ */
 final class MissingFinals {
   /** Owners store a final a little after the logs allow it, and sync it within 10 s more. */
   private static final long USUAL_LAG_MICROS = 15 * Micros.SECOND;
 
+  /** Folders are read in turn, so one look can miss finals that move from one to another. */
+  private static final int NEW_LOOKS = 2;
+
+  private final DataFolders folders;
   private final int partition;
+  private final long frontier;
+  private final LongSupplier clockMicros;
+  private final List<StoredFinals> owners;
   private final AuditFindings findings;
-  private final long dueBeforeMicros;
+  private final long lagMicros;
+
+  /** Nodes give up earlier windows that none of them has, whatever their {@code keep} is now. */
+  private final long recomputableFromMicros;
+
+  private List<StoredFinals> latestLook = List.of();
   private long firstMicros;
   private long lastMicros;
   private long windows;
 
-  /** {@code frontier} is the lowest that any lane's log ends with. */
+  /** The times are as in {@link PartitionComparison#begin}. */
   MissingFinals(
-      Settings settings,
+      DataFolders folders,
       int partition,
+      long removedReachMicros,
       long frontier,
+      LongSupplier clockMicros,
       List<StoredFinals> owners,
       AuditFindings findings) {
+    this.folders = folders;
     this.partition = partition;
+    this.frontier = frontier;
+    this.clockMicros = clockMicros;
+    this.owners = owners;
     this.findings = findings;
-    // An owner stores its first index entry as soon as the cluster runs, even if it is idle.
-    boolean anyStored = owners.stream().anyMatch(owner -> owner.untilMicros() > Micros.BEGINNING);
-    long lag =
+    Settings settings = folders.layout().settings();
+    lagMicros =
         settings.maxUncertaintyMicros()
             + settings.withinMicros()
             + settings.paced(USUAL_LAG_MICROS);
-    dueBeforeMicros = settings.windowOf(anyStored ? frontier - lag : frontier);
+    recomputableFromMicros =
+        removedReachMicros == Micros.BEGINNING
+            ? Micros.BEGINNING
+            : new InfluenceBounds(settings).recomputableFrom(removedReachMicros);
   }
 
   /** Takes, in order, each window that has results and that no node could show. */
   void add(long window) {
-    if (window >= dueBeforeMicros) {
+    if (isExcused(window, owners) || isAccountedFor(window)) {
+      return;
+    }
+    // Once one window is missing, the audit has failed, and more looks would only take time.
+    for (int look = 0; windows == 0 && look < NEW_LOOKS; look++) {
+      lookAgain();
+      if (isAccountedFor(window)) {
+        return;
+      }
+    }
+    firstMicros = windows++ == 0 ? window : firstMicros;
+    lastMicros = window;
+  }
+
+  private boolean isAccountedFor(long window) {
+    if (latestLook.stream().anyMatch(owner -> owner.finals(window).isPresent())) {
+      findings.note(
+          "Some results were not compared: their finals were stored or moved while the audit was reading.");
+      return true;
+    }
+    return isExcused(window, latestLook);
+  }
+
+  /** Whether it is too early for those archives to have the window, or too late. */
+  private boolean isExcused(long window, List<StoredFinals> archives) {
+    // In a stall the clock is ahead of the logs, and on another machine it may be behind them.
+    long nowMicros = Math.max(frontier, clockMicros.getAsLong());
+    for (StoredFinals owner : archives) {
+      if (owner.hasRemoved(window)
+          && (window < recomputableFromMicros || owner.hasKeepPassed(window, nowMicros))) {
+        return true;
+      }
+    }
+    // An owner stores its first index entry as soon as the cluster runs, even if it is idle.
+    boolean anyStored = archives.stream().anyMatch(owner -> owner.untilMicros() > Micros.BEGINNING);
+    boolean isNew =
+        window >= folders.layout().settings().windowOf(anyStored ? frontier - lagMicros : frontier);
+    if (isNew) {
       findings.note("The newest results were not compared: no node had stored their finals yet.");
-    } else {
-      firstMicros = windows++ == 0 ? window : firstMicros;
-      lastMicros = window;
+    }
+    return isNew;
+  }
+
+  private void lookAgain() {
+    try {
+      closeLatestLook();
+      latestLook = StoredFinals.openAll(folders.again(), partition, findings);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
-  void report() {
+  private void closeLatestLook() throws IOException {
+    for (StoredFinals owner : latestLook) {
+      owner.close();
+    }
+  }
+
+  /** Reports the windows that are missing. */
+  void finish() throws IOException {
+    closeLatestLook();
     if (windows > 0) {
       findings.damage(
           "partition " + partition,

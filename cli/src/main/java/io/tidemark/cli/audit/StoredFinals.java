@@ -8,6 +8,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -19,11 +20,25 @@ final class StoredFinals implements Closeable {
   private final ArchiveReader archive;
   private final AuditFindings findings;
 
-  StoredFinals(String node, long keepMicros, ArchiveReader archive, AuditFindings findings) {
+  private StoredFinals(
+      String node, long keepMicros, ArchiveReader archive, AuditFindings findings) {
     this.keepMicros = keepMicros;
     this.node = node;
     this.archive = archive;
     this.findings = findings;
+  }
+
+  /** One for each folder that had any of the partition when it was found. */
+  static List<StoredFinals> openAll(DataFolders folders, int partition, AuditFindings findings)
+      throws IOException {
+    List<StoredFinals> all = new ArrayList<>();
+    for (int node : folders.nodesWithFinalsOf(partition)) {
+      ArchiveReader archive =
+          new ArchiveReader(
+              folders.disk(node).orElseThrow(), folders.layout().settings(), partition);
+      all.add(new StoredFinals(folders.name(node), folders.keepMicros(node), archive, findings));
+    }
+    return all;
   }
 
   String node() {
@@ -65,9 +80,14 @@ final class StoredFinals implements Closeable {
     }
   }
 
-  /** Whether the node says that it has removed the window, and its {@code keep} allows that. */
-  boolean hasRemoved(long window, long nowMicros) {
-    return window < archive.fromMicros() && keepMicros > 0 && window < nowMicros - keepMicros;
+  /** Whether the node says that it has removed the window. */
+  boolean hasRemoved(long window) {
+    return window < archive.fromMicros();
+  }
+
+  /** Whether the {@code keep} with which the node last started has passed the window. */
+  boolean hasKeepPassed(long window, long nowMicros) {
+    return keepMicros > 0 && window < nowMicros - keepMicros;
   }
 
   /** Checks every checksum, those of the events that are stored with the finals too. */

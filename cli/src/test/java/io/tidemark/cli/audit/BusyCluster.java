@@ -12,6 +12,7 @@ import io.tidemark.node.Node;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -45,6 +46,13 @@ final class BusyCluster {
     node.submit(events.array(), 0, events.size(), receipts -> {});
   }
 
+  /** Does on every node what a {@code keep} would that has passed those times. */
+  void removeBefore(long lanesMicros, long finalsMicros) {
+    nodes.values().forEach(node -> node.lanes().removeBefore(lanesMicros));
+    nodes.values().forEach(node -> node.owner().removeBefore(finalsMicros));
+    world.runFor(5_000 * MILLI);
+  }
+
   void propose(int node, MemberChange change) {
     world.machine(node).host().loop().execute(() -> nodes.get(node).propose(change, outcome -> {}));
   }
@@ -63,19 +71,25 @@ final class BusyCluster {
   }
 
   /** Puts the present files in the place of all that are in the folder. */
-  void export(Path folder) throws IOException {
+  void export(Path folder) {
     try (Stream<Path> paths = Files.walk(folder)) {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {
         Files.delete(file);
       }
-    }
-    for (SimulatedMachine machine : world.machines()) {
-      FileTamperer.export(machine.disk(), folder.resolve("node-" + machine.node()));
+      for (SimulatedMachine machine : world.machines()) {
+        FileTamperer.export(machine.disk(), folder.resolve("node-" + machine.node()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
   AuditReport audit(Path folder) throws IOException {
+    return prepareAudit(folder).run();
+  }
+
+  Audit prepareAudit(Path folder) throws IOException {
     export(folder);
-    return new Audit(DataFolders.find(List.of(folder))).run();
+    return new Audit(DataFolders.find(List.of(folder))).clock(world::nowMicros);
   }
 }

@@ -128,7 +128,7 @@ class TrimmedLogsTest {
         new PartitionComparison(folders, folders.layout().partitionOf("m1"), findings);
 
     become(afterThreeMinutes);
-    comparison.begin(WindowSpan.ALL, Micros.NEVER);
+    comparison.begin(WindowSpan.ALL, Micros.BEGINNING, Micros.NEVER, () -> 0);
 
     assertThat(comparison.finish(true)).isZero();
     assertThat(findings.report(0, 0, 0, 0).findings()).isEmpty();

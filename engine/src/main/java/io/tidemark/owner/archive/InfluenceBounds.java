@@ -33,6 +33,11 @@ public record InfluenceBounds(Settings settings) {
     return roundUp(repeatsMicros() + neighboursMicros());
   }
 
+  /** The first window that can be computed again, once the lanes have lost all up to that time. */
+  public long recomputableFrom(long lanesRemovedUpToMicros) {
+    return roundUp(lanesRemovedUpToMicros + 1) + warmUpMicros();
+  }
+
   /** How far, in whole windows, the pages lie that a query about one window may read. */
   public long marginMicros() {
     return roundUp(neighboursMicros());
