@@ -19,9 +19,18 @@ SCRUBBED = 2 * 2**20  # bytes of its journal that a node reads again each second
 RESEND_AFTER = 20  # seconds; inside the horizon, and longer than relays keep events
 
 
+def sizes(cluster, node):
+    """{each segment of the journal: its size}. The next one is there already, and empty."""
+    found = {}
+    for file in cluster.data(node).glob("lanes/*.log"):
+        with contextlib.suppress(FileNotFoundError):
+            found[file] = file.stat().st_size
+    return found
+
+
 def flip_in_journal(cluster, node, word):
     """Flips a byte of the entry that has this word, or else one in the first half of the segment. Returns the segment."""
-    segment = max(cluster.data(node).glob("lanes/*.log"))
+    segment = max(found := sizes(cluster, node), key=found.get)
     with open(segment, "r+b", buffering=0) as file:
         content = file.read().rstrip(b"\0")
         at = content.find(word) if word in content else len(content) // 2
@@ -37,7 +46,7 @@ def rot_in_turn(faults):
         raise Trouble("Nothing was saved, so there is no entry to damage.")
     for node in cluster.names:
         segment = flip_in_journal(cluster, node, saved[0].encode())
-        two_passes = 2 * sum(file.stat().st_size for file in segment.parent.glob("*.log")) / SCRUBBED
+        two_passes = 2 * sum(sizes(cluster, node).values()) / SCRUBBED
         faults.saw("writes its journal anew", web.eventually(lambda: not segment.exists(), two_passes + STALL), [node, segment.name, cluster.status(node).get("whole")])
         faults.all_whole()
     faults.kill_all()
@@ -48,7 +57,7 @@ def delete_journals_in_turn(faults):
     for node in cluster.names:
         for segment in cluster.data(node).glob("lanes/*.log"):
             segment.unlink(missing_ok=True)
-        faults.saw("writes its journal anew", web.eventually(lambda: any(cluster.data(node).glob("lanes/*.log")), STALL), [node, "has none"])
+        faults.saw("writes its journal anew", web.eventually(lambda: any(sizes(cluster, node).values()), STALL), [node, "has none"])
         faults.all_whole()
     faults.kill_all()
 
