@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,6 +60,27 @@ class UnreadableLogsTest {
       for (int node = 0; node < nodes.length; node++) {
         assertThat(nodes[node].status().ready()).as("ready after start %d", start).isFalse();
         assertThat(finalSum(node)).as("a final after start %d", start).isNull();
+      }
+      world.machines().forEach(SimulatedMachine::crash);
+    }
+  }
+
+  /** Unlike {@code MIDDLE}, this leaves enough to repair the logs from. */
+  @Test
+  @Tag("slow")
+  void aShortRunOfDamageOnEveryHolderLosesNothing() {
+    saveAnEventAndStop(3);
+    for (SimulatedMachine machine : world.machines()) {
+      long from = machine.disk().size(LOG) / 4;
+      LongStream.range(from, from + 500).forEach(at -> machine.disk().corrupt(LOG, at));
+      machine.disk().lose("history/archive-");
+    }
+    for (int start = 1; start <= 3; start++) {
+      world.machines().forEach(SimulatedMachine::start);
+      world.runFor(20 * SECOND);
+      for (int node = 0; node < nodes.length; node++) {
+        assertThat(nodes[node].status().whole()).as("whole after start %d", start).isTrue();
+        assertThat(finalSum(node)).as("the final after start %d", start).isEqualTo(1_200);
       }
       world.machines().forEach(SimulatedMachine::crash);
     }
