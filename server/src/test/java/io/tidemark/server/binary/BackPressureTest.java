@@ -148,7 +148,17 @@ class BackPressureTest {
                   return 0;
                 }));
     Host host =
-        fake(Host.class, Map.of("layout", args -> layout, "self", args -> 0, "loop", args -> loop));
+        fake(
+            Host.class,
+            Map.of(
+                "clusterId",
+                args -> "test",
+                "layout",
+                args -> layout,
+                "self",
+                args -> 0,
+                "loop",
+                args -> loop));
     return fake(
         NodeContext.class,
         Map.of("host", args -> host, "service", args -> service, "caller", args -> Caller.ANYONE));

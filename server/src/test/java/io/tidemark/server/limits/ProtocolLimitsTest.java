@@ -350,6 +350,8 @@ class ProtocolLimitsTest {
         fake(
             Host.class,
             Map.of(
+                "clusterId",
+                args -> "test",
                 "layout",
                 args -> layout,
                 "self",
