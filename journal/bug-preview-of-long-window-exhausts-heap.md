@@ -5,6 +5,7 @@
 **Cause.** The preview read the whole present window again. It could give up only older windows, and could not spill.
 
 **Fix.** A preview spills its pages and ids as any shard does, beyond half of the budget, so provisional results go on. If its files are damaged, it is closed, and another is opened.
+The simulator then found that a check could end after the preview had given up its window, which halted the node. Such windows are now left alone (`ManyCopiesTest`).
 
 **Test.** `OwnerMemoryTest.aPreviewSpillsAWindowThatItCannotGiveUp`.
 

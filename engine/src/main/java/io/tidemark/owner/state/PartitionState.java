@@ -287,7 +287,10 @@ public final class PartitionState {
 
   /** Counts, or with a weight of -1 no longer counts, a copy that is already kept. */
   void recount(Event copy, int weight) {
-    tally(DecodedBatch.of(copy, hash), 0, 1, weight);
+    // A preview may have given up the copy's windows while a check of it was being read.
+    if (copy.savedStamp().latest() >= expiredBeforeMicros) {
+      tally(DecodedBatch.of(copy, hash), 0, 1, weight);
+    }
   }
 
   /** Tells each unfinished window that the stamp touches. The rows left are those in the first. */
@@ -298,7 +301,7 @@ public final class PartitionState {
       throw new IllegalStateException(
           "A saved stamp is wider than max_uncertainty, which no node allows. Run the audit.");
     }
-    long first = Math.max(earliest, finalBeforeMicros);
+    long first = Math.max(earliest, Math.max(finalBeforeMicros, expiredBeforeMicros));
     WindowState window = null;
     do {
       window = openAt(window == null ? Math.max(first, latest) : window.startMicros - 1);

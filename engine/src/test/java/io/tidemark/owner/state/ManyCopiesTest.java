@@ -122,6 +122,19 @@ class ManyCopiesTest {
     }
   }
 
+  @Test
+  void aCheckMayEndAfterAPreviewHasGivenUpItsWindow() throws IOException {
+    Partition partition = new Partition();
+    partition.take(copy(2, 1));
+    partition.spillPage();
+    partition.take(copy(1, 1));
+
+    partition.state.expireBefore(SETTINGS.windowMicros());
+    partition.readAll();
+
+    assertThat(partition.state.windows).isEmpty();
+  }
+
   private static Event copy(long timeMicros, long amount) {
     return Event.authorization("a", "m", amount).withStamp(new Stamp(timeMicros, timeMicros));
   }
