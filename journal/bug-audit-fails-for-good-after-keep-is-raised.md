@@ -7,6 +7,6 @@ of its own that did not round, and so asked for a window more.
 
 **Fix.** There is one formula, `InfluenceBounds.recomputableFrom`. A window before it is excused if an owner says that it has removed it. If any owner has that window, it is still compared.
 
-**Test.** `RaisedKeepAuditTest`, which also checks that later windows are still missed.
+**Test.** `ChangedKeepTest.onlyTheFinalsThatNoNodeCanComputeAgainAreExcused`, which also checks that later windows are still missed.
 
 **Cost.** Nothing.

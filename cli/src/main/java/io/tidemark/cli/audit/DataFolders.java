@@ -300,6 +300,6 @@ public final class DataFolders {
           .computeIfAbsent(id.number(), unused -> new TreeSet<>())
           .add(saved.get().node());
     }
-    keepMicros.put(saved.get().node(), cluster.settings().keepMicros());
+    keepMicros.put(saved.get().node(), saved.get().lastKeepMicros(disk));
   }
 }

@@ -95,6 +95,7 @@ final class MissingFinals {
     for (StoredFinals owner : archives) {
       if (owner.hasRemoved(window)
           && (window < recomputableFromMicros || owner.hasKeepPassed(window, nowMicros))) {
+        findings.note("Some results were not compared: keep has removed their finals.");
         return true;
       }
     }

@@ -22,18 +22,42 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A simulated cluster with short logs, in which every node takes five events a second. */
+/** A simulated cluster in which every node takes five events a second. */
 final class BusyCluster {
   final World world;
 
   private final Map<Integer, Node> nodes = new HashMap<>();
+  private final long segmentBytes;
   private int sent;
 
   BusyCluster(int size, Map<String, String> settings) {
+    this(size, settings, 16 << 10);
+  }
+
+  BusyCluster(int size, Map<String, String> settings, long segmentBytes) {
+    this.segmentBytes = segmentBytes;
     world = new World(1, Cluster.standard(size, Settings.of(settings)));
+    boot();
+  }
+
+  /** Starts on the disks of another, with other settings. The disks have that much room. */
+  BusyCluster(BusyCluster before, Map<String, String> settings, long freeBytes) {
+    world = new World(2, Cluster.standard(before.world.machines().size(), Settings.of(settings)));
+    world.setClusterId(before.world.clusterId());
+    world.runFor(before.world.nowMicros() - world.nowMicros());
+    for (SimulatedMachine machine : world.machines()) {
+      machine.disk().rollBackTo(before.world.machine(machine.node()).disk());
+      machine.disk().fill(freeBytes);
+    }
+    sent = before.sent;
+    segmentBytes = before.segmentBytes;
+    boot();
+  }
+
+  private void boot() {
     world.boot(
         host -> {
-          Node node = Node.open(host, 16 << 10);
+          Node node = Node.open(host, segmentBytes);
           nodes.put(host.self(), node);
           host.loop().every(200 * MILLI, () -> submit(node));
           return node::receive;

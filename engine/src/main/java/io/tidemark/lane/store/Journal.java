@@ -88,7 +88,7 @@ public final class Journal {
    */
   public static Journal open(Host host, History history, long segmentBytes) throws IOException {
     history.requireLanes();
-    SavedCluster.of(host).claim(host.disk());
+    SavedCluster.of(host).claim(host);
     JournalReplay replay =
         JournalReplay.read(
             host.disk(),

@@ -8,6 +8,7 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.StateFile;
+import io.tidemark.host.StateSaver;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -30,6 +31,10 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
 
   private static final StateFile<SavedCluster> FILE =
       new StateFile<>(PATH, SavedCluster::decode, SavedCluster::encode);
+
+  /** What a start had no room to write. A running node must not replace {@link #FILE}. */
+  private static final StateFile<SavedCluster> PENDING =
+      new StateFile<>(PATH + "-pending", SavedCluster::decode, SavedCluster::encode);
 
   static SavedCluster of(Host host) {
     Cluster now = host.layout().cluster();
@@ -61,8 +66,14 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     return saved;
   }
 
+  /** The setting {@code keep} with which the node last started, given what {@link #read} found. */
+  public long lastKeepMicros(Disk disk) throws IOException {
+    return PENDING.read(disk).orElse(this).cluster().settings().keepMicros();
+  }
+
   /** Makes the folder this node's, unless it is another's. */
-  void claim(Disk disk) throws IOException {
+  void claim(Host host) throws IOException {
+    Disk disk = host.disk();
     Optional<SavedCluster> saved = readBeforeStart(disk);
     saved.ifPresent(this::requireSameAs);
     try {
@@ -70,11 +81,15 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
       if (!saved.equals(Optional.of(this))) {
         FILE.write(disk, this);
       }
+      if (disk.exists(PENDING.path())) {
+        disk.delete(PENDING.path());
+      }
     } catch (DiskUnavailableException e) {
       // Only settings that may change have changed, such as keep, which a full disk is waiting for.
       if (saved.isEmpty()) {
         throw e;
       }
+      host.loop().execute(() -> new StateSaver<>(host, PENDING).save(this));
     }
   }
 

@@ -4,6 +4,7 @@ import static io.tidemark.testkit.world.World.EPOCH_MICROS;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.lane.store.Journal;
 import io.tidemark.testkit.world.SimulatedMachine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,14 +14,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
-class RaisedKeepAuditTest {
-  private final BusyCluster cluster =
-      new BusyCluster(3, Map.of("horizon", "1s", "partitions", "1"));
+class ChangedKeepTest {
+  private static final Map<String, String> NO_KEEP = Map.of("horizon", "1s", "partitions", "1");
 
   @TempDir Path folder;
 
   @Test
   void onlyTheFinalsThatNoNodeCanComputeAgainAreExcused() throws IOException {
+    BusyCluster cluster = new BusyCluster(3, NO_KEEP);
     cluster.world.runFor(75 * SECOND);
     cluster.removeBefore(EPOCH_MICROS + 30 * SECOND, EPOCH_MICROS + 65 * SECOND);
     cluster.world.machines().forEach(SimulatedMachine::kill);
@@ -34,6 +35,30 @@ class RaisedKeepAuditTest {
 
     cluster.removeBefore(EPOCH_MICROS, EPOCH_MICROS + 65 * SECOND);
     assertThat(cluster.audit(folder).findings())
+        .singleElement()
+        .asString()
+        .contains("no data folder has its finals");
+  }
+
+  @Test
+  void aKeepThatWasSetWhileTheDisksWereFullExplainsWhatItRemoved() throws IOException {
+    // No chunk is closed, so the lanes reach further back than the finals.
+    BusyCluster cluster = new BusyCluster(3, NO_KEEP, Journal.SEGMENT_BYTES);
+    cluster.world.runFor(75 * SECOND);
+    BusyCluster later =
+        new BusyCluster(cluster, Map.of("horizon", "1s", "partitions", "1", "keep", "5s"), 0);
+    later.world.runFor(10 * SECOND);
+    later.world.machines().forEach(machine -> machine.disk().repair());
+    later.await(later::allAreWhole);
+    later.world.runFor(3 * SECOND);
+
+    assertThat(later.audit(folder).findings()).isEmpty();
+
+    BusyCluster withoutKeep = new BusyCluster(later, NO_KEEP, 1L << 40);
+    withoutKeep.await(withoutKeep::allAreWhole);
+    withoutKeep.removeBefore(EPOCH_MICROS, EPOCH_MICROS + 65 * SECOND);
+    assertThat(withoutKeep.audit(folder).findings())
+        .as("it excuses nothing after the next start")
         .singleElement()
         .asString()
         .contains("no data folder has its finals");
