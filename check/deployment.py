@@ -1,5 +1,6 @@
 """What deployment.md, audit.md and the limits in guarantees.md promise."""
 import json
+import re
 import shutil
 import ssl
 import urllib.error
@@ -51,11 +52,21 @@ def secure(v):
         except web.BROKEN as error:
             return repr(error)
 
-    for *call, needed in CALLS:
-        yield same(f"{call} with no token, and a wrong one", [status(*call), status(*call, "0" * 64)], [401, 401])
-        for right, token in tokens.items():
-            got = status(*call, token)
-            yield got in ((200, 204) if right in (needed, "administer") or (right, needed) == ("hold", "send") else (403,)), f"{call} with the token to {right}: {got}"
+    def allows(rights):
+        for *call, needed in CALLS:
+            yield same(f"{call} with no token, and a wrong one", [status(*call), status(*call, "0" * 64)], [401, 401])
+            for name, token in tokens.items():
+                got = status(*call, token)
+                yield got in ((200, 204) if needed in rights[name] else (403,)), f"{call} with the token to {name}: {got}"
+
+    rights = {"send": ["send"], "hold": ["send", "hold", "read"], "read": ["read"], "administer": list(tokens)}
+    yield from allows(rights)
+    v.cluster.must("down")
+    text, count = re.subn(r'(name = "hold"\n.*\nrights = ).*', r'\1["hold"]', (folder / "cluster.toml").read_text())
+    yield same("tokens that are cut down to the right to hold", count, 1)
+    (folder / "cluster.toml").write_text(text)
+    v.cluster.up()
+    yield from allows({**rights, "hold": ["hold"]})
     yield same("probes need no token", [status("GET", "/healthz"), status("GET", "/readyz")], [200, 200])
     yield same("without TLS", web.call(url, "/healthz").status == 200, False)
     yield same("secrets in the cluster file", [token for token in tokens.values() if token in (folder / "cluster.toml").read_text()], [])
