@@ -19,7 +19,11 @@ public record CommitPoint(int losses, long number, long term, long frontierMicro
     return out.varint(losses).varint(number).varint(term).int64(frontierMicros);
   }
 
-  public CommitPoint later(CommitPoint other) {
+  /** The later of the two. Of two that contradict each other, the earlier, which is the proof. */
+  public CommitPoint merge(CommitPoint other) {
+    if (contradicts(other)) {
+      return other.frontierMicros < frontierMicros ? other : this;
+    }
     return other.losses > losses || (other.losses == losses && other.number > number)
         ? other
         : this;

@@ -9,6 +9,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.host.Disk;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.fenced.LaneRollback;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.SavedLane;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes, of which several lose their disks at once. All times are simulated. */
 @Tag("slow")
@@ -160,6 +162,73 @@ class LostEntriesTest {
     awaitWhole();
     assertThat(nodes[0].lanes().get(0).newest().reachMicros()).isGreaterThan(window - SECOND);
     assertSameEntries(holders);
+  }
+
+  /**
+   * In a small cluster a lane's relays are its own holders, and go back with them. Of three nodes,
+   * the third can know something only if it is cut off in the lanes alone.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 6})
+  void nodesThatOnlyHeardOfTheLostEntriesStopTheLane(int size) {
+    install(size, Settings.of(Map.of("away_after", "60s")));
+    awaitWhole();
+    int[] holders = world.layout().holders(0);
+    Cancellable cut =
+        size > 3
+            ? world.network().isolate(holders[1])
+            : world
+                .network()
+                .drop(
+                    (from, to, message) ->
+                        to == holders[1] && message[0] != MessageTopic.GOSSIP.ordinal());
+    world.runFor(2 * SECOND);
+    List<SimulatedDisk> backups = backUp(holders[0], holders[2]);
+    long window = save("shop");
+    world.runFor(3 * SECOND);
+    restore(holders[0], backups.get(0));
+    restore(holders[2], backups.get(1));
+    cut.cancel();
+
+    assertStopsUntilTheLossIsAccepted(Set.of(holders[0], holders[2]), window);
+  }
+
+  /** The lane has long passed the entry that the late node had heard of, and in a higher term. */
+  @Test
+  void aNodeThatStartsLateShowsWhatItHadHeardOf() throws IOException {
+    boot(6);
+    int late = 5;
+    assertThat(world.layout().holders(0)).doesNotContain(late);
+    List<SimulatedDisk> backups = backUp(world.layout().members());
+    long window = save("shop");
+    world.runFor(12 * SECOND);
+    cutPower();
+    // No gossip is left on its way, and the late node's lanes go back too, so only this file tells.
+    world.runFor(5 * SECOND);
+    byte[] progress = contentOf(backUp(late).get(0), PROGRESS);
+    IntStream.range(0, nodes.length).forEach(node -> restore(node, backups.get(node)));
+    awaitWhole();
+    world.runFor(60 * SECOND);
+    world.machine(late).crash();
+    write(world.machine(late).disk(), PROGRESS, progress);
+
+    startAll();
+
+    assertThat(world.runUntil(nodes[0].lanes().get(0)::stranded, 20 * SECOND)).isTrue();
+    assertThat(nodes[0].lanes().get(0).rolledBackToMicros().orElseThrow()).isLessThan(window);
+  }
+
+  private void assertStopsUntilTheLossIsAccepted(Set<Integer> restored, long lostWindow) {
+    assertThat(world.runUntil(nodes[0].lanes().get(0)::stranded, 20 * SECOND)).isTrue();
+    world.runFor(5 * SECOND);
+    assertThat(tellAll(restored, Declaration.DRY_RUN, false))
+        .flatExtracting(DiskLoss::tails)
+        .filteredOn(tail -> tail.lane() == 0)
+        .isNotEmpty()
+        .allMatch(tail -> tail.fromMicros() < lostWindow);
+    acceptLoss(restored);
+    awaitWhole();
+    assertThat(finalSums("after", save("after"))).containsOnly(1_200L);
   }
 
   /** Nothing runs through it all, and no other disk has the lane. */

@@ -268,6 +268,13 @@ final class FencedLane implements Lane {
     log.seek(timeMicros, done);
   }
 
+  /** Takes an entry that some node knows to have been committed. */
+  void check(CommitPoint entry) {
+    if (holders.isVoter() && !holders.isRolledBack() && rulesOut(entry)) {
+      stopForLackOf(entry);
+    }
+  }
+
   /** Whether the lane needs this node: it votes, or may yet turn out to, or is its home. */
   boolean isHeld() {
     List<Integer> usual = holders.usual();
@@ -394,9 +401,7 @@ final class FencedLane implements Lane {
     if (!learn(hello.membership())) {
       return;
     }
-    if (holders.isVoter() && !holders.isRolledBack()) {
-      hello.newest().filter(this::rulesOut).ifPresent(this::stopForLackOf);
-    }
+    hello.newest().ifPresent(this::check);
     if (kind != LaneMessageHeader.Kind.HELLO_REPLY) {
       host.network().send(sender, reply(hello.nonce()).toReply(id), 0);
     } else if (holders.answers(hello)) {

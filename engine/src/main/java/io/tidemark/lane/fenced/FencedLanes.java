@@ -5,7 +5,9 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -36,6 +38,7 @@ public final class FencedLanes {
   private int layoutVersion = -1;
   private boolean replicaDiskFull;
   private boolean stopping;
+  private SeenEntries seen = SeenEntries.NONE;
   private ForcingGate gate = ForcingGate.OPEN;
 
   /**
@@ -79,6 +82,20 @@ public final class FencedLanes {
   /** From now on, this node forces no lane before every member that was not named has passed. */
   public void forceOnlyAfter(ForcingGate gate) {
     this.gate = gate;
+  }
+
+  /** From now on, a lane is stopped if it lacks one of those entries. */
+  public void holdAgainst(SeenEntries seen) {
+    this.seen = seen;
+  }
+
+  /** Stops the lane if this node votes in it, and its copy rules out that committed entry. */
+  public void check(int lane, CommitPoint entry) {
+    find(lane).ifPresent(open -> open.check(entry));
+  }
+
+  SeenEntries seen() {
+    return seen;
   }
 
   /** The lanes that need this node: those in which it votes, or ought to. They come and go. */
@@ -309,6 +326,8 @@ public final class FencedLanes {
       if (isAbandoned(lane.id())) {
         store.log(lane.id()).heldBy(new int[0]);
       } else if (!lane.isAheadOfLayout()) {
+        seen.lastRead(lane.id()).ifPresent(lane::check);
+        seen.lastReadBeforeStart(lane.id()).ifPresent(lane::check);
         lane.tick();
       }
     }

@@ -38,10 +38,6 @@ record LaneHello(
     this(nonce, membership, copy, committed, admitted, Optional.empty());
   }
 
-  static LaneHello request(long nonce, LaneMembership membership) {
-    return request(nonce, membership, Optional.empty());
-  }
-
   static LaneHello request(long nonce, LaneMembership membership, Optional<CommitPoint> newest) {
     return new LaneHello(nonce, membership, Copy.BLANK, 0, false, newest);
   }

@@ -2,10 +2,12 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.CommitPoint;
 import io.tidemark.time.Micros;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Asks other nodes what they know of a lane, for a decision that must rest on answers given after
@@ -55,11 +57,11 @@ final class MembershipPolls {
 
     /** May be called at any rate, and asks once in a round trip. */
     void ask(int node) {
-      ask(node, LaneMembership.NONE);
+      ask(node, LaneMembership.NONE, Optional.empty());
     }
 
-    /** As {@link #ask(int)}, and tells the node that membership. */
-    void ask(int node, LaneMembership news) {
+    /** As {@link #ask(int)}, and tells the node that membership and that committed entry. */
+    void ask(int node, LaneMembership news, Optional<CommitPoint> seen) {
       if (node == host.self()
           || !host.layout().isMember(node)
           || clock.nowMicros() - askedAtMicros.getOrDefault(node, Micros.BEGINNING)
@@ -68,7 +70,7 @@ final class MembershipPolls {
       }
       askedAtMicros.put(node, clock.nowMicros());
       LaneMessageHeader address = new LaneMessageHeader(lane, LaneMessageHeader.Kind.HELLO);
-      host.network().send(node, LaneHello.request(nonce, news).toBytes(address), 0);
+      host.network().send(node, LaneHello.request(nonce, news, seen).toBytes(address), 0);
     }
 
     boolean hasAnswer(int node) {
