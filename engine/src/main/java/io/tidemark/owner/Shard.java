@@ -89,6 +89,7 @@ final class Shard {
 
   private static final int SHORT_RUN_BYTES = 2048;
   private static final long MIN_CHECK_BYTES = 1 << 20;
+  private static final long MIN_GROWTH_BYTES = 4 << 20;
 
   private final ShardContext context;
   private final ShardHandle handle;
@@ -101,6 +102,13 @@ final class Shard {
   private LongSupplier memoryBudgetBytes;
   private long fedBeforeMicros;
   private boolean current;
+
+  /** What could be spilled at the last report at which spilling was not behind. */
+  private long heldAtReportBytes;
+
+  /** Whether some of the last delivery still waits. */
+  private boolean leftRuns;
+
   private boolean reportDue;
 
   /** {@code incarnation} is a random number that tells this shard's tokens from any other's. */
@@ -191,16 +199,17 @@ final class Shard {
 
   /**
    * Takes events, after which all before {@code frontier} have come, or in a preview are old.
-   * Returns the runs that must wait, together with the frontier, until some checks have been read.
+   * Returns the runs that must wait, together with the frontier, for the disk or the next report.
    */
   List<Run> deliver(List<Run> runs, long frontier, ShardMemoryUsage nodeUsage, boolean current) {
     if (!(stage instanceof Open open)) {
       return List.of();
     }
-    int taken = take(runs, open.deduplicator());
+    int taken = take(runs, open.state(), open.deduplicator());
     this.nodeUsage = nodeUsage;
     this.current = current;
-    if (taken == runs.size()) {
+    leftRuns = taken < runs.size();
+    if (!leftRuns) {
       fedBeforeMicros = Math.max(fedBeforeMicros, frontier);
     }
     advance();
@@ -209,14 +218,20 @@ final class Shard {
 
   /**
    * Joins short runs first, so that the cache misses of many events can overlap. Returns how many
-   * it took: a check that waits for the disk is many times the size of its event.
+   * it took: an event in a page, or a check that waits for the disk, is many times its size in a
+   * run.
    */
-  private int take(List<Run> runs, Deduplicator deduplicator) {
+  private int take(List<Run> runs, PartitionState state, Deduplicator deduplicator) {
     long mostCheckBytes =
         Math.max(MIN_CHECK_BYTES, context.shareOf(memoryBudgetBytes.getAsLong() / 4));
+    long mostHeldBytes =
+        heldAtReportBytes
+            + Math.max(MIN_GROWTH_BYTES, context.shareOf(memoryBudgetBytes.getAsLong() / 4));
     long bytes = 0;
     int taken = 0;
-    while (taken < runs.size() && deduplicator.pendingCheckBytes() <= mostCheckBytes) {
+    while (taken < runs.size()
+        && deduplicator.pendingCheckBytes() <= mostCheckBytes
+        && state.spillableBytes() <= mostHeldBytes) {
       Run run = runs.get(taken++);
       bytes += run.length();
       if (run.length() > SHORT_RUN_BYTES) {
@@ -272,10 +287,17 @@ final class Shard {
     }
     PartitionState state = open.state();
     long budget = memoryBudgetBytes.getAsLong();
-    open.evictor().evict(nodeUsage, budget, context.shareOf(budget));
+    // The node's usage comes with deliveries, so it lags while those wait.
+    ShardMemoryUsage own = leftRuns ? MemoryEvictor.usageOf(state) : ShardMemoryUsage.NONE;
+    ShardMemoryUsage seen = own.totalBytes() > nodeUsage.totalBytes() ? own : nodeUsage;
+    open.evictor().evict(seen, budget, context.shareOf(budget));
     if (open.storage().isEmpty() && open.deduplicator().settledBeforeMicros() == Micros.NEVER) {
       open.evictor().deleteSpillFiles();
     }
+    if (!open.evictor().isWriting() || open.evictor().owedBytes(seen, budget) == 0) {
+      heldAtReportBytes = state.spillableBytes();
+    }
+    handle.resume();
     Optional<WindowFinalizer> finalizer = open.storage().map(Storage::finalizer);
     ShardMemoryUsage usage = MemoryEvictor.usageOf(state);
     boolean behind =
@@ -284,7 +306,7 @@ final class Shard {
                 > 2 * context.settings.windowMicros();
     long owed =
         open.deduplicator().pendingCheckBytes()
-            + open.evictor().owedBytes(nodeUsage, budget)
+            + open.evictor().owedBytes(seen, budget)
             + (behind && nodeUsage.unfinishedBytes() > memoryBudgetBytes.getAsLong() / 4
                 ? usage.unfinishedBytes()
                 : 0);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
 import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What was saved is finalized within the budget, whatever its shape. */
@@ -124,6 +126,29 @@ class OwnerMemoryTest {
     fixture.machine.disk().respond();
     fixture.world.runFor(Micros.SECOND);
     assertThat(fixture.finals(ms(11_000))).extracting(Result::window).containsExactly(ms(0));
+  }
+
+  @Test
+  @Tag("slow")
+  void eventsWaitAsBytesWhileTheDiskIsBehindWithSpilling() {
+    OwnerFixture fixture = new OwnerFixture(1, Settings.DEFAULTS, BUDGET, List.of());
+    fixture.settle(ms(0));
+    fixture.machine.disk().hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    for (int batch = 0; batch < 60; batch++) {
+      EventWriter run = new EventWriter(1 << 16);
+      for (int i = 0; i < 10_000; i++) {
+        run.add(authorization("a" + (10_000 * batch + i), 1, 0, 0));
+      }
+      fixture.feed().sink.events(fixture.partitionOf(KEY), run.array(), 0, run.size());
+    }
+    for (int round = 0; round < 20; round++) {
+      fixture.settle(ms(0));
+    }
+    assertThat(heldBy(fixture.feed())).isLessThan(30 << 20);
+
+    fixture.machine.disk().respond();
+    fixture.settle(ms(0));
+    assertThat(fixture.result(KEY, ms(0)).totals().count()).isEqualTo(600_000);
   }
 
   private static long heldBy(OwnerFixture.Feed feed) {

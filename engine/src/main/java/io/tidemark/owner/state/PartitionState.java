@@ -149,6 +149,11 @@ public final class PartitionState {
         incompleteEnds.isEmpty() ? timeMicros : Math.min(timeMicros, incompleteEnds.first() - 1);
   }
 
+  /** What its pages and ids take on the heap. */
+  public long spillableBytes() {
+    return pages.memoryBytes() + ids.heapBytes();
+  }
+
   public long settledBeforeMicros() {
     return settledBeforeMicros;
   }

@@ -16,6 +16,10 @@ public record ShardMemoryUsage(long idBytes, long windowBytes, long unfinishedBy
         unfinishedBytes + other.unfinishedBytes);
   }
 
+  public long totalBytes() {
+    return idBytes + windowBytes;
+  }
+
   /** Ids and windows may each take half of a budget, and what the other leaves. */
   boolean hasTooManyIds(long budget) {
     return idBytes + windowBytes > budget && idBytes > budget / 2;
