@@ -5,8 +5,10 @@
 **Cause.** The preview read the whole present window again. It could give up only older windows, and could not spill.
 
 **Fix.** A preview spills its pages and ids as any shard does, beyond half of the budget, so provisional results go on. If its files are damaged, it is closed, and another is opened.
-The simulator then found that a check could end after the preview had given up its window, which halted the node. Such windows are now left alone (`ManyCopiesTest`).
+That brought [a halt of its own](bug-check-outlives-preview-window.md). And with ten times the events a node still ran out of memory, at 68 million: a shard turned all that had been delivered into pages before any spill could begin.
+Now it takes only a quarter of its share between two reports, and no more while spilling is far behind. 70 million then passed, on one node with 512 MB of heap.
 
-**Test.** `OwnerMemoryTest.aPreviewSpillsAWindowThatItCannotGiveUp`.
+**Test.** `OwnerMemoryTest.aPreviewSpillsAWindowThatItCannotGiveUp` and `eventsWaitAsBytesWhileTheDiskIsBehindWithSpilling`.
 
 **Cost.** During such a stall, the present window is in the scratch files twice. On a full disk, the preview waits.
+A partition's pages grow by at most a quarter of its share, or 4 MB, in 100 ms, and its queries wait behind the events that it has not taken.
