@@ -163,7 +163,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   @Override
   public long completeAsOfMicros() {
     // With a gap in the log of changes, there may be lanes that these feeds do not follow.
-    return changes.lanesKnownBeforeMicros() < slowestRow().micros()
+    return startsAfterKnownChanges() || changes.lanesKnownBeforeMicros() < slowestRow().micros()
         ? Micros.BEGINNING
         : rows.stream().mapToLong(row -> row.completeAsOfMicros).min().orElseThrow();
   }

@@ -14,13 +14,11 @@ import io.tidemark.lane.Frontier;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.StreamMark;
 import io.tidemark.route.stream.StreamMultiplexer;
-import io.tidemark.route.stream.StreamRequest;
-import io.tidemark.route.stream.StreamSender;
 import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
-import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -31,13 +29,43 @@ class RowFeedsTest {
   @Test
   void aRowIsCaughtUpOnceItsLanesAreClosedEvenIfItsLastMarkIsNotCurrent() {
     World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
-    world.boot(this::open);
+    StreamMark closed = StreamMark.NOTHING_YET.at(Frontier.CLOSED, Micros.NEVER, 0, false);
+    world.boot(host -> open(host, new ChangeLog(host), Micros.BEGINNING, closed));
     assertThat(world.runUntil(() -> feeds != null && feeds.caughtUp(), SECOND)).isTrue();
   }
 
-  private NodeProgram.Receiver open(Host host) throws IOException {
+  /** A hold keeps the frontier just after the log's end, while the lanes go on taking events. */
+  @Test
+  void feedsThatStartAfterTheKnownChangesDoNotVouchForAllLanes() {
+    long known = World.EPOCH_MICROS;
+    long present = known + 20 * SECOND;
+    StreamMark held = StreamMark.NOTHING_YET.at(new Frontier(known + 2 * SECOND), present, 0, true);
+    ChangeLog[] changes = new ChangeLog[1];
+    World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
+    world.boot(
+        host -> {
+          changes[0] = new ChangeLog(host);
+          changes[0].learn(List.of(), known);
+          return open(host, changes[0], known + SECOND, held);
+        });
+    assertThat(world.runUntil(() -> feeds != null && feeds.frontier().isKnown(), SECOND)).isTrue();
+    assertThat(feeds.completeAsOfMicros()).isEqualTo(Micros.BEGINNING);
+
+    changes[0].learn(List.of(), known + SECOND);
+    assertThat(feeds.completeAsOfMicros()).isEqualTo(present);
+  }
+
+  private NodeProgram.Receiver open(
+      Host host, ChangeLog changes, long fromMicros, StreamMark mark) {
     FailureDetector failureDetector = new FailureDetector(host);
-    var streams = new StreamMultiplexer(host, failureDetector, RowFeedsTest::serveClosedRow);
+    var streams =
+        new StreamMultiplexer(
+            host,
+            failureDetector,
+            (request, sender) -> {
+              sender.offer(mark);
+              return Optional.empty();
+            });
     var context =
         new FeedRouting.Context(
             host,
@@ -46,15 +74,9 @@ class RowFeedsTest {
             new ClusterProgress(host.layout()),
             failureDetector,
             new EventActivity(host),
-            new ChangeLog(host));
-    FeedPosition start = FeedPosition.at(Micros.BEGINNING);
+            changes);
+    FeedPosition start = FeedPosition.at(fromMicros);
     feeds = new RowFeeds(context, PartitionSet.NONE, 0, start, new FrontierFeed(null));
     return (from, message) -> streams.receive(from, new WireReader(message, 1, message.length - 1));
-  }
-
-  private static Optional<StreamSender.Producer> serveClosedRow(
-      StreamRequest request, StreamSender sender) {
-    sender.offer(StreamMark.NOTHING_YET.at(Frontier.CLOSED, Micros.NEVER, 0, false));
-    return Optional.empty();
   }
 }
