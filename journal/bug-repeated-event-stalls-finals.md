@@ -9,3 +9,7 @@
 **Test.** `IdTableTest.anIdThatComesAgainAndAgainUsesUpNoRoom`.
 
 **Cost.** Nothing.
+
+**The same at a start.** A start does not believe another author's marks of forgotten copies, so it remembered every copy of such an id, and each walked past all earlier ones.
+That happens when a node restarts within two horizons of copying its archive. 20,000 copies took seconds, and the time grows with their square. `ShardRecovery` now forgets the middles
+by itself once an id has more than 64 copies on the heap. `ForgottenCopiesTest.fewOfAnIdsManyCopiesAreRememberedWhoeverStoredThem` shows it.

@@ -16,8 +16,8 @@ import java.util.List;
 public record StoredWindow(
     ResultBlock finals, long endMicros, Author author, List<PageView> pages) {
   /**
-   * The node that computed a window, and a number that it keeps for as long as it goes on from its
-   * own windows. The mark {@link CopyFlags#FORGOTTEN} says that other copies of the same id are
+   * The node that computed a window, and a number that is new each time that it starts to compute
+   * the partition. The mark {@link CopyFlags#FORGOTTEN} says that other copies of the same id are
    * remembered, which holds only among the windows of one author.
    */
   public record Author(int node, long run) {

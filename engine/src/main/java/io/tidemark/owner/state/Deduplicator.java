@@ -181,7 +181,7 @@ public final class Deduplicator {
       }
     }
     others.add(copy);
-    forgetMiddles(others, identity);
+    forgetMiddles(state, others, identity);
   }
 
   /**
@@ -257,14 +257,19 @@ public final class Deduplicator {
 
   /**
    * A copy between two that are within two horizons of each other can drop nothing that they don't.
-   * Forgetting it keeps an id that is sent again and again from costing more each time.
+   * Forgetting it keeps an id that is sent again and again from costing more each time. Returns
+   * those of the copies that are still remembered.
    */
-  private void forgetMiddles(List<SavedCopy> copies, long identity) {
+  static List<SavedCopy> forgetMiddles(
+      PartitionState state, List<SavedCopy> copies, long identity) {
     copies.sort(Comparator.comparing(SavedCopy::event, SavedCopy.ORDER));
     SavedCopy kept = copies.get(0);
-    for (int i = 1; i < copies.size() - 1; i++) {
+    List<SavedCopy> remembered = new ArrayList<>(List.of(kept));
+    for (int i = 1; i < copies.size(); i++) {
       SavedCopy middle = copies.get(i);
-      if (!mayCount(middle)
+      if (i < copies.size() - 1
+          && !middle.counts()
+          && !state.withheld.contains(middle.locator())
           && copies.get(i + 1).earliest() - kept.earliest() <= state.influence.repeatsMicros()) {
         state.ids.remove(identity, middle.slot().locator(middle.index()));
         // A job may be storing the marks of a closed window.
@@ -273,8 +278,10 @@ public final class Deduplicator {
         }
       } else {
         kept = middle;
+        remembered.add(kept);
       }
     }
+    return remembered;
   }
 
   private void readPendingChecks() {
@@ -341,7 +348,7 @@ public final class Deduplicator {
     IntSet remembered = new IntOpenHashSet(state.ids.find(identity));
     copies.removeIf(copy -> !remembered.contains(copy.locator()));
     if (!copies.isEmpty()) {
-      forgetMiddles(copies, identity);
+      forgetMiddles(state, copies, identity);
     }
   }
 

@@ -11,7 +11,11 @@ import io.tidemark.owner.archive.StoredWindow;
 import io.tidemark.owner.archive.StoredWindow.Author;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,10 +28,13 @@ import org.slf4j.LoggerFactory;
 public final class ShardRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(ShardRecovery.class);
 
+  /** With more copies of one id than this on the heap, the middles of any more are forgotten. */
+  private static final int MANY_COPIES = 64;
+
   /**
    * What a shard starts from.
    *
-   * @param author whose windows the state goes on from, or a new one
+   * @param author a new one, since it may compute lost windows again, and forget other copies there
    * @param syncedBeforeMicros all earlier windows are durable here, or on the node that has them
    */
   public record Recovered(PartitionState state, Author author, long syncedBeforeMicros) {}
@@ -37,6 +44,9 @@ public final class ShardRecovery {
   private final Author newAuthor;
   private final long idBudgetBytes;
   private final IntArrayList matches = new IntArrayList();
+
+  /** For each id with many copies, those of its further ones that are remembered. */
+  private final Long2ObjectMap<List<SavedCopy>> crowds = new Long2ObjectOpenHashMap<>();
 
   public ShardRecovery(
       ShardContext context, SpillFiles spill, Author newAuthor, long idBudgetBytes) {
@@ -54,8 +64,8 @@ public final class ShardRecovery {
     PartitionState state = newState();
     if (neededFromMicros - state.influence.warmUpMicros() <= end) {
       try (Archive archive = context.openArchive()) {
-        Author author = read(state, archive, end);
-        return new Recovered(state, author, sync() ? end : Micros.BEGINNING);
+        read(state, archive, end);
+        return new Recovered(state, newAuthor, sync() ? end : Micros.BEGINNING);
       } catch (DamagedException e) {
         LOG.info("{} So its last two horizons of events are fetched again.", e.getMessage());
       } catch (DiskUnavailableException e) {
@@ -76,6 +86,7 @@ public final class ShardRecovery {
   /** An earlier try may have spilled ids. */
   private PartitionState newState() throws IOException {
     spill.ids().delete();
+    crowds.clear();
     PartitionState state = context.newState();
     state.archive = Optional.of(context.catalog);
     return state;
@@ -92,8 +103,7 @@ public final class ShardRecovery {
     }
   }
 
-  private Author read(PartitionState state, Archive archive, long endMicros)
-      throws DamagedException {
+  private void read(PartitionState state, Archive archive, long endMicros) throws DamagedException {
     state.startAt(endMicros);
     state.expiredBeforeMicros =
         Math.max(Micros.BEGINNING, endMicros - state.influence.rememberedMicros());
@@ -112,7 +122,6 @@ public final class ShardRecovery {
       }
       next = stored.endMicros();
     }
-    return author;
   }
 
   private void remember(PartitionState state, PageView view, EventPage page) {
@@ -120,11 +129,23 @@ public final class ShardRecovery {
     for (int i = 0; i < view.count(); i++) {
       if (!view.marks().has(i, CopyFlags.FORGOTTEN)) {
         state.ids.addOnHeap(page.tableIdentity(i), slot.locator(i), matches);
+        if (matches.size() > MANY_COPIES) {
+          thin(state, new SavedCopy(page.event(i), slot, i), page.tableIdentity(i));
+        }
         matches.clear();
       }
       if (page.latest[i] >= state.finalBeforeMicros && view.marks().counts(i)) {
         state.recount(page.event(i), 1);
       }
+    }
+  }
+
+  /** Without this, the time of a start would grow with the square of an id's copies. */
+  private void thin(PartitionState state, SavedCopy copy, long identity) {
+    List<SavedCopy> crowd = crowds.computeIfAbsent(identity, unused -> new ArrayList<>());
+    if (crowd.isEmpty() || SavedCopy.sameIdentity(crowd.get(0).event(), copy.event())) {
+      crowd.add(copy);
+      crowds.put(identity, Deduplicator.forgetMiddles(state, crowd, identity));
     }
   }
 
@@ -134,6 +155,8 @@ public final class ShardRecovery {
       if (some == null) {
         return;
       }
+      // So there are never more crowds than the slots on the heap allow.
+      crowds.clear();
       boolean whole = some.write(spill.ids());
       ids.endSpill(some);
       ids.takeUnused().forEach(spill.ids()::free);
