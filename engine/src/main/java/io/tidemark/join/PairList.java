@@ -1,10 +1,12 @@
 package io.tidemark.join;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.result.Grade;
 import io.tidemark.result.PairCounts;
-import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One key's pairs: counted at once, and formed only a page at a time. For one thread at a time. */
@@ -50,6 +52,7 @@ public final class PairList {
     authorizations.sort(false);
     signals.sort(true);
     int[] counts = join.counts(grade);
+    SignalIndex index = new SignalIndex(signals, grade, withinMicros);
     List<Entry> page = new ArrayList<>();
     int from = after == null ? 0 : authorizations.firstFrom(-1, after.authorization().earliest());
     for (int to; from < authorizations.size() && page.size() < limit; from = to) {
@@ -64,7 +67,7 @@ public final class PairList {
         if (side >= 0 && counts[a] > 0) {
           list(
               a,
-              grade,
+              index,
               after != null && side == 0 ? after.signal() : null,
               page,
               Math.min(limit, page.size() + counts[a]));
@@ -84,21 +87,21 @@ public final class PairList {
   }
 
   private void list(
-      int a, Grade wanted, @Nullable PairListPosition after, List<Entry> page, int limit) {
+      int a, SignalIndex index, @Nullable PairListPosition after, List<Entry> page, int limit) {
     PairListPosition authorization = authorizations.place(a);
-    long start = firstCandidate(authorization, wanted);
     int group = authorizations.group(a);
-    int from = signals.firstFrom(group, after == null ? start : Math.max(start, after.earliest()));
+    IntUnaryOperator partners = index.partnersOf(authorization, group);
+    int start = signals.firstFrom(group, after == null ? Long.MIN_VALUE : after.earliest());
     int end = signals.firstFrom(group, authorization.latest() + withinMicros + 1);
-    for (int to; from < end && page.size() < limit; from = to) {
+    for (int from = partners.applyAsInt(start), to;
+        from < end && page.size() < limit;
+        from = partners.applyAsInt(to)) {
       to = signals.runEnd(from, end);
       int first = signals.at(from);
       Grade grade =
-          PairRule.grade(
-              authorization, signals.earliest(first), signals.latest(first), withinMicros);
-      if (grade == null || !PairRule.meets(grade, wanted)) {
-        continue;
-      }
+          requireNonNull(
+              PairRule.grade(
+                  authorization, signals.earliest(first), signals.latest(first), withinMicros));
       signals.sortRunById(from, to);
       for (int position = from; position < to && page.size() < limit; position++) {
         int s = signals.at(position);
@@ -107,15 +110,5 @@ public final class PairList {
         }
       }
     }
-  }
-
-  /** No signal with a lower {@code earliest} can earn the grade. */
-  private long firstCandidate(PairListPosition a, Grade grade) {
-    return switch (grade) {
-      case CERTAIN -> a.latest() - withinMicros;
-      case LIKELY ->
-          Stamp.midpoint(a.earliest(), a.latest()) - withinMicros - signals.widestMicros() / 2;
-      case POSSIBLE -> a.earliest() - withinMicros - signals.widestMicros();
-    };
   }
 }

@@ -22,7 +22,6 @@ public final class SortedEvents {
   private long[] earliest = new long[8];
   private long[] latest = new long[8];
   private long[] hashes = new long[8];
-  private long widestMicros;
   private int @Nullable [] order;
 
   /** The group and the hash are as for {@link Join}. */
@@ -40,7 +39,6 @@ public final class SortedEvents {
     earliest[size] = fromMicros;
     latest[size] = toMicros;
     hashes[size++] = hash;
-    widestMicros = Math.max(widestMicros, toMicros - fromMicros);
   }
 
   void sort(boolean byGroupFirst) {
@@ -120,7 +118,7 @@ public final class SortedEvents {
     return event == 0 ? 0 : idEnds[event - 1];
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 
@@ -138,9 +136,5 @@ public final class SortedEvents {
 
   long hash(int event) {
     return hashes[event];
-  }
-
-  long widestMicros() {
-    return widestMicros;
   }
 }

@@ -42,8 +42,17 @@ public final class QueryTransport implements QuerySender {
   /** Stands in for a token's name in the queries that nodes make for themselves. */
   private static final String NODES = "";
 
-  /** A larger answer is not added to a link that is backed up. */
-  private static final int LARGE_ANSWER_BYTES = 16 << 10;
+  /** A larger ask or answer is not added to a link that is backed up. */
+  private static final int LARGE_MESSAGE_BYTES = 16 << 10;
+
+  /** An answer of this size is always sent, since a refusal would be no smaller. */
+  private static final int TINY_ANSWER_BYTES = 256;
+
+  /** What an owner holds for any open query, besides its names. */
+  private static final int QUERY_BYTES = 512;
+
+  /** However small the budget of memory, other nodes' queries may take this much. */
+  private static final long MIN_SERVING_BYTES = 16 << 20;
 
   private static final int MAX_OPEN = 100_000;
   private static final long MAX_WAIT_MICROS = 60 * Micros.SECOND;
@@ -53,12 +62,15 @@ public final class QueryTransport implements QuerySender {
 
   private record Asked(long atMicros, String token, Consumer<Answer> reply) {}
 
-  private record Served(String token, Cancellable asking) {}
+  private record Served(String token, long bytes, Cancellable asking) {}
 
   private record Origin(int node, long id) {}
 
   private static final Answer SHUTTING_DOWN =
       new Answer.Unavailable("This node is shutting down. Ask another.");
+
+  private static final Answer LINK_FROM_OWNER_IS_BUSY =
+      new Answer.Unavailable("The link from this owner is busy. Ask another.");
 
   private final Host host;
   private final Local local;
@@ -66,6 +78,8 @@ public final class QueryTransport implements QuerySender {
   private final Map<Origin, Served> serving = new HashMap<>();
   private final OpenQueries askedCounts = new OpenQueries(MAX_OPEN);
   private final OpenQueries servingCounts = new OpenQueries(MAX_OPEN);
+  private final Map<String, Long> servingBytesByToken = new HashMap<>();
+  private long servingBytes;
 
   /** Starts anywhere, so that an answer meant for an earlier run of this node matches nothing. */
   private long nextId;
@@ -94,6 +108,10 @@ public final class QueryTransport implements QuerySender {
       return askOwner(query, token, waitMicros, reply);
     }
     forgetLostAsks();
+    if (linkIsBusy(node, QueryCodec.nameBytes(query))) {
+      return replySoon(
+          reply, new Answer.Unavailable("The link to that owner is busy. Ask another."));
+    }
     if (!askedCounts.tryOpen(token)) {
       return replySoon(reply, tooBusy());
     }
@@ -139,6 +157,7 @@ public final class QueryTransport implements QuerySender {
       return Cancellable.NOTHING;
     }
     servingCounts.close(served.token());
+    charge(served.token(), -served.bytes());
     return served.asking();
   }
 
@@ -157,11 +176,20 @@ public final class QueryTransport implements QuerySender {
     if (serving.containsKey(origin)) {
       return;
     }
+    long bytes = QUERY_BYTES + QueryCodec.nameBytes(query);
+    if (!hasRoom(token, bytes)) {
+      answer(
+          origin,
+          new Answer.Unavailable(
+              "This owner has no memory left for this token's open queries. Ask another."));
+      return;
+    }
     if (!servingCounts.tryOpen(token)) {
       answer(origin, tooBusy());
       return;
     }
-    serving.put(origin, new Served(token, Cancellable.NOTHING));
+    charge(token, bytes);
+    serving.put(origin, new Served(token, bytes, Cancellable.NOTHING));
     Cancellable asking =
         askOwner(
             query,
@@ -172,7 +200,29 @@ public final class QueryTransport implements QuerySender {
               answer(origin, answer);
             });
     // Replaced rather than put, because the owner may have replied already.
-    serving.replace(origin, new Served(token, asking));
+    serving.replace(origin, new Served(token, bytes, asking));
+  }
+
+  /**
+   * Each node charges its own clients, but all nodes may ask one owner. A token may hold three
+   * quarters of what the others leave, so none can shut out the next.
+   */
+  private boolean hasRoom(String token, long bytes) {
+    long limitBytes = Math.max(MIN_SERVING_BYTES, host.memoryBudget() / 8);
+    long heldBytes = servingBytesByToken.getOrDefault(token, 0L);
+    return heldBytes + bytes <= (limitBytes - servingBytes + heldBytes) / 4 * 3;
+  }
+
+  private void charge(String token, long bytes) {
+    servingBytes += bytes;
+    servingBytesByToken.merge(token, bytes, (held, more) -> held + more == 0 ? null : held + more);
+  }
+
+  /** A full link drops messages, and lanes and feeds share it. Small ones may add a half more. */
+  private boolean linkIsBusy(int node, long bytes) {
+    long limitBytes = host.tuning().get(SizeLimit.LINK_BACKLOG_BYTES);
+    return host.network().backlogBytes(node)
+        > (bytes > LARGE_MESSAGE_BYTES ? limitBytes : limitBytes + limitBytes / 2);
   }
 
   private Cancellable askOwner(Query query, String token, long waitMicros, Consumer<Answer> reply) {
@@ -183,16 +233,22 @@ public final class QueryTransport implements QuerySender {
       return replySoon(
           reply, new Answer.Invalid("There is no partition " + query.partition() + "."));
     }
+    if (query instanceof Query.OfKey one) {
+      int partition = host.layout().partitionOf(one.key());
+      if (partition != query.partition()) {
+        return replySoon(
+            reply,
+            new Answer.Invalid(
+                "The key is in partition %d, not in %d.".formatted(partition, query.partition())));
+      }
+    }
     return local.ask(query, token, Math.max(0, Math.min(waitMicros, MAX_WAIT_MICROS)), reply);
   }
 
   private void answer(Origin origin, Answer answer) {
     int capacity = AnswerCodec.capacityFor(answer);
-    if (capacity > LARGE_ANSWER_BYTES
-        && host.network().backlogBytes(origin.node())
-            > host.tuning().get(SizeLimit.LINK_BACKLOG_BYTES)) {
-      // A full link drops messages, and lanes and feeds share it.
-      answer(origin, new Answer.Unavailable("The link from this owner is busy. Ask another."));
+    if (capacity > TINY_ANSWER_BYTES && linkIsBusy(origin.node(), capacity)) {
+      answer(origin, LINK_FROM_OWNER_IS_BUSY);
       return;
     }
     WireWriter out = message(ANSWER, origin.id(), capacity);

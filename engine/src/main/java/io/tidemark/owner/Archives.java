@@ -13,6 +13,7 @@ import io.tidemark.host.Host;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.SpillFiles;
+import io.tidemark.owner.state.ReadMemory;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.WorkMemory;
 import io.tidemark.route.Feeds;
@@ -48,6 +49,7 @@ final class Archives implements SeriesRules {
   private final GapFiller gapFiller;
   private final Map<Integer, ShardContext> contexts = new HashMap<>();
   private final WorkMemory workMemory = new WorkMemory();
+  private final ReadMemory readMemory = new ReadMemory();
 
   private Set<Integer> computed = Set.of();
   private int loopsTaken;
@@ -87,7 +89,8 @@ final class Archives implements SeriesRules {
         host,
         history.catalog(SeriesId.archive(partition)),
         host.ownerLoop(loopsTaken++),
-        workMemory);
+        workMemory,
+        readMemory);
   }
 
   /** {@code shards} are those that give finals now. */

@@ -14,9 +14,13 @@ import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -32,6 +36,9 @@ final class ShardHandle {
 
   /** Tasks that take turns with other shards' tasks. Used only on the shard's loop. */
   private final Deque<Runnable> queued = new ArrayDeque<>();
+
+  /** Where among those tasks each query waits. Used only on the shard's loop. */
+  private final Map<PendingQuery, QueuedAsks> queuedAsks = new HashMap<>();
 
   /** Whether those tasks wait for the shard. Used only on the shard's loop. */
   private boolean paused;
@@ -123,8 +130,43 @@ final class ShardHandle {
             waitMicros,
             current,
             answer -> host.loop().execute(() -> reply.accept(answer)));
-    tell(shard -> shard.ask(pending));
-    return () -> post(pending::end, false);
+    context.loop.execute(() -> askInOrder(pending));
+    return () -> context.loop.execute(() -> withdraw(pending));
+  }
+
+  private void askInOrder(PendingQuery pending) {
+    if (queued.isEmpty()) {
+      shard.ask(pending);
+      return;
+    }
+    QueuedAsks asks = queued.getLast() instanceof QueuedAsks last ? last : new QueuedAsks();
+    if (asks != queued.getLast()) {
+      queued.add(asks);
+    }
+    asks.queries.add(pending);
+    queuedAsks.put(pending, asks);
+  }
+
+  /**
+   * It does not wait behind other tasks: a shard may pause for long, and nobody pays for it now.
+   */
+  private void withdraw(PendingQuery pending) {
+    QueuedAsks asks = queuedAsks.remove(pending);
+    if (asks != null) {
+      asks.queries.remove(pending);
+    }
+    pending.end();
+  }
+
+  /** Queries that came in a row, behind other tasks. */
+  private final class QueuedAsks implements Runnable {
+    final Set<PendingQuery> queries = new LinkedHashSet<>();
+
+    @Override
+    public void run() {
+      queries.forEach(queuedAsks::remove);
+      queries.forEach(shard::ask);
+    }
   }
 
   /** The shard must be open. {@code done} is not called if it is closed first. */

@@ -144,14 +144,4 @@ public final class KeyDictionary {
     Arrays.fill(slots, 0);
     size = 0;
   }
-
-  KeyDictionary copy() {
-    KeyDictionary copy = new KeyDictionary();
-    copy.slots = slots.clone();
-    copy.heads = Arrays.copyOf(heads, 2 * size);
-    copy.offsets = Arrays.copyOf(offsets, size + 1);
-    copy.bytes = Arrays.copyOf(bytes, offsets[size]);
-    copy.size = size;
-    return copy;
-  }
 }

@@ -32,7 +32,7 @@ public final class WindowTotals {
   private static final int WIDTH = 4;
 
   private final TableHash hash;
-  private KeyDictionary keys = new KeyDictionary();
+  private final KeyDictionary keys = new KeyDictionary();
 
   /** What every event changes. It is kept narrow, since each cache line is waited for. */
   private long[] cells = new long[4 * WIDTH];
@@ -239,14 +239,5 @@ public final class WindowTotals {
     carries.clear();
     this.startMicros = startMicros;
     this.endMicros = endMicros;
-  }
-
-  public WindowTotals copy() {
-    WindowTotals copy = new WindowTotals(startMicros, endMicros, hash);
-    copy.keys = keys.copy();
-    copy.cells = Arrays.copyOf(cells, keys.size() * WIDTH);
-    copy.edges = Arrays.copyOf(edges, keys.size() * WIDTH);
-    copy.carries.putAll(carries);
-    return copy;
   }
 }

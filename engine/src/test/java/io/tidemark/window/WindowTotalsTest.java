@@ -70,7 +70,7 @@ class WindowTotalsTest {
       low = low.add(BigInteger.valueOf(latest < END ? amount : Math.min(amount, 0)));
       high = high.add(BigInteger.valueOf(latest < END ? amount : Math.max(amount, 0)));
 
-      Result result = block(totals.copy()).toList().get(0);
+      Result result = block(totals).toList().get(0);
       assertThat(result.totals())
           .isEqualTo(Totals.of(count, sum, low, high, 0))
           .isEqualTo(totals.of("m"));

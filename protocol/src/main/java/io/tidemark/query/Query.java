@@ -22,6 +22,11 @@ public sealed interface Query {
     long window();
   }
 
+  /** A question about one key, which only that key's partition can answer. */
+  sealed interface OfKey extends Query {
+    String key();
+  }
+
   /**
    * Results from window {@code fromMicros} on that have reached {@code stage}. Answered by {@link
    * Answer.Blocks} as soon as one window has, even if that window is empty.
@@ -38,7 +43,7 @@ public sealed interface Query {
   record Window(int partition, long window) implements OfWindow {}
 
   /** Answered by {@link Answer.OneResult}. */
-  record KeyResult(int partition, String key, long window) implements OfWindow {}
+  record KeyResult(int partition, String key, long window) implements OfWindow, OfKey {}
 
   /** Answered by {@link Answer.PairPage}. {@code authorization} and {@code cursor} may be null. */
   record Pairs(
@@ -49,17 +54,17 @@ public sealed interface Query {
       @Nullable String authorization,
       @Nullable String cursor,
       int limit)
-      implements OfWindow {}
+      implements OfWindow, OfKey {}
 
   /** Answered by {@link Answer.Found} or {@link Answer.NotFound}. {@code sent} may be null. */
   record FindEvent(int partition, String key, Kind kind, String id, @Nullable Long sent)
-      implements Query {
+      implements OfKey {
     /** How long after the wait an owner may take to make sure that the event is absent. */
     public static final long CONFIRMATION_MICROS = 2 * Micros.SECOND;
   }
 
   /** A key's first counted events that are filed in a window. Answered by {@link Answer.Events}. */
-  record Events(int partition, String key, long window, int limit) implements OfWindow {}
+  record Events(int partition, String key, long window, int limit) implements OfWindow, OfKey {}
 
   /** The keys with the most events in the newest final window, as {@link Answer.Blocks}. */
   record Busiest(int partition, int limit) implements Query {}

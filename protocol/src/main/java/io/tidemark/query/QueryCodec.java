@@ -7,9 +7,18 @@ import io.tidemark.result.Stage;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Query} as bytes, between nodes and in the binary protocol alike. */
 public final class QueryCodec {
+  /** A query is decoded in one piece, on a node's loop. About so many long keys fill an ask. */
+  public static final int MAX_KEYS = 16_384;
+
+  /** What a name takes in memory besides its characters, with its place in a filter's tables. */
+  private static final int NAME_BYTES = 104;
+
   private static final int FINALS = 0;
   private static final int CHANGES = 1;
   private static final int WINDOW = 2;
@@ -95,6 +104,44 @@ public final class QueryCodec {
   }
 
   private static KeyFilter readFilter(WireReader in) {
-    return new KeyFilter(in.natural(), in.natural(), in.list(WireReader::string));
+    int share = in.natural();
+    int shares = in.natural();
+    int count = in.count();
+    if (count > MAX_KEYS) {
+      throw new MalformedException(
+          "It names %d keys of one partition; the limit is %d. Name fewer keys."
+              .formatted(count, MAX_KEYS));
+    }
+    List<String> keys = new ArrayList<>(count);
+    while (keys.size() < count) {
+      keys.add(in.string());
+    }
+    return new KeyFilter(share, shares, keys);
+  }
+
+  /** The most that a query's keys, ids and cursor take in memory. */
+  public static long nameBytes(Query query) {
+    if (query instanceof Query.Finals finals) {
+      return bytesOf(finals.keys());
+    } else if (query instanceof Query.Changes changes) {
+      return bytesOf(changes.keys());
+    } else if (query instanceof Query.Pairs pairs) {
+      return bytesOf(pairs.key()) + bytesOf(pairs.authorization()) + bytesOf(pairs.cursor());
+    } else if (query instanceof Query.FindEvent find) {
+      return bytesOf(find.key()) + bytesOf(find.id());
+    }
+    return query instanceof Query.OfKey one ? bytesOf(one.key()) : 0;
+  }
+
+  private static long bytesOf(KeyFilter filter) {
+    long bytes = 0;
+    for (String key : filter.keys()) {
+      bytes += bytesOf(key);
+    }
+    return bytes;
+  }
+
+  private static long bytesOf(@Nullable String name) {
+    return name == null ? 0 : NAME_BYTES + 2L * name.length();
   }
 }

@@ -42,6 +42,11 @@ public final class ResultWriter {
         .varint(totals.signals());
   }
 
+  /** Copies the totals at which a cursor stands, in a block without pairs. */
+  public void totals(ResultCursor cursor) {
+    cursor.copyTo(out);
+  }
+
   public void pairs(long certain, long likely, long possible, long digest) {
     out.varint(possible);
     if (possible != 0) {

@@ -1,6 +1,7 @@
 package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.ReceiptCodec;
@@ -25,6 +26,7 @@ import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -95,6 +97,14 @@ class CodecsTest {
           List.of("http://a:1", "http://b:2", "http://c:3", "http://d:5"));
 
   @Test
+  void aQueryNamesOnlySoManyKeys() {
+    assertThat(((Query.Finals) QueryCodec.read(naming(16_384))).keys().keys()).hasSize(16_384);
+    assertThatThrownBy(() -> QueryCodec.read(naming(16_385)))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining("Name fewer keys");
+  }
+
+  @Test
   void queries() {
     check(QUERIES, QueryCodec::write, QueryCodec::read);
   }
@@ -135,5 +145,11 @@ class CodecsTest {
         }
       }
     }
+  }
+
+  private static WireReader naming(int keys) {
+    KeyFilter filter = KeyFilter.only(Collections.nCopies(keys, "k"));
+    Query query = new Query.Finals(0, 0, Stage.FINAL, filter);
+    return new WireReader(QueryCodec.write(new WireWriter(), query).toBytes());
   }
 }

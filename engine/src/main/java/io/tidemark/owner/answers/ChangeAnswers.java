@@ -2,9 +2,8 @@ package io.tidemark.owner.answers;
 
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.PageScope;
-import io.tidemark.owner.pairs.WindowJoin;
+import io.tidemark.owner.pairs.WindowRecount;
 import io.tidemark.owner.state.PartitionState;
-import io.tidemark.owner.state.ShardJobs;
 import io.tidemark.owner.state.WindowState;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -68,44 +67,60 @@ final class ChangeAnswers {
   }
 
   private void totalsOnly(PendingQuery pending, KeyFilter keys, long since) {
-    List<ResultBlock> blocks = new ArrayList<>();
     List<WindowState> changed = changed(since);
-    for (WindowState window : changed) {
-      add(blocks, window.startMicros, false, changedTotals(window, since, keys));
-    }
-    finish(pending, blocks, token(), state.version(), rowsRead(changed, keys));
+    finish(
+        pending, totalsOf(changed, since, keys), token(), state.version(), rowsRead(changed, keys));
   }
 
-  private static byte[] changedTotals(WindowState window, long since, KeyFilter keys) {
-    return window.totals().encodeChanges(since, keys, WindowTotals.PairWriter.NONE);
+  private List<ResultBlock> totalsOf(List<WindowState> windows, long since, KeyFilter keys) {
+    List<ResultBlock> blocks = new ArrayList<>();
+    for (WindowState window : windows) {
+      byte[] bytes = window.totals().encodeChanges(since, keys, WindowTotals.PairWriter.NONE);
+      if (bytes.length > 0) {
+        blocks.add(
+            new ResultBlock(state.partition, window.startMicros, Stage.PROVISIONAL, false, bytes));
+      }
+    }
+    return blocks;
   }
 
   private void withPairs(PendingQuery pending, KeyFilter keys, long since) {
-    record Snapshot(WindowTotals totals, PageScope scope) {}
+    record Snapshot(ResultBlock totals, PageScope scope) {}
     List<WindowState> changed = changed(since);
-    long rows = rowsRead(changed, keys);
-    List<Snapshot> snapshots = new ArrayList<>();
-    for (WindowState window : changed) {
-      if (keys.isAll() || changedTotals(window, since, keys).length > 0) {
-        snapshots.add(new Snapshot(window.totals().copy(), state.scopeOf(window.startMicros)));
-      }
+    long bytes =
+        changed.stream().mapToLong(window -> WindowAnswers.bytesToAnswer(window, keys)).sum();
+    if (pendingQueries.putOffIfLong(pending, bytes, 0)) {
+      return;
     }
+    long rows = rowsRead(changed, keys);
+    List<Snapshot> snapshots =
+        totalsOf(changed, since, keys).stream()
+            .map(totals -> new Snapshot(totals, state.scopeOf(totals.window())))
+            .toList();
     long token = token();
     long version = state.version();
     if (snapshots.isEmpty()) {
       finish(pending, List.of(), token, version, rows);
       return;
     }
-    pendingQueries.compute(
+    // One pass for the authorizations, and one for the signals.
+    long events = 2 * snapshots.stream().mapToLong(window -> window.scope().knownEvents()).sum();
+    if (pendingQueries.putOffIfLong(pending, bytes, events)) {
+      return;
+    }
+    long joinBytes = pendingQueries.joinBytes(pending);
+    pendingQueries.read(
         pending,
-        ShardJobs.Line.QUERY,
+        bytes,
+        snapshots.stream().flatMap(window -> window.scope().known().stream()).toList(),
         archive -> {
-          WindowJoin join = new WindowJoin(state.settings, state.hash);
           List<ResultBlock> blocks = new ArrayList<>();
           for (Snapshot window : snapshots) {
-            WindowTotals totals = window.totals();
-            WindowTotals.PairWriter pairs = join.count(totals, window.scope(), archive);
-            add(blocks, totals.startMicros(), true, totals.encodeChanges(since, keys, pairs));
+            ResultBlock totals = window.totals();
+            blocks.add(
+                new WindowRecount(
+                        state.settings, archive, totals.window(), window.scope().pages(archive))
+                    .withPairs(totals, joinBytes));
           }
           return blocks;
         },
@@ -140,12 +155,6 @@ final class ChangeAnswers {
       }
     }
     return List.copyOf(changed);
-  }
-
-  private void add(List<ResultBlock> blocks, long window, boolean hasPairs, byte[] bytes) {
-    if (bytes.length > 0) {
-      blocks.add(new ResultBlock(state.partition, window, Stage.PROVISIONAL, hasPairs, bytes));
-    }
   }
 
   private long pauseMicros(Query.Changes query) {

@@ -2,6 +2,7 @@ package io.tidemark.owner.answers;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One token's use of one worker, or of the shard's own loop. Its questions wait here for their
@@ -11,6 +12,9 @@ import java.util.Set;
 final class JobQueue {
   final Set<PendingQuery> waiting = new LinkedHashSet<>();
   int running;
+
+  /** In a queue of long reads, nothing begins until this one is over. */
+  @Nullable LongTurn turn;
 
   /** Until a job ends, nothing begins: the look-ups that come during one search share the next. */
   boolean gathering;

@@ -40,7 +40,8 @@ public final class PairListWarmUp {
     List<Answer.PairPage> pages = new ArrayList<>();
     PairList.Entry after = null;
     for (int n = 0; n < PAGES; n++) {
-      PairPager pager = new PairPager(Settings.DEFAULTS, unused, query, views, views);
+      PairPager pager =
+          new PairPager(Settings.DEFAULTS, unused, query, views, views, Long.MAX_VALUE);
       pages.add(KeyAnswers.page(query, true, pager.list(after, LIMIT + 1), LIMIT));
       after = PairCursor.decode(KEY, 0, requireNonNull(pages.get(n).next()));
     }

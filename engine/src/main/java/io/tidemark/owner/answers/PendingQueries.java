@@ -1,10 +1,14 @@
 package io.tidemark.owner.answers;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.history.Ranges;
 import io.tidemark.host.OpenQueries;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.ThresholdWaiters;
+import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.state.PartitionState;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.ShardJobs;
@@ -12,7 +16,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Query;
 import io.tidemark.time.Micros;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  * ThresholdWaiters}, and costs nothing meanwhile. All work on questions is done in turns between
  * the tokens' queues, and in short slices, between which the loop takes in events. So however many
  * questions one token has, they hold up neither the computing of finals nor other tokens' answers.
+ *
+ * <p>A read is first tried as a short job, with little memory and a limit on its steps. One that
+ * needs more holds nothing until it gets its token's {@link LongTurn}, and then starts again on a
+ * worker of its own. Any job stops when its reader has gone.
  */
 public final class PendingQueries {
   public static final Answer.Unavailable CATCHING_UP =
@@ -53,6 +61,15 @@ public final class PendingQueries {
 
   private static final long RECHECK_MICROS_PER_ROW = 1;
 
+  /** A short job looks at no more events than this. */
+  private static final long SHORT_JOB_EVENTS = 1 << 19;
+
+  /** No reader waits this long for a job, though the news that it has gone may have been lost. */
+  private static final long LONG_JOB_MICROS = 80 * Micros.SECOND;
+
+  private static final Answer TOOK_TOO_LONG =
+      new Answer.Unavailable("This owner has worked on the query for too long. Ask for less.");
+
   private record QueueKey(String token, ShardJobs.@Nullable Line line) {}
 
   final ThresholdWaiters frontier;
@@ -66,10 +83,13 @@ public final class PendingQueries {
   private final Consumer<DamagedException> onDamage;
   private final Set<PendingQuery> open = new LinkedHashSet<>();
   private final OpenQueries counts = new OpenQueries(MAX_QUESTIONS);
-  private final Map<QueueKey, JobQueue> queues = new HashMap<>();
+  private final Map<QueueKey, JobQueue> queues = new LinkedHashMap<>();
 
   /** The queues that may have work to begin. The one whose turn is next comes first. */
   private final Set<JobQueue> rotation = new LinkedHashSet<>();
+
+  /** What the short jobs hold in copies and answers. */
+  private long shortJobBytes;
 
   private boolean sliceIsScheduled;
   private final WindowAnswers windows;
@@ -113,6 +133,9 @@ public final class PendingQueries {
           }
           stopSleeping(pending);
           pending.queue().waiting.remove(pending);
+          if (isInLongTurn(pending, LongTurn.Stage.WAITING_FOR_MEMORY)) {
+            endLongTurn(requireNonNull(pending.turn));
+          }
         };
     pending.afterAnswer = answer -> countUntilTaken(pending.queue(), answer);
     enqueue(pending);
@@ -195,10 +218,103 @@ public final class PendingQueries {
     if (pending.queue != queueOf(pending, lineFor(pending))) {
       // What it asks for has left the memory since it was queued.
       enqueue(pending);
+    } else if (pending.longRead != null) {
+      beginLongTurn(pending, pending.longRead);
     } else if (recheck != null && !pending.waitIsOver) {
       recheck.run();
     } else {
       attempt(pending);
+    }
+  }
+
+  private void beginLongTurn(PendingQuery pending, PendingQuery.LongRead read) {
+    // An open window goes on growing.
+    LongTurn turn = new LongTurn(pending.queue(), read.bytes() + read.bytes() / 4);
+    turn.queue.turn = turn;
+    pending.turn = turn;
+    pending.longRead = null;
+    turn.deadline = context.loop.schedule(LONG_JOB_MICROS, () -> pending.answer(TOOK_TOO_LONG));
+    Runnable begin =
+        () -> {
+          if (turn.stage == LongTurn.Stage.WAITING_FOR_MEMORY) {
+            turn.stage = LongTurn.Stage.BEGINNING;
+            read.again().run();
+            if (turn.stage == LongTurn.Stage.BEGINNING) {
+              endLongTurn(turn);
+            }
+          }
+        };
+    turn.claim =
+        context.readMemory.claim(
+            pending.token,
+            turn.bytes + longJoinBytes() + longEvictedBytes(),
+            context.host.memoryBudget() / 4,
+            () -> context.loop.execute(begin));
+  }
+
+  private void endLongTurn(LongTurn turn) {
+    turn.stage = LongTurn.Stage.OVER;
+    turn.claim.cancel();
+    turn.deadline.cancel();
+    turn.nextCheck.cancel();
+    turn.queue.turn = null;
+    offerTurn(turn.queue);
+  }
+
+  /** A job keeps its pages on the heap. Once many were evicted, it starts again, from the disk. */
+  private void watchPages(LongTurn turn, List<PageView> pages, StepLimit steps) {
+    if (state.evictedBytes(pages) > longEvictedBytes()) {
+      steps.stop();
+    } else {
+      turn.nextCheck =
+          context.loop.schedule(Timing.HEARTBEAT_MICROS, () -> watchPages(turn, pages, steps));
+    }
+  }
+
+  private static boolean isInLongTurn(PendingQuery pending, LongTurn.Stage stage) {
+    return pending.turn != null && pending.turn.stage == stage;
+  }
+
+  private long longJoinBytes() {
+    return context.host.memoryBudget() / 32;
+  }
+
+  private long longEvictedBytes() {
+    return context.host.memoryBudget() / 64;
+  }
+
+  /** For the copies and answers of all short jobs, and as much again for the one that runs. */
+  private long shortJobsRoomBytes() {
+    return context.shareOf(context.host.memoryBudget() / 16);
+  }
+
+  /** What the job that this question starts in its present turn may take for joining. */
+  long joinBytes(PendingQuery pending) {
+    return isInLongTurn(pending, LongTurn.Stage.BEGINNING) ? longJoinBytes() : shortJobsRoomBytes();
+  }
+
+  /**
+   * To be called before anything is copied for a job. Returns true, having queued the question for
+   * a long turn, if the job can't begin in this one.
+   *
+   * @param bytes what it will hold in copies and in its answer
+   * @param events at least so many will it look at
+   */
+  boolean putOffIfLong(PendingQuery pending, long bytes, long events) {
+    boolean fits =
+        isInLongTurn(pending, LongTurn.Stage.BEGINNING)
+            ? bytes <= requireNonNull(pending.turn).bytes
+            : shortJobBytes + bytes <= shortJobsRoomBytes() && events <= SHORT_JOB_EVENTS;
+    if (!fits) {
+      putOffAsLong(pending, new PendingQuery.LongRead(bytes, () -> attempt(pending)));
+    }
+    return !fits;
+  }
+
+  private void putOffAsLong(PendingQuery pending, PendingQuery.LongRead read) {
+    if (!pending.hasEnded()) {
+      pending.longRead = read;
+      enqueue(pending);
     }
   }
 
@@ -230,6 +346,9 @@ public final class PendingQueries {
 
   /** The worker that a query may need. Null for a live stream's, which must wait for no job. */
   private ShardJobs.@Nullable Line lineFor(PendingQuery pending) {
+    if (pending.longRead != null) {
+      return ShardJobs.Line.LONG_QUERY;
+    }
     Query query = pending.query;
     if ((query instanceof Query.Finals finals && finals.fromMicros() >= state.inMemoryFromMicros())
         || (query instanceof Query.Changes since && !since.withPairs())) {
@@ -248,6 +367,7 @@ public final class PendingQueries {
   private boolean canBegin(JobQueue queue) {
     return !queue.waiting.isEmpty()
         && !queue.gathering
+        && queue.turn == null
         && queue.running < size(SizeLimit.QUERY_JOBS_BY_TOKEN)
         && queue.untakenBytes < 2L * size(SizeLimit.ANSWER_BYTES);
   }
@@ -270,11 +390,16 @@ public final class PendingQueries {
 
   /** Counts a job as over once its outcome has been dealt with, and gives others their turn. */
   private <T> Consumer<T> ending(JobQueue queue, Consumer<T> outcome) {
+    return ending(queue, () -> {}, outcome);
+  }
+
+  private <T> Consumer<T> ending(JobQueue queue, Runnable over, Consumer<T> outcome) {
     return value -> {
       outcome.accept(value);
       queue.running--;
       queue.gathering = false;
       offerTurn(queue);
+      over.run();
     };
   }
 
@@ -386,8 +511,44 @@ public final class PendingQueries {
         List.of());
   }
 
+  /** For a job that reads no pages. */
   void answerBy(PendingQuery pending, ShardJobs.Reading<Answer> reading) {
-    compute(pending, ShardJobs.Line.QUERY, reading, pending::answer);
+    read(pending, 0, List.of(), reading, pending::answer);
+  }
+
+  /** Starts a job. Unless {@code bytes} is 0, {@link #putOffIfLong} must have let it pass. */
+  <T> void read(
+      PendingQuery pending,
+      long bytes,
+      List<PageView> pages,
+      ShardJobs.Reading<T> reading,
+      Consumer<T> done) {
+    read(pending, new PendingQuery.LongRead(bytes, () -> attempt(pending)), pages, reading, done);
+  }
+
+  /**
+   * A job that is stopped is not paused, but dropped with all that it holds. {@code pages} are
+   * those that it has from the partition state. {@code done} must start no other job.
+   */
+  <T> void read(
+      PendingQuery pending,
+      PendingQuery.LongRead ifLong,
+      List<PageView> pages,
+      ShardJobs.Reading<T> reading,
+      Consumer<T> done) {
+    boolean isLong = isInLongTurn(pending, LongTurn.Stage.BEGINNING);
+    StepLimit steps = new StepLimit(List.of(pending), isLong ? StepLimit.NONE : SHORT_JOB_EVENTS);
+    ShardJobs.Reading<Runnable> job =
+        steps.around(reading, done, () -> putOffAsLong(pending, ifLong));
+    if (isLong) {
+      LongTurn turn = requireNonNull(pending.turn);
+      turn.stage = LongTurn.Stage.RUNNING;
+      watchPages(turn, pages, steps);
+      start(pending, ShardJobs.Line.LONG_QUERY, job, () -> endLongTurn(turn));
+    } else {
+      shortJobBytes += ifLong.bytes();
+      start(pending, ShardJobs.Line.QUERY, job, () -> shortJobBytes -= ifLong.bytes());
+    }
   }
 
   /** One search for several look-ups of one queue. They are queued again even if it fails. */
@@ -398,29 +559,48 @@ public final class PendingQueries {
     Runnable again = () -> sharing.stream().filter(each -> !each.hasEnded()).forEach(this::enqueue);
     jobs.tryToRead(
         ShardJobs.Line.SEARCH,
-        reading,
-        ending(queue, done.andThen(value -> again.run())),
+        new StepLimit(sharing, StepLimit.NONE).around(reading, done, () -> {}),
+        ending(
+            queue,
+            outcome -> {
+              outcome.run();
+              again.run();
+            }),
         ending(queue, damage -> again.run()),
         ending(queue, error -> again.run()));
   }
 
+  /** For a job that holds little, and is either a search or sure to be short. */
   <T> void compute(
       PendingQuery pending, ShardJobs.Line line, ShardJobs.Reading<T> reading, Consumer<T> done) {
+    start(
+        pending,
+        line,
+        new StepLimit(List.of(pending), StepLimit.NONE).around(reading, done, () -> {}),
+        () -> {});
+  }
+
+  /** {@code over} is called last, however the job has ended. */
+  private void start(
+      PendingQuery pending, ShardJobs.Line line, ShardJobs.Reading<Runnable> job, Runnable over) {
     JobQueue queue = queueOf(pending, line);
     queue.running++;
     Ranges gaps = state.gaps();
     jobs.tryToRead(
         line,
-        reading,
+        pending.token,
+        job,
         ending(
             queue,
-            value -> {
+            over,
+            outcome -> {
               if (!pending.hasEnded()) {
-                done.accept(value);
+                outcome.run();
               }
             }),
         ending(
             queue,
+            over,
             damage -> {
               if (damage.window() < state.neededFromMicros()) {
                 pending.answer(new Answer.Removed(state.oldestMicros()));
@@ -435,6 +615,7 @@ public final class PendingQueries {
             }),
         ending(
             queue,
+            over,
             error ->
                 pending.answer(
                     new Answer.Unavailable(
@@ -449,5 +630,11 @@ public final class PendingQueries {
 
   public void close() {
     List.copyOf(open).forEach(pending -> pending.answer(CATCHING_UP));
+    for (JobQueue queue : queues.values()) {
+      if (queue.turn != null) {
+        // Its job stops at the next page, and does not report back.
+        endLongTurn(queue.turn);
+      }
+    }
   }
 }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A query from when it reaches a shard until it is answered or withdrawn, on that shard's loop. */
 public final class PendingQuery {
+  /** What a read that did not fit in a short job needs, and how it starts again. */
+  record LongRead(long bytes, Runnable again) {}
+
   final Query query;
   final long waitMicros;
 
@@ -24,6 +27,12 @@ public final class PendingQuery {
 
   /** Whether a look-up has turned out to need the archive, though it is for a recent copy. */
   boolean searchesArchive;
+
+  /** Set from when it has proved long until its long turn begins. */
+  @Nullable LongRead longRead;
+
+  /** The last long turn that it has had. */
+  @Nullable LongTurn turn;
 
   /** Withdraws it from the timer or watermark that it sleeps on. Null while it is not asleep. */
   @Nullable Cancellable sleep;
@@ -45,7 +54,9 @@ public final class PendingQuery {
   Consumer<Answer> afterAnswer = answer -> {};
 
   private final Consumer<Answer> reply;
-  private boolean ended;
+
+  /** Its job reads this, and stops. */
+  private volatile boolean ended;
 
   public PendingQuery(
       Query query, String token, long waitMicros, boolean ownerIsCurrent, Consumer<Answer> reply) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public final class Archive implements Closeable {
   private final Settings settings;
   private final TableHash hash;
   private @Nullable EventPage scratch;
+  private IntConsumer beforeStep = events -> {};
 
   public Archive(Disk disk, Catalog catalog, Settings settings, TableHash hash) {
     this(Optional.of(new Files(disk, catalog.id().number(), catalog.reader())), settings, hash);
@@ -49,6 +51,14 @@ public final class Archive implements Closeable {
     return new Archive(Optional.empty(), Settings.DEFAULTS, hash);
   }
 
+  /**
+   * {@code listener} is called before each stored window or page is read, also one in memory, with
+   * the number of events in that page. It may throw, to end the job.
+   */
+  public void beforeEachStep(IntConsumer listener) {
+    beforeStep = listener;
+  }
+
   /** What its pages are hashed with. Pages in memory that a job reads too must have the same. */
   public TableHash hash() {
     return hash;
@@ -59,6 +69,7 @@ public final class Archive implements Closeable {
    * be empty too. A caller that wants more goes on from its end.
    */
   public StoredWindow firstFrom(long timeMicros) throws DamagedException {
+    beforeStep.accept(0);
     long position = Math.max(timeMicros, Micros.BEGINNING);
     int partition = files().partition();
     try {
@@ -97,6 +108,7 @@ public final class Archive implements Closeable {
 
   /** The page's events, from memory if they are there. Valid until the next call. */
   public EventPage load(PageView view) throws DamagedException {
+    beforeStep.accept(view.count());
     if (view.page() != null) {
       return view.page();
     }

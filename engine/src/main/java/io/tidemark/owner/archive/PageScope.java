@@ -12,4 +12,8 @@ public record PageScope(long archivedFromMicros, long archivedUntilMicros, List<
     pages.addAll(known);
     return pages;
   }
+
+  public long knownEvents() {
+    return known.stream().mapToLong(PageView::count).sum();
+  }
 }

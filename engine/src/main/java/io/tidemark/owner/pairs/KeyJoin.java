@@ -3,121 +3,220 @@ package io.tidemark.owner.pairs;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.join.Join;
 import io.tidemark.join.PairList;
+import io.tidemark.join.PairListPosition;
 import io.tidemark.join.SortedEvents;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
+import io.tidemark.result.Grade;
+import io.tidemark.result.PairCounts;
 import io.tidemark.time.Micros;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Gathers one key's authorizations and the signals around them, in a job. */
+/**
+ * Holds one key's authorizations against the signals around them, in a job. Both are taken in
+ * slices that fit a limit of memory, but of no less than a page.
+ */
 public final class KeyJoin {
-  /**
-   * One key's pairs.
-   *
-   * @param lastLatest the highest {@code latest} of the authorizations; {@code BEGINNING} if none
-   */
-  public record Joined(PairList pairs, long lastLatest) {}
+  /** About the most that an event takes until its slice is listed, with a device of its own. */
+  private static final long EVENT_BYTES = 400;
+
+  private static final Comparator<PairListPosition> BY_PLACE =
+      Comparator.comparingLong(PairListPosition::earliest)
+          .thenComparingLong(PairListPosition::latest)
+          .thenComparing(PairListPosition::id);
+
+  private static final Comparator<PairList.Entry> LISTING_ORDER =
+      Comparator.comparing(PairList.Entry::authorization, BY_PLACE)
+          .thenComparing(PairList.Entry::signal, BY_PLACE);
 
   private final Settings settings;
   private final Archive archive;
   private final byte[] key;
   private final int keyHash;
   private final JoinGroups devices;
-  private final SortedEvents authorizations = new SortedEvents();
-  private final SortedEvents signals = new SortedEvents();
-  private long firstEarliest = Micros.NEVER;
-  private long lastLatest = Micros.BEGINNING;
+  private final List<PageView> views;
+  private final long sliceEvents;
 
-  public KeyJoin(Settings settings, Archive archive, String key) {
+  public KeyJoin(
+      Settings settings, Archive archive, String key, List<PageView> pages, long limitBytes) {
     this.settings = settings;
     this.archive = archive;
     this.key = key.getBytes(StandardCharsets.UTF_8);
     this.keyHash = (int) archive.hash().of(key);
     this.devices = new JoinGroups(settings, archive.hash());
+    // In the order of time, a slice reaches few signals.
+    this.views = pages.stream().sorted(Comparator.comparingLong(PageView::earliest)).toList();
+    this.sliceEvents = Math.max(1, limitBytes / 2 / EVENT_BYTES);
   }
 
-  /** Joins only the chosen ones whose {@code earliest} is in a closed range. */
-  Joined ofPart(WindowEventFilter chosen, long fromMicros, long toMicros, List<PageView> pages)
-      throws DamagedException {
-    List<PageView> signalsLeft = new ArrayList<>();
-    for (PageView view : pages) {
-      if (view.earliest() <= toMicros
-          && view.lastEarliest() >= fromMicros
-          && chosen.mayBeIn(view)) {
-        addPage(view, chosen, fromMicros, toMicros);
-      } else {
-        signalsLeft.add(view);
-      }
-    }
-    return withSignalsOf(signalsLeft);
-  }
-
-  public Joined of(Event authorization, List<PageView> pages) throws DamagedException {
+  /** One authorization's pairs. */
+  public PairCounts count(Event authorization) throws DamagedException {
     EventWriter writer = new EventWriter(64);
     writer.add(authorization);
-    addAuthorization(EventPage.forReading(1, archive.hash()).decode(writer.toBytes(), 1), 0);
-    return withSignalsOf(pages);
+    EventPage own = EventPage.forReading(1, archive.hash()).decode(writer.toBytes(), 1);
+    long earliest = own.earliest[0];
+    long latest = own.latest[0];
+    Join join = new Join(settings.withinMicros());
+    join.reset(1);
+    devices.clear();
+    join.addAuthorization(0, devices.group(0, own, 0), earliest, latest, devices.hash(own, 0));
+    for (PageView view : views) {
+      if (view.overlaps(earliest - settings.withinMicros(), latest + settings.withinMicros())) {
+        EventPage page = archive.load(view);
+        for (int i = 0; i < view.count(); i++) {
+          if (isSignal(view, page, i) && join.reaches(0, page.earliest[i], page.latest[i])) {
+            join.digestSignal(0, page.earliest[i], page.latest[i], devices.hash(page, i));
+            int group = devices.find(0, page, i);
+            if (group >= 0) {
+              join.pairSignal(group, page.earliest[i], page.latest[i]);
+            }
+          }
+        }
+        join.count(devices.groups(1));
+        join.clearSignals();
+      }
+    }
+    return join.of(0);
   }
 
-  /** Most signals of a page with authorizations are needed too, so all are taken at once. */
-  private void addPage(PageView view, WindowEventFilter chosen, long fromMicros, long toMicros)
+  /**
+   * The first pairs after {@code after}, of the chosen authorizations whose {@code earliest} is in
+   * a closed range.
+   */
+  List<PairList.Entry> page(
+      WindowEventFilter chosen,
+      long fromMicros,
+      long toMicros,
+      Grade grade,
+      PairList.@Nullable Entry after,
+      int limit)
       throws DamagedException {
-    EventPage page = archive.load(view);
-    for (int i = 0; i < view.count(); i++) {
-      if (page.hasKey(i, keyHash, key) && view.marks().counts(i)) {
-        if (page.signal(i) == 1) {
-          add(signals, page, i);
-        } else if (page.earliest[i] >= fromMicros
-            && page.earliest[i] <= toMicros
-            && chosen.takes(page, i)) {
-          addAuthorization(page, i);
+    List<PairList.Entry> best = new ArrayList<>();
+    Slice slice = new Slice(grade, after, limit);
+    long lastMicros = toMicros;
+    for (PageView view : views) {
+      if (view.earliest() <= lastMicros
+          && view.lastEarliest() >= fromMicros
+          && chosen.mayBeIn(view)) {
+        slice.addAuthorizations(view, chosen, fromMicros, lastMicros);
+      }
+      if (slice.authorizations.size() >= sliceEvents) {
+        slice.offerPairsTo(best);
+        slice = new Slice(grade, after, limit);
+        if (best.size() == limit) {
+          // No later authorization can get into the page.
+          lastMicros = best.get(limit - 1).authorization().earliest();
         }
       }
     }
+    slice.offerPairsTo(best);
+    return best;
   }
 
-  private Joined withSignalsOf(List<PageView> views) throws DamagedException {
-    long from = firstEarliest - settings.withinMicros();
-    long to = lastLatest + settings.withinMicros();
-    for (PageView view : views) {
-      if (view.overlaps(from, to)) {
-        EventPage page = archive.load(view);
-        for (int i = 0; i < view.count(); i++) {
-          if (page.hasKey(i, keyHash, key)
-              && page.signal(i) == 1
-              && page.latest[i] >= from
-              && page.earliest[i] <= to
-              && view.marks().counts(i)) {
-            add(signals, page, i);
+  private boolean isSignal(PageView view, EventPage page, int i) {
+    return page.hasKey(i, keyHash, key) && page.signal(i) == 1 && view.marks().counts(i);
+  }
+
+  /** Some of the authorizations. */
+  private final class Slice {
+    final SortedEvents authorizations = new SortedEvents();
+
+    private final Grade grade;
+    private final PairList.@Nullable Entry after;
+    private final int limit;
+
+    /** What a signal must reach: with its stamp for a possible pair, else with its midpoint. */
+    private long reachFromMicros = Micros.NEVER;
+
+    private long reachToMicros = Micros.BEGINNING;
+
+    Slice(Grade grade, PairList.@Nullable Entry after, int limit) {
+      this.grade = grade;
+      this.after = after;
+      this.limit = limit;
+      devices.clear();
+    }
+
+    void addAuthorizations(PageView view, WindowEventFilter chosen, long fromMicros, long toMicros)
+        throws DamagedException {
+      EventPage page = archive.load(view);
+      for (int i = 0; i < view.count(); i++) {
+        if (page.hasKey(i, keyHash, key)
+            && view.marks().counts(i)
+            && page.earliest[i] >= fromMicros
+            && page.earliest[i] <= toMicros
+            && chosen.takes(page, i)) {
+          add(authorizations, devices.group(0, page, i), page, i);
+          reachFromMicros = Math.min(reachFromMicros, lowEnd(page, i) - settings.withinMicros());
+          reachToMicros = Math.max(reachToMicros, highEnd(page, i) + settings.withinMicros());
+        }
+      }
+    }
+
+    private long lowEnd(EventPage page, int i) {
+      return grade == Grade.POSSIBLE ? page.earliest[i] : page.midpointMicros(i);
+    }
+
+    private long highEnd(EventPage page, int i) {
+      return grade == Grade.POSSIBLE ? page.latest[i] : page.midpointMicros(i);
+    }
+
+    private boolean mayReach(PageView view) {
+      return grade == Grade.POSSIBLE
+          ? view.overlaps(reachFromMicros, reachToMicros)
+          : view.hasMidpoints(reachFromMicros, reachToMicros);
+    }
+
+    /** Leaves in {@code best} the first pairs among those and this slice's. */
+    void offerPairsTo(List<PairList.Entry> best) throws DamagedException {
+      SortedEvents signals = new SortedEvents();
+      for (PageView view : views) {
+        if (mayReach(view)) {
+          addSignals(view, signals);
+        }
+        if (signals.size() >= sliceEvents) {
+          offer(signals, best);
+          signals = new SortedEvents();
+        }
+      }
+      offer(signals, best);
+    }
+
+    private void addSignals(PageView view, SortedEvents signals) throws DamagedException {
+      EventPage page = archive.load(view);
+      for (int i = 0; i < view.count(); i++) {
+        if (isSignal(view, page, i)
+            && highEnd(page, i) >= reachFromMicros
+            && lowEnd(page, i) <= reachToMicros) {
+          int group = devices.find(0, page, i);
+          if (group >= 0) {
+            add(signals, group, page, i);
           }
         }
       }
     }
-    return new Joined(
-        new PairList(settings.withinMicros(), authorizations, signals, devices.groups(1)),
-        lastLatest);
-  }
 
-  private void addAuthorization(EventPage page, int i) {
-    add(authorizations, page, i);
-    firstEarliest = Math.min(firstEarliest, page.earliest[i]);
-    lastLatest = Math.max(lastLatest, page.latest[i]);
-  }
+    private void offer(SortedEvents signals, List<PairList.Entry> best) {
+      if (signals.size() > 0) {
+        PairList pairs =
+            new PairList(settings.withinMicros(), authorizations, signals, devices.groups(1));
+        best.addAll(pairs.page(grade, after, limit));
+        best.sort(LISTING_ORDER);
+        best.subList(Math.min(limit, best.size()), best.size()).clear();
+      }
+    }
 
-  private void add(SortedEvents sorted, EventPage page, int i) {
-    byte[] id = page.id(i);
-    sorted.add(
-        devices.group(0, page, i),
-        page.earliest[i],
-        page.latest[i],
-        devices.hash(page, i),
-        id,
-        0,
-        id.length);
+    private void add(SortedEvents sorted, int group, EventPage page, int i) {
+      byte[] id = page.id(i);
+      sorted.add(group, page.earliest[i], page.latest[i], devices.hash(page, i), id, 0, id.length);
+    }
   }
 }

@@ -33,18 +33,24 @@ public final class PairPager {
   private final Archive archive;
   private final Query.Pairs query;
   private final List<PageView> pages;
+  private final long limitBytes;
   private final TopEvents authorizations;
   private final TopEvents signals;
   private final WindowEventFilter all;
   private final WindowEventFilter chosen;
 
-  /** {@code pages} are all that bear on the window; the authorizations lie in {@code homes}. */
+  /**
+   * {@code pages} are all that bear on the window; the authorizations lie in {@code homes}. A join
+   * takes about {@code limitBytes}.
+   */
   public PairPager(
       Settings settings,
       Archive archive,
       Query.Pairs query,
       List<PageView> pages,
-      List<PageView> homes) {
+      List<PageView> homes,
+      long limitBytes) {
+    this.limitBytes = limitBytes;
     this.settings = settings;
     this.archive = archive;
     this.query = query;
@@ -120,11 +126,9 @@ public final class PairPager {
       List<PairList.Entry> page)
       throws DamagedException {
     if (page.size() < limit) {
-      PairList pairs =
-          new KeyJoin(settings, archive, query.key())
-              .ofPart(chosen, fromMicros, toMicros, pages)
-              .pairs();
-      page.addAll(pairs.page(query.grade(), after, limit - page.size()));
+      page.addAll(
+          new KeyJoin(settings, archive, query.key(), pages, limitBytes)
+              .page(chosen, fromMicros, toMicros, query.grade(), after, limit - page.size()));
     }
   }
 }

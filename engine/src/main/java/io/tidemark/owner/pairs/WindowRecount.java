@@ -7,6 +7,9 @@ import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.PairCounts;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.ResultCursor;
+import io.tidemark.result.ResultWriter;
 import io.tidemark.result.Totals;
 import io.tidemark.window.WindowTotals;
 import java.nio.charset.StandardCharsets;
@@ -16,7 +19,6 @@ import java.util.List;
 /** Counts a window's totals and pairs from its pages alone, within a limit of memory, in a job. */
 public final class WindowRecount {
   private static final long ALL_HASHES = 1L << 32;
-  private static final long ONE_KEY_LIMIT_BYTES = 16 << 20;
 
   /** With less, the rounds would be too many. */
   private static final long MIN_TOTALS_BYTES = 64 << 10;
@@ -47,13 +49,13 @@ public final class WindowRecount {
     this.join = new WindowJoin(settings, archive.hash());
   }
 
-  public OfKey of(String key) throws DamagedException {
+  public OfKey of(String key, long limitBytes) throws DamagedException {
     byte[] name = key.getBytes(StandardCharsets.UTF_8);
     int keyHash = (int) archive.hash().of(key);
     WindowTotals totals = new WindowTotals(startMicros, endMicros, archive.hash());
     totals.row(keyHash, name, 0, name.length);
     tally(totals, (page, i) -> page.hasKey(i, keyHash, name), Long.MAX_VALUE);
-    join.countApart(totals, views, archive, ONE_KEY_LIMIT_BYTES);
+    join.countApart(totals, views, archive, limitBytes);
     return new OfKey(totals.of(key), join.pairsOf(0), join.lastLatest());
   }
 
@@ -84,6 +86,31 @@ public final class WindowRecount {
       }
     }
     return joined(parts);
+  }
+
+  /**
+   * Adds their pairs to the results in a block of this window, for as many keys at a time as fit.
+   */
+  public ResultBlock withPairs(ResultBlock block, long limitBytes) throws DamagedException {
+    List<byte[]> parts = new ArrayList<>();
+    byte[] bytes = block.bytes();
+    ResultCursor ahead = block.cursor();
+    ResultCursor behind = block.cursor();
+    while (ahead.end() < bytes.length) {
+      WindowTotals keys = new WindowTotals(startMicros, endMicros, archive.hash());
+      while (keys.memoryBytes() < Math.max(MIN_TOTALS_BYTES, limitBytes / 2) && ahead.next()) {
+        int keyHash = (int) archive.hash().of(bytes, ahead.keyOffset(), ahead.keyLength());
+        keys.row(keyHash, bytes, ahead.keyOffset(), ahead.keyLength());
+      }
+      WindowTotals.PairWriter pairs = join.countApart(keys, views, archive, limitBytes / 2);
+      ResultWriter out = new ResultWriter(ahead.end() - behind.end() + keys.keys().size());
+      for (int row = 0; behind.end() < ahead.end() && behind.next(); row++) {
+        out.totals(behind);
+        pairs.write(row, out);
+      }
+      parts.add(out.toBytes());
+    }
+    return new ResultBlock(block.partition(), startMicros, block.stage(), true, joined(parts));
   }
 
   /** Returns false, and gives up, once the totals take more than {@code limitBytes}. */

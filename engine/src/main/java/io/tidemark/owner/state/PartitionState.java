@@ -6,6 +6,7 @@ import io.tidemark.history.Catalog;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.DecodedBatch;
+import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
@@ -15,9 +16,13 @@ import io.tidemark.window.WindowTotals;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -394,6 +399,22 @@ public final class PartitionState {
       }
     }
     return new PageScope(first, Math.min(toMicros + 1, knownFrom), views);
+  }
+
+  /** What the pages of these views take that have since been evicted, and so are in no budget. */
+  public long evictedBytes(List<PageView> views) {
+    Set<EventPage> kept = Collections.newSetFromMap(new IdentityHashMap<>());
+    views.stream()
+        .map(view -> windows.get(view.window()))
+        .filter(Objects::nonNull)
+        .distinct()
+        .forEach(window -> window.pages.forEach(slot -> kept.add(slot.page)));
+    return views.stream()
+        .map(PageView::page)
+        .filter(Objects::nonNull)
+        .filter(page -> !kept.contains(page))
+        .mapToLong(EventPage::memoryBytes)
+        .sum();
   }
 
   /** The pages that may bear on a window's pairs. */

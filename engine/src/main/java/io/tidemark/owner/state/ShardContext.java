@@ -9,6 +9,7 @@ import io.tidemark.host.Worker;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.time.Loop;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 
@@ -22,13 +23,17 @@ public final class ShardContext {
   public final int partition;
   public final Catalog catalog;
   public final Loop loop;
+  public final ReadMemory readMemory;
 
   final WorkMemory workMemory;
 
   private final int sharers;
   private final Map<ShardJobs.Line, Worker> workers = new EnumMap<>(ShardJobs.Line.class);
+  private final Map<String, Worker> longReadWorkers = new HashMap<>();
 
-  public ShardContext(Host host, Catalog catalog, Loop loop, WorkMemory workMemory) {
+  public ShardContext(
+      Host host, Catalog catalog, Loop loop, WorkMemory workMemory, ReadMemory readMemory) {
+    this.readMemory = readMemory;
     this.workMemory = workMemory;
     this.host = host;
     this.settings = host.layout().settings();
@@ -37,9 +42,11 @@ public final class ShardContext {
     this.loop = loop;
     this.sharers = Math.max(1, host.layout().partitionsOf(host.self()).length);
     for (ShardJobs.Line line : ShardJobs.Line.values()) {
-      workers.put(
-          line,
-          host.worker("owner-" + line.name().toLowerCase(Locale.ROOT) + "-" + partition, loop));
+      if (line != ShardJobs.Line.LONG_QUERY) {
+        workers.put(
+            line,
+            host.worker("owner-" + line.name().toLowerCase(Locale.ROOT) + "-" + partition, loop));
+      }
     }
   }
 
@@ -50,6 +57,14 @@ public final class ShardContext {
 
   Worker worker(ShardJobs.Line line) {
     return requireNonNull(workers.get(line));
+  }
+
+  /** Each token has a worker of its own for long reads, so that none waits for another's. */
+  Worker worker(ShardJobs.Line line, String token) {
+    return line == ShardJobs.Line.LONG_QUERY
+        ? longReadWorkers.computeIfAbsent(
+            token, name -> host.worker("owner-long_query-" + partition, loop))
+        : worker(line);
   }
 
   Archive openArchive() {

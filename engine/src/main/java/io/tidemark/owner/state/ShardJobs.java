@@ -23,6 +23,8 @@ public final class ShardJobs {
     CONFIRM,
     /** Answers queries. */
     QUERY,
+    /** Answers the queries that take long or need much memory. */
+    LONG_QUERY,
     /** Goes through long stretches of the archive, for an id. */
     SEARCH,
     /** Reads the events for a snapshot, or for its digest. */
@@ -53,21 +55,23 @@ public final class ShardJobs {
   }
 
   public <T> void run(Line line, Worker.Job<T> job, Consumer<T> done) {
+    run(context.worker(line), job, done);
+  }
+
+  private <T> void run(Worker worker, Worker.Job<T> job, Consumer<T> done) {
     long number = ++started;
     running.add(number);
-    context
-        .worker(line)
-        .submit(
-            job,
-            value -> {
-              running.remove(number);
-              while (!deferred.isEmpty() && running.floor(deferred.peek().afterJob()) == null) {
-                deferred.poll().task().run();
-              }
-              if (!closed) {
-                done.accept(value);
-              }
-            });
+    worker.submit(
+        job,
+        value -> {
+          running.remove(number);
+          while (!deferred.isEmpty() && running.floor(deferred.peek().afterJob()) == null) {
+            deferred.poll().task().run();
+          }
+          if (!closed) {
+            done.accept(value);
+          }
+        });
   }
 
   public void write(Change change) {
@@ -95,8 +99,19 @@ public final class ShardJobs {
       Consumer<T> done,
       Consumer<DamagedException> damaged,
       Consumer<DiskUnavailableException> failed) {
+    tryToRead(line, "", reading, done, damaged, failed);
+  }
+
+  /** The same, for a query of this token. */
+  public <T> void tryToRead(
+      Line line,
+      String token,
+      Reading<T> reading,
+      Consumer<T> done,
+      Consumer<DamagedException> damaged,
+      Consumer<DiskUnavailableException> failed) {
     this.<Runnable>run(
-        line,
+        context.worker(line, token),
         () -> {
           try {
             return readOnce(reading, done, damaged);

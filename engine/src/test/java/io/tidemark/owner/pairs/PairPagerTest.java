@@ -63,7 +63,7 @@ class PairPagerTest {
             .toList();
     Query.Pairs query = new Query.Pairs(0, "m", 0, grade, null, null, 0);
     Archive noDisk = Archive.none(TableHash.UNSEEDED);
-    return new PairPager(Settings.DEFAULTS, noDisk, query, views, views);
+    return new PairPager(Settings.DEFAULTS, noDisk, query, views, views, Long.MAX_VALUE);
   }
 
   private static PageView view(int number, boolean readable) {

@@ -1,0 +1,54 @@
+package io.tidemark.owner.answers;
+
+import io.tidemark.owner.state.ShardJobs;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Stops a job between two pages, once its readers have gone or it has read too many events. */
+final class StepLimit {
+  static final long NONE = Long.MAX_VALUE;
+
+  private final List<PendingQuery> readers;
+  private long eventsLeft;
+  private volatile boolean stopped;
+
+  StepLimit(List<PendingQuery> readers, long events) {
+    this.readers = readers;
+    this.eventsLeft = events;
+  }
+
+  /** A job that returns what is to be done on the loop. */
+  <T> ShardJobs.Reading<Runnable> around(
+      ShardJobs.Reading<T> reading, Consumer<T> done, Runnable ifStopped) {
+    return archive -> {
+      try {
+        step(0);
+        archive.beforeEachStep(this::step);
+        T value = reading.from(archive);
+        return () -> done.accept(value);
+      } catch (StoppedException e) {
+        return ifStopped;
+      }
+    };
+  }
+
+  /** May be called on the loop while the job runs. */
+  void stop() {
+    stopped = true;
+  }
+
+  private void step(int events) {
+    eventsLeft -= events;
+    if (stopped || eventsLeft < 0 || readers.stream().allMatch(PendingQuery::hasEnded)) {
+      throw new StoppedException();
+    }
+  }
+
+  private static final class StoppedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    StoppedException() {
+      super(null, null, false, false);
+    }
+  }
+}

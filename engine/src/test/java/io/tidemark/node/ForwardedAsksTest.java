@@ -1,0 +1,133 @@
+package io.tidemark.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Kind;
+import io.tidemark.host.Host;
+import io.tidemark.host.Network;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Grade;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Other nodes ask the owner on node 1, which keeps every query open. */
+class ForwardedAsksTest {
+  /** Over 1 MB in memory. */
+  private static final Query LARGE =
+      new Query.Finals(
+          0,
+          0,
+          Stage.FINAL,
+          KeyFilter.only(IntStream.range(0, 6_000).mapToObj("%064d"::formatted).toList()));
+
+  private static final Query SMALL = new Query.Window(0, 0);
+
+  private final World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
+  private final QueryTransport[] nodes = new QueryTransport[3];
+  private final List<String> openTokens = new ArrayList<>();
+  private final List<Answer> answers = new ArrayList<>();
+  private long backlogBytes;
+
+  ForwardedAsksTest() {
+    world.boot(
+        host -> {
+          QueryTransport queries =
+              new QueryTransport(
+                  withBacklog(host),
+                  (query, token, wait, reply) -> {
+                    openTokens.add(token);
+                    return () -> openTokens.remove(token);
+                  });
+          nodes[host.self()] = queries;
+          return (from, message) ->
+              queries.receive(from, new WireReader(message, 1, message.length - 1));
+        });
+    world.runFor(Micros.SECOND);
+  }
+
+  @Test
+  void anOwnerHoldsOnlySoManyBytesForOneTokenAndLeavesRoomForOthers() {
+    List<Cancellable> asks = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      asks.add(ask(i % 2 * 2, "flood", LARGE));
+    }
+    int held = openTokens.size();
+    assertThat(held).isBetween(1, 12);
+    assertThat(answers).hasSize(30 - held).hasOnlyElementsOfType(Answer.Unavailable.class);
+
+    Cancellable modest = ask(0, "modest", LARGE);
+    assertThat(openTokens).contains("modest");
+
+    modest.cancel();
+    asks.forEach(Cancellable::cancel);
+    world.runFor(Micros.SECOND);
+    IntStream.range(0, held).forEach(i -> ask(0, "flood", LARGE));
+    assertThat(openTokens).as("all was given back").hasSize(held);
+  }
+
+  @Test
+  void asksLeaveRoomOnALinkThatIsBackedUp() {
+    backlogBytes = 20 << 20;
+    ask(0, "large", LARGE);
+    ask(0, "small", SMALL);
+    backlogBytes = 28 << 20;
+    ask(0, "late", SMALL);
+
+    assertThat(openTokens).containsExactly("small");
+    assertThat(answers).hasSize(2).hasOnlyElementsOfType(Answer.Unavailable.class);
+  }
+
+  @Test
+  void anAskForAKeyOfAnotherPartitionIsInvalid() {
+    int wrong = (world.layout().partitionOf("k") + 1) % world.layout().partitions();
+
+    for (int node = 0; node < 2; node++) {
+      ask(node, "reader", new Query.KeyResult(wrong, "k", 0));
+      ask(node, "reader", new Query.Pairs(wrong, "k", 0, Grade.LIKELY, null, null, 1));
+      ask(node, "reader", new Query.FindEvent(wrong, "k", Kind.SIGNAL, "s", null));
+      ask(node, "reader", new Query.Events(wrong, "k", 0, 1));
+    }
+
+    assertThat(answers).hasSize(8).hasOnlyElementsOfType(Answer.Invalid.class);
+  }
+
+  private Cancellable ask(int through, String token, Query query) {
+    Cancellable asking =
+        nodes[through].forToken(token).ask(1, query, 60 * Micros.SECOND, answers::add);
+    world.runFor(Micros.SECOND);
+    return asking;
+  }
+
+  private Host withBacklog(Host real) {
+    Network network =
+        new Network() {
+          @Override
+          public void send(int to, byte[] message, int payloadBytes) {
+            real.network().send(to, message, payloadBytes);
+          }
+
+          @Override
+          public long backlogBytes(int to) {
+            return backlogBytes;
+          }
+        };
+    return (Host)
+        Proxy.newProxyInstance(
+            Host.class.getClassLoader(),
+            new Class<?>[] {Host.class},
+            (self, method, args) ->
+                method.getName().equals("network") ? network : method.invoke(real, args));
+  }
+}

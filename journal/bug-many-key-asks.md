@@ -1,0 +1,11 @@
+# One ask that named very many keys held a node's loop for 50 to 120 ms
+
+**How it showed.** An ask of 1 MiB named 520,000 keys. It took about 65 ms of the asked node's loop, and 50 ms of the owner's.
+
+**Cause.** Only an ask's bytes were limited. Its filter was decoded in one piece, with a string and a place in a table for each key.
+
+**Fix.** `QueryCodec` refuses a filter of over 16,384 keys before it reads any. About so many keys of full length fit in an ask anyway.
+
+**Test.** `CodecsTest.aQueryNamesOnlySoManyKeys`.
+
+**Cost.** A new limit in the binary protocol. A subscription that names more keys of one partition ends with an error, and must be split or take all keys.

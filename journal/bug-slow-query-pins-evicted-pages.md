@@ -1,0 +1,11 @@
+# While one query ran long, no evicted page was freed
+
+**How it showed.** One slow page of pairs was asked for, with `memory_mb=128` and 768 MB of heap. After 2.7 million more events, the owners ran out of memory.
+
+**Cause.** Evicted pages waited to be used again until all running jobs were over. The budget counted them as gone, but that queue kept them on the heap.
+
+**Fix.** Only one list of pages waits, and later ones go to the collector. A long read that itself holds many evicted pages is stopped, and starts again from the disk.
+
+**Test.** `CostlyReadsTest.pagesThatAreEvictedDuringASlowReadAreFreed` and `aLongReadLetsGoOfPagesThatAreEvictedMeanwhile`.
+
+**Cost.** While jobs run, fewer pages are used again. A long read may lose the work that it has done.
