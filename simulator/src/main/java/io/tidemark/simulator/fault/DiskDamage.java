@@ -83,6 +83,18 @@ final class DiskDamage {
     return damage(node, disk -> flipBytes(node));
   }
 
+  /** Flips one byte, unless the file has been closed under another name, or cut short. */
+  Runnable corrupt(int node, String path, long position) {
+    return damage(
+        node,
+        disk -> {
+          allowances.corrupted(node);
+          if (disk.paths().contains(path) && position < disk.size(path)) {
+            disk.corrupt(path, position);
+          }
+        });
+  }
+
   /** Under a running node, whose caches may hide it. So it counts as damaged until a restart. */
   void rot(int node) {
     if (mayDamage(node)) {
