@@ -93,6 +93,7 @@ class CostlyReadsTest {
 
     assertThat(fixture.result("m", ms(0)).totals().count()).isEqualTo(DEVICES);
     assertThat(fileReads).as("a short job's pages").isBetween(1L, 700L);
+    assertThat(costly).as("the long read waits for its own worker").isEmpty();
 
     goOn.run();
     fixture.world.runFor(5 * Micros.SECOND);
