@@ -6,6 +6,7 @@ import io.tidemark.binary.Frame;
 import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
@@ -89,6 +90,16 @@ class BinaryProtocolTest {
       assertThat(client.readError(1)).startsWith("FORBIDDEN");
       client.write(Frame.SUBMIT, 2, new WireWriter().int8(0).varint(50));
       assertThat(client.readError(2)).startsWith("MALFORMED");
+    }
+  }
+
+  @Test
+  void anAskForANodeThatMayHaveJustJoinedIsWorthAskingElsewhere() throws Exception {
+    try (RawClient client = new RawClient(cluster).greet(token(Permission.READ))) {
+      WireWriter unknownNode = new WireWriter().varint(cluster.cluster().size()).varint(0);
+      client.write(Frame.ASK, 1, QueryCodec.write(unknownNode, new Query.Locate(0)));
+      assertThat(AnswerCodec.read(client.read(Frame.ANSWER, 1)))
+          .isInstanceOf(Answer.Unavailable.class);
     }
   }
 
