@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -40,6 +41,8 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private @Nullable Channel channel;
   private boolean closed;
   private boolean wrongSettings;
+  private boolean midFrame;
+  private long readAtMicros;
 
   /** Writing may begin at {@code onConnected}. {@code onBroken} runs in a turn of its own. */
   FrameSocket(
@@ -100,6 +103,16 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
     return wrongSettings;
   }
 
+  /** Whether bytes have come since the end of the last whole frame. */
+  boolean isMidFrame() {
+    return midFrame;
+  }
+
+  /** When bytes last came. On a slow link, that may be long after the last whole frame. */
+  long readAtMicros() {
+    return readAtMicros;
+  }
+
   /** Whether so much waits to be sent that no more should be written. */
   boolean isFull() {
     return channel != null && channel.isActive() && !channel.isWritable();
@@ -150,6 +163,7 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel opened) throws NoSuchAlgorithmException {
+        opened.pipeline().addLast(new ReadWatcher());
         if (isSecure(address)) {
           opened
               .pipeline()
@@ -161,14 +175,7 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
                 new FlushConsolidationHandler(
                     FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
                     /* consolidateWhenNoReadInProgress= */ true),
-                new LengthFieldBasedFrameDecoder(
-                    ByteOrder.LITTLE_ENDIAN,
-                    Integer.BYTES + Frame.MAX_REPLY_BYTES,
-                    /* lengthFieldOffset= */ 0,
-                    /* lengthFieldLength= */ Integer.BYTES,
-                    /* lengthAdjustment= */ 0,
-                    /* initialBytesToStrip= */ Integer.BYTES,
-                    /* failFast= */ true),
+                new FrameDecoder(),
                 FrameSocket.this);
       }
     };
@@ -203,6 +210,36 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
     if (!closed) {
       close();
       loop.execute(() -> onBroken.accept(why));
+    }
+  }
+
+  /** Comes before TLS, which passes nothing on until a whole record is here. */
+  private final class ReadWatcher extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      readAtMicros = loop.nowMicros();
+      midFrame = true;
+      context.fireChannelRead(bytes);
+    }
+  }
+
+  private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+    FrameDecoder() {
+      super(
+          ByteOrder.LITTLE_ENDIAN,
+          Integer.BYTES + Frame.MAX_REPLY_BYTES,
+          /* lengthFieldOffset= */ 0,
+          /* lengthFieldLength= */ Integer.BYTES,
+          /* lengthAdjustment= */ 0,
+          /* initialBytesToStrip= */ Integer.BYTES,
+          /* failFast= */ true);
+    }
+
+    @Override
+    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
+      Object frame = super.decode(context, in);
+      midFrame = in.isReadable();
+      return frame;
     }
   }
 }

@@ -25,6 +25,9 @@ final class NodeConnection {
   /** A node that owes a reply and says nothing for this long is taken as gone. */
   private static final long SILENCE_MICROS = 20 * Micros.SECOND;
 
+  /** A reply that has had no more bytes for this long is not taken as arriving any more. */
+  private static final long STALL_MICROS = Micros.SECOND;
+
   private record Pending<T>(Function<WireReader, T> decoder, PendingCall<T> call) {
     Runnable decode(WireReader body) {
       T reply = decoder.apply(body);
@@ -84,6 +87,13 @@ final class NodeConnection {
 
   boolean isOpen() {
     return !closed && welcome.isDone();
+  }
+
+  /** Whether part of a reply is here, and more of it keeps coming. */
+  boolean isReceiving() {
+    return isOpen()
+        && socket.isMidFrame()
+        && loop.nowMicros() - socket.readAtMicros() < STALL_MICROS;
   }
 
   /** Whether the node has said that it is shutting down. */
@@ -239,7 +249,8 @@ final class NodeConnection {
 
   private void checkSilence() {
     long limit = isOpen() ? SILENCE_MICROS : CONNECT_TIMEOUT_MICROS;
-    if ((!isOpen() || !pending.isEmpty()) && loop.nowMicros() - heardAtMicros > limit) {
+    long lastMicros = isOpen() ? Math.max(heardAtMicros, socket.readAtMicros()) : heardAtMicros;
+    if ((!isOpen() || !pending.isEmpty()) && loop.nowMicros() - lastMicros > limit) {
       close("No reply for " + Micros.format(limit));
     }
   }

@@ -35,6 +35,10 @@ final class NodeLink {
     return connection != null && connection.isOpen();
   }
 
+  boolean isReceiving() {
+    return connection != null && connection.isReceiving();
+  }
+
   /**
    * False from a failure or a goodbye until the node greets us again. Asking is what makes it try.
    */

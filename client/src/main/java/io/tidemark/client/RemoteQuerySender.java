@@ -8,11 +8,16 @@ import io.tidemark.query.QueryCodec;
 import io.tidemark.query.QuerySender;
 import io.tidemark.time.Cancellable;
 import io.tidemark.wire.WireWriter;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Carries a query straight to its owner or, while that can't be reached, through another node. */
 final class RemoteQuerySender implements QuerySender {
   private final ClusterMetadata nodes;
+
+  /** For each owner, the node through which it was last asked. */
+  private final Map<Integer, Integer> ways = new HashMap<>();
 
   RemoteQuerySender(ClusterMetadata nodes) {
     this.nodes = nodes;
@@ -23,9 +28,20 @@ final class RemoteQuerySender implements QuerySender {
     byte[] body =
         QueryCodec.write(new WireWriter().varint(node).varint(waitMicros), query).toBytes();
     Asked asked = new Asked(reply);
-    asked.call =
-        nodes.forReading(wayTo(node)).connection().call(Frame.ASK, body, AnswerCodec::read, asked);
+    int way = wayTo(node);
+    ways.put(node, way);
+    asked.call = nodes.forReading(way).connection().call(Frame.ASK, body, AnswerCodec::read, asked);
     return asked;
+  }
+
+  @Override
+  public boolean isReceivingFrom(int node) {
+    return nodes.forReading(node).isReceiving();
+  }
+
+  @Override
+  public boolean isWayBusyFrom(int node) {
+    return isReceivingFrom(ways.getOrDefault(node, node));
   }
 
   private int wayTo(int owner) {

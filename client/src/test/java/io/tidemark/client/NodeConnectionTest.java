@@ -131,6 +131,28 @@ class NodeConnectionTest {
   }
 
   @Test
+  void aReplyCountsAsArrivingOnlyWhileItsBytesKeepComing() throws Exception {
+    try (ServerSocket node = listenWithCertificateFor("localhost")) {
+      NodeConnection connection = open("https://localhost:" + node.getLocalPort());
+      try (Socket socket = node.accept()) {
+        socket.getOutputStream().write(welcome());
+        connection.welcome().join();
+        assertThat(onLoop(connection::isReceiving)).isFalse();
+
+        socket.getOutputStream().write(Frame.ANSWER.header(1, 1 << 20));
+        do {
+          socket.getOutputStream().write(0);
+          Thread.sleep(10);
+        } while (!onLoop(connection::isReceiving));
+        while (onLoop(connection::isReceiving)) {
+          Thread.sleep(10);
+        }
+        assertThat(onLoop(connection::isOpen)).isTrue();
+      }
+    }
+  }
+
+  @Test
   void aStoppedLoopEndsItsThreadAndDropsLaterTasks() throws Exception {
     Thread thread = onLoop(Thread::currentThread);
     loop.stop();

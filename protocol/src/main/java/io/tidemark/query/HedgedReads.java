@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a query answered by whichever of its partition's owners can: the quickest first, and the
@@ -20,6 +21,14 @@ public final class HedgedReads {
   /** How much later than expected an owner may be before the next is asked too. */
   static final long HEDGE_MICROS = 250 * Micros.MILLI;
 
+  /** After a detour that was slow too, the next waits this many times as long. */
+  private static final int DETOUR_REST_TIMES = 8;
+
+  private static final long MAX_DETOUR_REST_MICROS = 60 * Micros.SECOND;
+
+  /** A read that has asked one more owner, though its answer may only be queued on a slow link. */
+  private record Detour(HedgedRead read, int node, long atMicros) {}
+
   private final Supplier<Layout> layout;
   private final int region;
   private final int self;
@@ -27,6 +36,7 @@ public final class HedgedReads {
   private final Loop loop;
   private final NodeBackoff backoff;
   private final OwnerDirectory directory;
+  private @Nullable Detour detour;
 
   /** For a client in {@code region}. {@code layout} gives the newest that it knows. */
   public HedgedReads(Supplier<Layout> layout, int region, QuerySender querySender, Loop loop) {
@@ -79,6 +89,29 @@ public final class HedgedReads {
   /** The owner that a subscription asks first for finals, while all are well. */
   public int soonestOwner(int partition) {
     return owners(partition, node -> false, this::finalArrivesMicros).get(0);
+  }
+
+  /**
+   * Lets one read at a time ask an idle owner as well. If only the first owner's link is slow, all
+   * reads soon get round it. If it is the reader's own link, little of it is wasted.
+   */
+  boolean tryDetour(HedgedRead read, int node) {
+    if (querySender.isReceivingFrom(node) || (detour != null && isTooSoonAfter(detour))) {
+      return false;
+    }
+    detour = new Detour(read, node, loop.nowMicros());
+    return true;
+  }
+
+  private boolean isTooSoonAfter(Detour last) {
+    long endMicros = last.read().finishedAtMicros();
+    if (endMicros == Micros.NEVER) {
+      return querySender.isReceivingFrom(last.node())
+          || loop.nowMicros() < last.atMicros() + roundTripMicros(last.node()) + HEDGE_MICROS;
+    }
+    long slowMicros = endMicros - last.atMicros() - roundTripMicros(last.node());
+    return loop.nowMicros()
+        < endMicros + Math.min(DETOUR_REST_TIMES * slowMicros, MAX_DETOUR_REST_MICROS);
   }
 
   QuerySender querySender() {
