@@ -6,6 +6,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.query.Answer;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
+import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class FinalsTask extends SourceTask {
   private static final Map<String, String> STREAM = Map.of("stream", "finals");
   private static final int RECORDS_PER_POLL = 10_000;
+  private static final long SLOW_START_MICROS = 500 * Micros.MILLI;
+  private static final long FIRST_MARGIN_MICROS = 5 * Micros.SECOND;
+  private static final int MAX_MARGIN_DOUBLINGS = 6;
 
   private ConnectorOptions options;
   private TidemarkClient client;
@@ -29,6 +33,7 @@ public final class FinalsTask extends SourceTask {
   private Stage stage;
   private WindowReader windows;
   private Iterator<Result> unwritten = Collections.emptyIterator();
+  private int slowStarts;
   private long lastWindow;
   private String lastKey = "";
 
@@ -98,10 +103,21 @@ public final class FinalsTask extends SourceTask {
             "The finals from window %d on are wanted, but the cluster keeps only those from %d. To skip the gap, reset this connector's offsets and leave out %s."
                 .formatted(lastWindow, removed.oldestWindow(), ConnectorOptions.FROM));
       }
-      windows = WindowReader.subscribe(client, stage, removed.oldestWindow());
+      windows = WindowReader.subscribe(client, stage, removed.oldestWindow() + nextMarginMicros());
     } else if (end instanceof Answer.Invalid invalid) {
       throw new ConnectException(invalid.detail());
     }
+  }
+
+  /**
+   * "Removed" comes only after seconds while an owner is silent, and {@code keep} may have moved on
+   * by then. If that has happened twice, the start is put later, and twice as far with each try.
+   */
+  private long nextMarginMicros() {
+    if (windows.lastedMicros() < SLOW_START_MICROS || ++slowStarts < 2) {
+      return 0;
+    }
+    return FIRST_MARGIN_MICROS << Math.min(slowStarts - 2, MAX_MARGIN_DOUBLINGS);
   }
 
   @Override

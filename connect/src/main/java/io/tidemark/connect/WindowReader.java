@@ -28,6 +28,8 @@ final class WindowReader implements Subscription.Listener {
   private final NavigableMap<Long, List<ResultBlock>> partial = new TreeMap<>();
   private final BlockingQueue<List<ResultBlock>> whole = new LinkedBlockingQueue<>();
   private final CompletableFuture<ResultStream> stream = new CompletableFuture<>();
+  private final long startNanos = System.nanoTime();
+  private volatile long lastedMicros;
   private volatile @Nullable Answer end;
 
   private WindowReader() {}
@@ -59,6 +61,11 @@ final class WindowReader implements Subscription.Listener {
     return whole.isEmpty() ? end : null;
   }
 
+  /** How long the subscription ran, once it has ended. */
+  long lastedMicros() {
+    return lastedMicros;
+  }
+
   @Override
   public void onFinal(ResultBlock block, int owner) {
     partial.computeIfAbsent(block.window(), window -> new ArrayList<>()).add(block);
@@ -75,6 +82,7 @@ final class WindowReader implements Subscription.Listener {
 
   @Override
   public void onEnd(Answer why) {
+    lastedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos);
     end = why;
   }
 }

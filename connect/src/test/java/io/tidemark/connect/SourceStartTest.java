@@ -1,0 +1,75 @@
+package io.tidemark.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.event.Event;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import io.tidemark.time.Micros;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.source.SourceTaskContext;
+import org.apache.kafka.connect.storage.OffsetStorageReader;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("slow")
+@Timeout(180)
+class SourceStartTest {
+  @Test
+  void aNewSourceStartsWhileAnOwnerIsDeadAndTheOldestWindowKeepsMoving(@TempDir Path dir)
+      throws Exception {
+    var spec = new LocalSpec(dir).nodes(3).perProcess(2).alone(Set.of(2));
+    try (LocalCluster cluster =
+            LocalCluster.start(spec.settings(Map.of("horizon", "3s", "keep", "15s"))).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      long first = client.layout().settings().windowOf(now());
+      var read = new Query.KeyResult(client.layout().partitionOf("m42"), "m42", first);
+      while (!(client.ask(read, Duration.ZERO).get() instanceof Answer.Removed)) {
+        send(client);
+        Thread.sleep(200);
+      }
+      cluster.kill(2);
+
+      FinalsTask source = new FinalsTask();
+      source.initialize(stub(SourceTaskContext.class, stub(OffsetStorageReader.class, null)));
+      source.start(Map.of("name", "test", "topic", "finals", "tidemark.nodes", cluster.address(0)));
+      try {
+        List<SourceRecord> finals;
+        do {
+          send(client);
+          finals = source.poll();
+        } while (finals == null);
+        assertThat(finals.get(0).key()).isEqualTo("m42");
+      } finally {
+        source.stop();
+      }
+    }
+  }
+
+  private static void send(TidemarkClient client) {
+    client.send(Event.signal("s" + now(), "m42").withSent(now()));
+  }
+
+  /** Every method gives {@code value}. */
+  private static <T> T stub(Class<T> type, Object value) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(), new Class<?>[] {type}, (self, method, arguments) -> value));
+  }
+
+  private static long now() {
+    return System.currentTimeMillis() * Micros.MILLI;
+  }
+}
