@@ -7,7 +7,8 @@ import io.tidemark.result.ResultBlock;
 /**
  * Keeps what a user's listener throws from unwinding the subscription before it has asked again.
  */
-record GuardedListener(Subscription.Listener listener) implements Subscription.Listener {
+record GuardedListener(Subscription.Listener listener, Runnable afterEnd)
+    implements Subscription.Listener {
   @Override
   public void onFinal(ResultBlock block, int owner) {
     ClientLoop.runSafely(() -> listener.onFinal(block, owner));
@@ -26,5 +27,6 @@ record GuardedListener(Subscription.Listener listener) implements Subscription.L
   @Override
   public void onEnd(Answer why) {
     ClientLoop.runSafely(() -> listener.onEnd(why));
+    afterEnd.run();
   }
 }

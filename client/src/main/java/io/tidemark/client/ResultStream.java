@@ -3,7 +3,7 @@ package io.tidemark.client;
 import io.tidemark.query.Position;
 import io.tidemark.query.Subscription;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * A running subscription. Any thread may call it: from its listener a call takes effect at once,
@@ -15,9 +15,18 @@ public final class ResultStream implements AutoCloseable {
   /** Complete before any later task runs on the loop. */
   private final CompletableFuture<Subscription> subscription;
 
-  ResultStream(ClientLoop loop, Supplier<Subscription> starter) {
+  /** Complete once the stream is closed or has ended, so it needs the loop no more. */
+  private final CompletableFuture<Position> lastPosition = new CompletableFuture<>();
+
+  /** {@code starter} is given what the subscription must run when it ends by itself. */
+  ResultStream(ClientLoop loop, Function<Runnable, Subscription> starter) {
     this.loop = loop;
-    this.subscription = CompletableFuture.supplyAsync(starter, loop::execute);
+    this.subscription =
+        CompletableFuture.supplyAsync(() -> starter.apply(this::close), loop::execute);
+  }
+
+  void whenOver(Runnable task) {
+    lastPosition.whenComplete((position, failure) -> task.run());
   }
 
   /** A paused stream asks for nothing, and loses nothing. */
@@ -29,14 +38,26 @@ public final class ResultStream implements AutoCloseable {
     onLoop(() -> subscription.join().resume());
   }
 
-  /** Where a later subscription can go on. Already complete when the listener calls it. */
+  /**
+   * Where a later subscription can go on, also once the stream or its client is closed. Already
+   * complete when the listener calls it.
+   */
   public CompletableFuture<Position> position() {
-    return CompletableFuture.supplyAsync(() -> subscription.join().position(), this::onLoop);
+    return lastPosition.applyToEither(
+        CompletableFuture.supplyAsync(() -> subscription.join().position(), this::onLoop),
+        position -> position);
   }
 
   @Override
   public void close() {
-    onLoop(() -> subscription.join().cancel());
+    onLoop(
+        () ->
+            lastPosition.completeAsync(
+                () -> {
+                  subscription.join().cancel();
+                  return subscription.join().position();
+                },
+                Runnable::run));
   }
 
   private void onLoop(Runnable task) {

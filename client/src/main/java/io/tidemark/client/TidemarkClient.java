@@ -51,6 +51,7 @@ public final class TidemarkClient implements AutoCloseable {
   private final Map<Integer, EventAccumulator> batchers = new ConcurrentHashMap<>();
   private final HedgedReads reads;
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
+  private final Set<ResultStream> streams = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
   private TidemarkClient(ClientLoop loop, ClientConfig config, ClusterMetadata.Bootstrap seed) {
@@ -252,8 +253,17 @@ public final class TidemarkClient implements AutoCloseable {
    */
   public ResultStream subscribe(Interest interest, Position from, Subscription.Listener listener) {
     require(nodes.rights().mayRead(), "read");
-    return new ResultStream(
-        loop, () -> new Subscription(reads, interest, from, new GuardedListener(listener)));
+    ResultStream stream =
+        new ResultStream(
+            loop,
+            onEnd -> new Subscription(reads, interest, from, new GuardedListener(listener, onEnd)));
+    streams.add(stream);
+    stream.whenOver(() -> streams.remove(stream));
+    if (closed) {
+      stream.close();
+      throw new TidemarkException(CLOSED);
+    }
+    return stream;
   }
 
   /**
@@ -277,10 +287,14 @@ public final class TidemarkClient implements AutoCloseable {
                     .toArray(CompletableFuture<?>[]::new)));
   }
 
-  /** Waits until all that was sent has settled, unless called on the client's own thread. */
+  /**
+   * Closes the streams. Waits until all that was sent has settled, unless called on the client's
+   * own thread.
+   */
   @Override
   public void close() {
     closed = true;
+    streams.forEach(ResultStream::close);
     batchers.values().forEach(EventAccumulator::flush);
     if (loop.isCurrent()) {
       new Thread(this::close, "tidemark-client-close").start();

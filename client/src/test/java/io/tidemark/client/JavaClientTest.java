@@ -35,6 +35,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -106,6 +107,24 @@ class JavaClientTest {
           });
       assertThat(wentOn).succeedsWithin(WAIT);
     }
+  }
+
+  @Test
+  void aStreamKeepsItsLastPositionOnceItsClientIsClosed() throws Exception {
+    Finals finals = new Finals();
+    long start = now();
+    ResultStream stream;
+    Thread thread;
+    try (TidemarkClient client = connect(cluster.token())) {
+      stream = client.subscribe(Interest.ALL_FINALS, Position.at(start), finals);
+      finals.awaitCompleteAfter(start);
+      thread = finals.thread;
+    }
+    Position atOnce = stream.position().get(WAIT.toSeconds(), TimeUnit.SECONDS);
+    thread.join();
+
+    assertThat(atOnce.window()).isGreaterThan(start);
+    assertThat(stream.position()).isCompletedWithValue(atOnce);
   }
 
   @Test
@@ -323,6 +342,7 @@ class JavaClientTest {
   private static final class Finals implements Subscription.Listener {
     final List<Result> results = new CopyOnWriteArrayList<>();
     final BlockingQueue<Long> completeBefore = new LinkedBlockingQueue<>();
+    volatile Thread thread;
 
     void awaitCompleteAfter(long time) throws InterruptedException {
       while (completeBefore.take() <= time) {}
@@ -335,6 +355,7 @@ class JavaClientTest {
 
     @Override
     public void onCompleteBefore(long window) {
+      thread = Thread.currentThread();
       completeBefore.add(window);
     }
 
