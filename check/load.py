@@ -178,9 +178,9 @@ class Role:
                 if result:
                     self.client.note("streamed", name=self.name, node=node, id=event_id, body=result)
                 last_id = event_id or last_id
-                if event_id and result["key"] == LAST:
+                if event_id and result and result["key"] == LAST:
                     return
-                if now() > leave and (not stall or not result) or self.plan.give_up.is_set():
+                if now() > leave and (not stall or not (result or event_id)) or self.plan.give_up.is_set():
                     break
             stall = None
 

@@ -80,4 +80,4 @@ class Visitor:
         """The next finals of a stream, as (id, result); fewer if they don't come in 30 s."""
         deadline = now() + 30 * web.SECOND
         events = web.stream(self.cluster.urls[next(self.turns)], web.path("results", **query), last_id)
-        return list(itertools.islice((e for e in itertools.takewhile(lambda _: now() < deadline, events) if e[0]), count))
+        return list(itertools.islice((e for e in itertools.takewhile(lambda _: now() < deadline, events) if e[0] and e[1]), count))

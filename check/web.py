@@ -68,7 +68,7 @@ def decode(media, text):
 
 
 def stream(url, target, last_id=None, timeout=10, stall=None):
-    """Yields (id or None, data) until the stream breaks, and (None, None) for each comment.
+    """Yields (id or None, data) until the stream breaks, (id, None) for a place without a final, and (None, None) for each comment.
 
     With `stall`, it first calls that, with the request sent and a tiny buffer that nobody reads.
     """

@@ -8,6 +8,7 @@ import itertools
 import json
 import sys
 import time
+import urllib.error
 import urllib.parse
 import urllib.request
 import uuid
@@ -18,6 +19,7 @@ TRY_ANOTHER_NODE = {"clock-untrusted", "overloaded", "disk-full", "unavailable"}
 def send(nodes, events):
     """Returns once every event is saved. With `sent`, no resend can make one count twice."""
     events = [{**event, "sent": time.time_ns() // 1000} for event in events]
+    in_doubt = []
     for node in itertools.islice(itertools.cycle(nodes), 40):
         request = urllib.request.Request(f"{node}/v1/events", json.dumps(events).encode())
         try:
@@ -25,9 +27,12 @@ def send(nodes, events):
                 receipts = json.load(response)
         except (OSError, http.client.HTTPException):
             receipts = [{"status": "unknown"}] * len(events)
-        for receipt in receipts:
-            if receipt["status"] == "refused" and receipt["code"] not in TRY_ANOTHER_NODE:
-                raise ValueError(f"{receipt['id']} was refused: {receipt['detail']}")
+        for event, receipt in zip(events, receipts):
+            if receipt["status"] == "unknown":
+                in_doubt.append(event)
+            elif receipt["status"] == "refused" and receipt["code"] not in TRY_ANOTHER_NODE:
+                fate = "may have been saved by an earlier try, but this one" if event in in_doubt else "was not saved: it"
+                raise ValueError(f"{receipt['id']} {fate} was refused: {receipt['detail']}")
         events = [event for event, receipt in zip(events, receipts) if receipt["status"] != "saved"]
         if not events:
             return
@@ -47,11 +52,24 @@ def finals(nodes, key, since):
                 for line in stream:
                     field, _, value = line.decode().rstrip("\n").partition(": ")
                     event[field] = value
-                    if line == b"\n" and "data" in event:
+                    if line != b"\n":
+                        continue
+                    if event.get("event") == "problem":
+                        problem = json.loads(event["data"])
+                        if not problem["retry"]:
+                            raise ValueError(problem["detail"])
+                        break
+                    if "id" in event:  # It comes without data after a window that has no final.
                         headers = {"Last-Event-ID": event["id"]}
-                        yield json.loads(event.pop("data"))
+                    if "data" in event:
+                        yield json.loads(event["data"])
+                    event = {}
+        except urllib.error.HTTPError as error:
+            if error.code < 500 and error.code != 429:
+                raise ValueError(json.load(error)["detail"]) from None
         except (OSError, http.client.HTTPException):
-            time.sleep(0.25)
+            pass
+        time.sleep(0.25)
 
 
 def main(nodes):

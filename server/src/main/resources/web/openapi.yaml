@@ -199,7 +199,9 @@ paths:
       description: |
         Each key and window is sent once, with an `id`, when its totals and pairs are both final.
         The order is the same on every node, so any node resumes from that `id` with nothing missed
-        or repeated. Comments keep a quiet stream alive. If `keep` has removed what is asked for,
+        or repeated. An event with an `id` and no `data` says how far the stream has come: it is sent
+        after windows without finals, and first of all if there is no `from`. Resume from the last `id`
+        of either kind. Comments keep a quiet stream alive. If `keep` has removed what is asked for,
         the stream ends with an event of type `problem`. So it does if this node has fallen behind
         the rest of the cluster; the code is then `behind`, and the reader should resume elsewhere.
       parameters:

@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class TailCommand implements Callable<Integer> {
   private static final long RETRY_MILLIS = 500;
+  private static final int TOO_MANY_REQUESTS = 429;
 
   @Mixin private ClusterOptions options;
 
@@ -47,7 +48,9 @@ public final class TailCommand implements Callable<Integer> {
   private long count = Long.MAX_VALUE;
 
   private String lastId = "";
-  private boolean connected = true;
+
+  /** What was last said to be wrong, since the stream was last open. */
+  private String trouble = "";
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -56,20 +59,27 @@ public final class TailCommand implements Callable<Integer> {
     var table = new ResultTable(options.out(), options.json);
     while (true) {
       try (BufferedReader events = node.open(path, 0, Map.of("Last-Event-ID", lastId))) {
-        connected = true;
+        trouble = "";
         follow(events, table);
         return ExitCodes.OK;
-      } catch (IOException | SetupException e) {
-        if (connected) {
-          options
-              .err()
-              .println("Lost the node. Going on from the same place, as soon as possible.");
+      } catch (NodeHttp.Refused refused) {
+        if (refused.status != TOO_MANY_REQUESTS) {
+          throw refused;
         }
-        connected = false;
-        node.moveOn();
-        Thread.sleep(RETRY_MILLIS);
+        moveOn(node, refused.getMessage());
+      } catch (IOException | SetupException e) {
+        moveOn(node, "Lost the node.");
       }
     }
+  }
+
+  private void moveOn(NodeHttp node, String why) throws InterruptedException {
+    if (!why.equals(trouble)) {
+      options.err().println(why + " Going on from the same place, as soon as possible.");
+    }
+    trouble = why;
+    node.moveOn();
+    Thread.sleep(RETRY_MILLIS);
   }
 
   /** The start is fixed here, so that a move before the first final misses nothing either. */
@@ -98,8 +108,10 @@ public final class TailCommand implements Callable<Integer> {
           throw new IOException(detail);
         }
         throw new IllegalArgumentException(detail);
-      } else if (fields.containsKey("data")) {
-        table.add(fields.get("data"));
+      } else {
+        if (fields.containsKey("data")) {
+          table.add(fields.get("data"));
+        }
         lastId = fields.getOrDefault("id", lastId);
         fields.clear();
       }

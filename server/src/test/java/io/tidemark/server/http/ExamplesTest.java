@@ -2,6 +2,10 @@ package io.tidemark.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 
 @OnCluster
@@ -28,5 +32,46 @@ class ExamplesTest {
             SharedClusters.plain().address(3));
 
     assertThat(run.output()).endsWith("3 authorizations are final, for 4200 cents.\n");
+  }
+
+  @Test
+  void pythonGoesOnAfterAProblemThatAllowsIt() throws Exception {
+    ProgramRun run = pythonAfter(200, "event: problem\ndata: {\"retry\": true}\n\n");
+
+    assertThat(run.output()).endsWith("3 authorizations are final, for 4200 cents.\n");
+  }
+
+  @Test
+  void pythonStopsAtAProblemThatNoNodeCanHelp() throws Exception {
+    String problem = "{\"retry\": false, \"detail\": \"It is gone.\"}";
+
+    assertThat(pythonAfter(200, "event: problem\ndata: " + problem + "\n\n").output())
+        .endsWith("It is gone.\n");
+    assertThat(pythonAfter(410, problem).output()).endsWith("It is gone.\n");
+  }
+
+  /** Its first node takes no events, and answers a call for results as given. */
+  private static ProgramRun pythonAfter(int status, String body) throws Exception {
+    HttpServer first =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    first.createContext(
+        "/v1/results",
+        call -> {
+          try (call) {
+            call.sendResponseHeaders(status, 0);
+            call.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+          }
+        });
+    first.start();
+    try {
+      return ProgramRun.run(
+          "",
+          "python3",
+          "examples/quickstart.py",
+          "http://127.0.0.1:" + first.getAddress().getPort(),
+          SharedClusters.plain().address(3));
+    } finally {
+      first.stop(0);
+    }
   }
 }

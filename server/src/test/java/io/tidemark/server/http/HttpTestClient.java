@@ -95,8 +95,20 @@ public final class HttpTestClient {
               fields.put(field[0], field[field.length - 1]);
               if (line.isEmpty() && fields.containsKey("data")) {
                 events.accept(new SentEvent(fields.remove("id"), parse(fields.remove("data"))));
+              } else if (line.isEmpty()) {
+                fields.remove("id");
               }
             });
+  }
+
+  /** The ids in a stream, also those that come without data. */
+  public Stream<String> ids(String path, String... headers) {
+    return client
+        .sendAsync(request("GET", path, "", headers), HttpResponse.BodyHandlers.ofLines())
+        .join()
+        .body()
+        .filter(line -> line.startsWith("id: "))
+        .map(line -> line.substring("id: ".length()));
   }
 
   public List<SentEvent> firstEvents(int count, String path, String... headers) {

@@ -109,6 +109,28 @@ class ResultStreamTest {
   }
 
   @Test
+  void aQuietStreamSaysHowFarItHasComeAndAnyNodeGoesOnFromThere() {
+    long window = SavedEventsFixture.window();
+    String place;
+    try (Stream<String> ids = SharedClusters.node(0).ids("/v1/results?key=never-used")) {
+      place = ids.filter(id -> windowOf(id) > window).findFirst().orElseThrow();
+    }
+    try (Stream<String> ids =
+        SharedClusters.node(1).ids("/v1/results?key=never-used", "Last-Event-ID", place)) {
+      assertThat(windowOf(ids.findFirst().orElseThrow())).isGreaterThan(windowOf(place));
+    }
+
+    assertThat(SharedClusters.node(2).firstEvents(FINALS, path, "Last-Event-ID", window + "-"))
+        .map(SentEvent::id)
+        .isEqualTo(
+            SharedClusters.node(0).firstEvents(FINALS, path).stream().map(SentEvent::id).toList());
+  }
+
+  private static long windowOf(String id) {
+    return Long.parseLong(id.substring(0, id.lastIndexOf('-')));
+  }
+
+  @Test
   void aForeignIdIsAProblem() {
     assertThat(SharedClusters.node(0).get(path, "Last-Event-ID", "17").problem())
         .isEqualTo("400 malformed");

@@ -10,10 +10,15 @@ import java.util.regex.Pattern;
 
 /**
  * A final's place in the stream. All nodes send finals in the order of window, partition and key,
- * so the last one that a subscriber saw says exactly which it still needs.
+ * so the last one that a subscriber saw says exactly which it still needs. An empty key is the
+ * place before all finals of the window.
  */
 record ResultEventId(long window, String key) {
-  private static final Pattern FORM = Pattern.compile("(-?\\d{1,18})-((?:[0-9a-f]{2}){1,64})");
+  private static final Pattern FORM = Pattern.compile("(-?\\d{1,18})-((?:[0-9a-f]{2}){0,64})");
+
+  static ResultEventId before(long window) {
+    return new ResultEventId(window, "");
+  }
 
   static ResultEventId parse(String text) {
     Matcher match = FORM.matcher(text);
@@ -27,11 +32,16 @@ record ResultEventId(long window, String key) {
   }
 
   boolean precedes(Result result, Layout layout) {
-    if (window != result.window()) {
-      return window < result.window();
+    if (window != result.window() || key.isEmpty()) {
+      return window <= result.window();
     }
     int order = Integer.compare(layout.partitionOf(key), layout.partitionOf(result.key()));
     return order == 0 ? key.compareTo(result.key()) < 0 : order < 0;
+  }
+
+  /** Whether no final of that window has been seen. */
+  boolean precedesAllOf(long other) {
+    return key.isEmpty() ? window <= other : window < other;
   }
 
   /** The key is in hex, because a header loses the spaces at its ends. */

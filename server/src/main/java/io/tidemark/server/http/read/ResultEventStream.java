@@ -15,6 +15,7 @@ import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.limits.Resource;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,8 +29,20 @@ public final class ResultEventStream implements HttpReply.Chunks {
   private ResultChunks current = new ResultChunks(List.of(), ResultJson::writeLine);
   private boolean ended;
 
+  /** The last id that was sent is at the start of this window, or in the one before. */
+  private long toldMicros;
+
+  /** Once {@link #current} has been sent, so have all finals of the windows before this. */
+  private long reachedMicros;
+
   private ResultEventStream(
-      EngineGateway engine, ResultQueue queue, @Nullable ResultEventId lastSeen) {
+      EngineGateway engine,
+      ResultQueue queue,
+      @Nullable ResultEventId lastSeen,
+      long startMicros,
+      boolean knowsStart) {
+    this.reachedMicros = engine.settings().windowOf(startMicros);
+    this.toldMicros = knowsStart ? reachedMicros : Micros.BEGINNING;
     this.engine = engine;
     this.queue = queue;
     this.lastSeen = lastSeen;
@@ -54,7 +67,8 @@ public final class ResultEventStream implements HttpReply.Chunks {
           ResultQueue queue = new ResultQueue(engine, interest, start, call);
           engine.cancelWith(call, queue);
           return HttpReply.stream(
-              HttpReply.EVENT_STREAM, new ResultEventStream(engine, queue, lastSeen));
+              HttpReply.EVENT_STREAM,
+              new ResultEventStream(engine, queue, lastSeen, start, from.isPresent()));
         });
   }
 
@@ -70,13 +84,21 @@ public final class ResultEventStream implements HttpReply.Chunks {
     if (ended || !current.isDone()) {
       return current.next();
     }
+    if (reachedMicros > toldMicros) {
+      // Without this, a quiet stream's place would grow old, until `keep` has removed it.
+      toldMicros = reachedMicros;
+      String id = ResultEventId.before(reachedMicros).format();
+      return CompletableFuture.completedFuture(
+          ("id: " + id + "\n\n").getBytes(StandardCharsets.US_ASCII));
+    }
     return engine
         .call(service -> queue.take())
-        .thenCompose(blocks -> blocks)
+        .thenCompose(taken -> taken)
         .thenCompose(
-            blocks -> {
-              current = new ResultChunks(blocks, this::write);
-              return current.next();
+            taken -> {
+              current = new ResultChunks(taken.blocks(), this::write);
+              reachedMicros = taken.completeBeforeMicros();
+              return next();
             })
         .exceptionally(this::lastWords);
   }
@@ -92,10 +114,11 @@ public final class ResultEventStream implements HttpReply.Chunks {
     if (lastSeen != null
         && !(isFinal
             ? lastSeen.precedes(result, engine.layout())
-            : lastSeen.window() < result.window())) {
+            : lastSeen.precedesAllOf(result.window()))) {
       return;
     }
     if (isFinal) {
+      toldMicros = result.window() + engine.settings().windowMicros();
       out.writeRaw("id: " + new ResultEventId(result.window(), result.key()).format() + "\n");
     }
     out.writeRaw("data: ");

@@ -37,6 +37,9 @@ final class ResultQueue implements Cancellable {
   private static final int FULL_BLOCKS = 1_024;
   private static final long WATCH_PERIOD_MICROS = 500 * Micros.MILLI;
 
+  /** With these blocks, all finals of the windows before {@code completeBeforeMicros} are taken. */
+  record Taken(List<ComputedBlock> blocks, long completeBeforeMicros) {}
+
   private final EngineGateway engine;
   private final Caller caller;
   private final Lease lease;
@@ -56,7 +59,8 @@ final class ResultQueue implements Cancellable {
   private long takenBytes;
 
   private long completeBeforeMicros;
-  private @Nullable CompletableFuture<List<ComputedBlock>> taker;
+  private long takenBeforeMicros;
+  private @Nullable CompletableFuture<Taken> taker;
   private @Nullable Problem failure;
   private final Cancellable watchdog;
 
@@ -69,6 +73,7 @@ final class ResultQueue implements Cancellable {
     this.lease = call.lease();
     this.keys = interest.keys();
     this.completeBeforeMicros = engine.settings().windowOf(fromMicros);
+    this.takenBeforeMicros = completeBeforeMicros;
     Position start = Position.at(completeBeforeMicros);
     subscriptions.add(new Subscription(engine.reads(caller), interest, start, new Finals()));
     if (interest.provisional()) {
@@ -79,9 +84,9 @@ final class ResultQueue implements Cancellable {
     watchdog = engine.loop().every(WATCH_PERIOD_MICROS, this::endIfBehind);
   }
 
-  /** All that is ready, as soon as anything is. */
-  CompletableFuture<List<ComputedBlock>> take() {
-    CompletableFuture<List<ComputedBlock>> taken = new CompletableFuture<>();
+  /** All that is ready, as soon as anything is, or another window is complete. */
+  CompletableFuture<Taken> take() {
+    CompletableFuture<Taken> taken = new CompletableFuture<>();
     taker = taken;
     takenBytes = 0;
     handOver();
@@ -110,13 +115,16 @@ final class ResultQueue implements Cancellable {
 
   private void handOver() {
     chargeForMemory();
-    if (taker != null && !ready.isEmpty()) {
+    // After a failure, blocks may have been dropped, so the stream's place must not move past them.
+    long before = failure == null ? completeBeforeMicros : takenBeforeMicros;
+    if (taker != null && (!ready.isEmpty() || before > takenBeforeMicros)) {
+      takenBeforeMicros = before;
       takenBytes = readyBytes + ResultChunks.workingBytes(ready);
       List<ComputedBlock> blocks = ready;
       ready = new ArrayList<>();
       readyBytes = 0;
       subscriptions.forEach(Subscription::resume);
-      taker.complete(blocks);
+      taker.complete(new Taken(blocks, before));
       taker = null;
     } else if (taker != null && failure != null) {
       taker.completeExceptionally(failure);
