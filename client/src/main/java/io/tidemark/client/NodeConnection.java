@@ -49,7 +49,7 @@ final class NodeConnection {
   private long heardAtMicros;
   private boolean closed;
   private boolean saidGoodbye;
-  private boolean turnedAway;
+  private @Nullable String refusal;
   private IntConsumer onLayoutVersion = version -> {};
 
   /** {@code delayMicros} is the simulated time that traffic takes each way. */
@@ -103,7 +103,12 @@ final class NodeConnection {
 
   /** Whether it failed for a reason that no later try would escape. */
   boolean hasWrongSettings() {
-    return turnedAway || socket.hasWrongSettings();
+    return refusal != null || socket.hasWrongSettings();
+  }
+
+  /** Why the node would not take this client's token or version, if that is how it ended. */
+  @Nullable String refusal() {
+    return refusal;
   }
 
   boolean isClosed() {
@@ -233,9 +238,11 @@ final class NodeConnection {
   private void onGreeting(Frame type, WireReader body) {
     if (type != Frame.WELCOME) {
       Frame.ErrorCode problem = body.oneOf(Frame.ErrorCode.values());
-      turnedAway =
-          problem == Frame.ErrorCode.FORBIDDEN || problem == Frame.ErrorCode.UNSUPPORTED_VERSION;
-      close(body.string());
+      String detail = body.string();
+      if (problem == Frame.ErrorCode.FORBIDDEN || problem == Frame.ErrorCode.UNSUPPORTED_VERSION) {
+        refusal = detail;
+      }
+      close(detail);
       return;
     }
     Welcome greeting = Welcome.read(body);

@@ -14,6 +14,7 @@ final class NodeLink {
   private @Nullable NodeConnection connection;
   private long openedAtMicros;
   private boolean reopened;
+  private @Nullable String lastRefusal;
 
   NodeLink(Loop loop, Supplier<NodeConnection> opener) {
     this.loop = loop;
@@ -24,6 +25,7 @@ final class NodeLink {
   NodeConnection connection() {
     if (connection == null
         || (connection.isClosed() && loop.nowMicros() >= openedAtMicros + RECONNECT_PAUSE_MICROS)) {
+      lastRefusal = refusal();
       reopened = connection != null;
       openedAtMicros = loop.nowMicros();
       connection = opener.get();
@@ -33,6 +35,11 @@ final class NodeLink {
 
   boolean isOpen() {
     return connection != null && connection.isOpen();
+  }
+
+  /** Why the node turned this client away, if it did so at the last try that has ended. */
+  @Nullable String refusal() {
+    return connection != null && connection.welcome().isDone() ? connection.refusal() : lastRefusal;
   }
 
   boolean isReceiving() {

@@ -9,7 +9,10 @@ import io.tidemark.query.QuerySender;
 import io.tidemark.time.Cancellable;
 import io.tidemark.wire.WireWriter;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Carries a query straight to its owner or, while that can't be reached, through another node. */
@@ -27,7 +30,7 @@ final class RemoteQuerySender implements QuerySender {
   public Cancellable ask(int node, Query query, long waitMicros, Consumer<Answer> reply) {
     byte[] body =
         QueryCodec.write(new WireWriter().varint(node).varint(waitMicros), query).toBytes();
-    Asked asked = new Asked(reply);
+    Asked asked = new Asked(query, reply);
     int way = wayTo(node);
     ways.put(node, way);
     asked.call = nodes.forReading(way).connection().call(Frame.ASK, body, AnswerCodec::read, asked);
@@ -55,11 +58,25 @@ final class RemoteQuerySender implements QuerySender {
         .orElse(owner);
   }
 
-  private static final class Asked implements PendingCall<Answer>, Cancellable {
+  /**
+   * Empty unless most nodes turn this client away, and none lets it in. A few nodes may only have
+   * an older list of tokens.
+   */
+  private Optional<String> whyLockedOut() {
+    List<NodeLink> links = nodes.byDistance().mapToObj(nodes::forReading).toList();
+    List<String> refusals = links.stream().map(NodeLink::refusal).filter(Objects::nonNull).toList();
+    return 2 * refusals.size() > links.size() && links.stream().noneMatch(NodeLink::probe)
+        ? Optional.of(refusals.get(0))
+        : Optional.empty();
+  }
+
+  private final class Asked implements PendingCall<Answer>, Cancellable {
+    private final Query query;
     private Consumer<Answer> reply;
     private Cancellable call = Cancellable.NOTHING;
 
-    Asked(Consumer<Answer> reply) {
+    Asked(Query query, Consumer<Answer> reply) {
+      this.query = query;
       this.reply = reply;
     }
 
@@ -78,7 +95,13 @@ final class RemoteQuerySender implements QuerySender {
 
     @Override
     public void onLost(boolean mayHaveArrived, String why) {
-      reply.accept(new Answer.Unavailable(why));
+      // Any other read ends by itself, but a subscription would wait in silence for ever.
+      Optional<String> lockedOut =
+          query instanceof Query.Finals && !mayHaveArrived ? whyLockedOut() : Optional.empty();
+      reply.accept(
+          lockedOut.isPresent()
+              ? new Answer.Invalid(lockedOut.get())
+              : new Answer.Unavailable(why));
     }
 
     @Override
