@@ -66,7 +66,7 @@ public final class TailCommand implements Callable<Integer> {
         if (refused.status != TOO_MANY_REQUESTS) {
           throw refused;
         }
-        moveOn(node, refused.getMessage());
+        moveOn(node, String.valueOf(refused.getMessage()));
       } catch (IOException | SetupException e) {
         moveOn(node, "Lost the node.");
       }
