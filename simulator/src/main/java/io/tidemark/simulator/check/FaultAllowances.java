@@ -57,6 +57,7 @@ public final class FaultAllowances {
   /** One history file was harmed. Returns what to run once that is repaired, restart or not. */
   public Runnable harmedHistory(int node) {
     corrupted(node);
+    everDamaged.set(node);
     harmedFiles.merge(node, 1, Integer::sum);
     return () -> harmedFiles.merge(node, -1, Integer::sum);
   }
