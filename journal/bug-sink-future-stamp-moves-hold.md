@@ -4,7 +4,7 @@
 
 **Cause.** A partition's progress was the time of its last record, even a refused one.
 
-**Fix.** It is the median time of the poll's saved records. In a backlog it is the lower of two polls in a row, so a lone record moves nothing.
+**Fix.** It is the median time of the poll's records that were saved or [came too late](bug-sink-overlooks-late-records.md). In a backlog it is the lower of two polls in a row, so a lone record moves nothing.
 
 **Test.** `TasksTest.recordsFromAFastClockDoNotMoveTheHoldPastABacklog`, and `StreamProgressTest`.
 

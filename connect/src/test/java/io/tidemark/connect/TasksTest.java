@@ -95,6 +95,45 @@ class TasksTest {
   }
 
   @Test
+  void aFastClockAmongRefusedRecordsDoesNotMoveTheHold() throws Exception {
+    startCluster(3);
+    EventsTask sink = sink(0, HOLD, 0);
+    put(sink, plain(0, now()));
+    long start = now();
+    long tooOld = start - 60 * SECOND;
+    Thread.sleep(2_000);
+
+    for (int poll = 0; poll < 2; poll++) {
+      put(sink, stamped(0, tooOld), plain(0, now()), stamped(0, tooOld));
+      Thread.sleep(1_000);
+    }
+    put(sink, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(sink))
+        .hasSize(4)
+        .allMatch(letter -> letter.startsWith("frontier-passed"));
+  }
+
+  @Test
+  void aPartitionWhoseRecordsComeTooLateIsNotSilent() throws Exception {
+    startCluster(3);
+    EventsTask sink = sink(0, HOLD, 0);
+    put(sink, plain(0, now()));
+    long start = now();
+    long tooOld = start - 60 * SECOND;
+
+    for (int poll = 0; poll < 30; poll++) {
+      put(sink, record(0, now(), Map.of("kind", "signal", "earliest", tooOld, "latest", tooOld)));
+      Thread.sleep(100);
+    }
+    put(sink, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(sink))
+        .hasSize(30)
+        .allMatch(letter -> letter.startsWith("frontier-passed"));
+  }
+
+  @Test
   void aPartitionTakesItsHoldToATaskThatWouldHaveChosenAnotherNode() throws Exception {
     startCluster(3);
     EventsTask first = sink(0, HOLD, 0);
