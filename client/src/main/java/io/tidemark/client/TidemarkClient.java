@@ -217,18 +217,26 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
-   * The copy of an event that counts. With {@code sent}, empty means that it had not been saved.
-   * With null instead, only the last two horizons are searched, so an older event is empty too.
-   * {@link #ask} gives an {@link Answer.NotFound}, which says how far back the search went.
+   * The copy of an event that counts. Empty means that it had not been saved, which only a look-up
+   * with {@code sent} can tell. With null instead, the last two horizons are searched, and if the
+   * event is not there the future fails with a message that says how far back that was.
    */
   public CompletableFuture<Optional<Answer.Found>> findEvent(
       String key, Kind kind, String id, @Nullable Long sent, Duration wait) {
     return ask(new Query.FindEvent(layout().partitionOf(key), key, kind, id, sent), wait)
-        .thenApply(
-            answer ->
-                answer instanceof Answer.NotFound
-                    ? Optional.empty()
-                    : Optional.of(expect(Answer.Found.class, answer)));
+        .thenApply(answer -> foundIn(answer, sent));
+  }
+
+  static Optional<Answer.Found> foundIn(Answer answer, @Nullable Long sent) {
+    if (!(answer instanceof Answer.NotFound absent)) {
+      return Optional.of(expect(Answer.Found.class, answer));
+    }
+    if (sent == null) {
+      throw new TidemarkException(
+          "No such event is stamped at %d or later. Older events were not searched: give its 'sent'."
+              .formatted(absent.lookedFromMicros()));
+    }
+    return Optional.empty();
   }
 
   /** Any query, answered as by {@link HedgedReads#ask}. */
