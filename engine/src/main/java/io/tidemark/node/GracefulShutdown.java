@@ -32,6 +32,9 @@ public final class GracefulShutdown {
   /** The end of that time is left for the answers that send readers away to get out. */
   private static final long LAST_ANSWERS_MICROS = LINGER_MICROS / 20;
 
+  /** For at least this long after it was told to stop, a node answers queries. */
+  public static final long ANSWERING_MICROS = LINGER_MICROS - LAST_ANSWERS_MICROS;
+
   /** A node whose loop runs has finished by then, whatever its peers do. */
   public static final long LIMIT_MICROS =
       RECEIPTS_LIMIT_MICROS + HAND_OVER_LIMIT_MICROS + LINGER_MICROS;
@@ -73,7 +76,7 @@ public final class GracefulShutdown {
   private void linger() {
     if (!lingering) {
       lingering = true;
-      loop.schedule(LINGER_MICROS - LAST_ANSWERS_MICROS, queries::shutDown);
+      loop.schedule(ANSWERING_MICROS, queries::shutDown);
       loop.schedule(LINGER_MICROS, done);
     }
   }

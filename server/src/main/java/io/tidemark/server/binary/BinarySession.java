@@ -199,7 +199,7 @@ final class BinarySession extends ByteToMessageDecoder {
       context.close();
     } else if (event == PipelineEvent.SHUTTING_DOWN && calls != null) {
       client.send(Frame.GOODBYE, Frame.CONNECTION, new WireWriter());
-      node.host().loop().execute(calls::sendReadersAway);
+      node.host().loop().execute(calls::sendReadersAwayLater);
     } else if (event == PipelineEvent.MEMBERS_CHANGED && calls != null) {
       tellLayoutVersion();
     }

@@ -15,8 +15,10 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.host.Host;
+import io.tidemark.node.GracefulShutdown;
 import io.tidemark.node.NodeService;
 import io.tidemark.query.Answer;
+import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.query.QuerySender;
@@ -26,12 +28,15 @@ import io.tidemark.server.limits.ClientCapacity;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.PipelineEvent;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
+import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -47,6 +52,7 @@ class BackPressureTest {
   private final Layout layout = new Layout(Cluster.standard(1, Settings.DEFAULTS));
   private final List<Consumer<Receipts>> submitted = new ArrayList<>();
   private final List<Consumer<Answer>> asked = new ArrayList<>();
+  private final Map<Long, Runnable> timersByDelay = new HashMap<>();
   private long lastCall;
 
   @BeforeEach
@@ -103,6 +109,39 @@ class BackPressureTest {
     assertThat(asked).isEmpty();
   }
 
+  /** To ask again would cost the client a round trip, though its final may be a moment away. */
+  @Test
+  void aGoodbyeLeavesOpenAsksToBeAnsweredWhileTheNodeStillAnswers() {
+    ask(2);
+
+    channel.pipeline().fireUserEventTriggered(PipelineEvent.SHUTTING_DOWN);
+
+    nextFrame(Frame.GOODBYE);
+    assertThat(asked).hasSize(2);
+    asked.get(0).accept(new Answer.Blocks(0, List.of(), 1));
+    assertThat(AnswerCodec.read(nextFrame(Frame.ANSWER))).isInstanceOf(Answer.Blocks.class);
+
+    timersByDelay.get(GracefulShutdown.ANSWERING_MICROS).run();
+
+    assertThat(AnswerCodec.read(nextFrame(Frame.ANSWER))).isInstanceOf(Answer.Unavailable.class);
+    assertThat(asked).isEmpty();
+  }
+
+  /** Returns its body. */
+  private WireReader nextFrame(Frame type) {
+    channel.runPendingTasks();
+    WireWriter bytes = new WireWriter();
+    for (ByteBuf part = channel.readOutbound(); part != null; part = channel.readOutbound()) {
+      bytes.raw(ByteBufUtil.getBytes(part));
+      part.release();
+    }
+    WireReader frame = new WireReader(bytes.toBytes());
+    frame.int32();
+    assertThat(frame.oneOf(Frame.values())).isEqualTo(type);
+    frame.varint();
+    return frame;
+  }
+
   private void ask(int times) {
     for (int i = 0; i < times; i++) {
       send(
@@ -135,7 +174,10 @@ class BackPressureTest {
                 "nowMicros",
                 args -> 0L,
                 "schedule",
-                args -> Cancellable.NOTHING));
+                args -> {
+                  timersByDelay.put((Long) args[0], (Runnable) args[1]);
+                  return Cancellable.NOTHING;
+                }));
     NodeService service =
         fake(
             NodeService.class,

@@ -16,6 +16,7 @@ import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.node.GracefulShutdown;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeService;
 import io.tidemark.node.NodeStatus;
@@ -247,10 +248,21 @@ public final class SimulatedCluster {
           }
         };
     saidGoodbye.add(process);
-    List.copyOf(directAsks.getOrDefault(machine.node(), Set.of()))
-        .forEach(reply -> reply.accept(new Answer.Unavailable("This node is shutting down.")));
+    machine
+        .findHost()
+        .ifPresent(
+            host ->
+                host.loop()
+                    .schedule(
+                        GracefulShutdown.ANSWERING_MICROS, () -> sendReadersAway(machine.node())));
     call(machine.node(), running -> process.shutDown(() -> world.loop().execute(kill)));
     return kill;
+  }
+
+  /** As the server's {@code BinaryCalls} does. */
+  private void sendReadersAway(int node) {
+    List.copyOf(directAsks.getOrDefault(node, Set.of()))
+        .forEach(reply -> reply.accept(new Answer.Unavailable("This node is shutting down.")));
   }
 
   private Node process(int node) {

@@ -1,0 +1,29 @@
+# A planned stop just before a final made that final late
+
+**How it showed.** At 956af3c0, seed 11 of `PlannedRestartTest.underLoadAStoppingOwnerGivesFinalsWhileItsStandInCatchesUp` failed:
+the stop added 64.6 ms to the slowest totals, and the limit is 50. This is that run:
+`simulate --calm --clocks everyday --nodes 12 --seeds 11 --load 5000 --fault SHUTDOWN --for 5 --set horizon=4s --explain 1`.
+
+**Cause.** A stopping node goes on answering for 1.9 s, but with its `GOODBYE` the server at once ended the asks that binary clients had open.
+The client had to hear of that and ask again through another node, which takes a round trip. In this run tokyo-1 was told to stop
+193 ms after a window's end, and computed that window at 200 ms, when the ask for it was gone.
+The totals came from the second owner, in Virginia, at 303 ms instead of 238. So only a stop in the last moments before a final costs much.
+
+The cause is old. The seed draws the moment of the stop after the warm-up, so any change of timing moves it. We set it by hand, for seed 11:
+
+| Code | Stop, ms after the window's end | That window's totals, ms (238 in calm) |
+|---|---|---|
+| 956af3c0 | 110, 150, 193, 205 | 239, 267, 303, 238 |
+| b356b388 | 193 | 303 |
+| eeee1d93, where the test passes | 193 | 302 |
+| With the fix | 193 | 237 |
+
+**Fix.** The node still says goodbye at once, but leaves open asks alone for those 1.9 s (`GracefulShutdown.ANSWERING_MICROS`),
+and only then ends what is left. The simulation has no server, and its stand-in for this part, in `SimulatedCluster`, changed in the same way.
+With seeds 1 to 12 of the run above, a stop now adds 3.5 ms on average and 19 at most. The average was 8.
+
+**Test.** `BackPressureTest.aGoodbyeLeavesOpenAsksToBeAnsweredWhileTheNodeStillAnswers`, which fails without the fix.
+`PlannedRestartTest` is unchanged. It meets this case only if its seed happens to draw such a moment.
+
+**Cost.** No format changes. A subscriber now learns that the owner is going only when that stops answering, and looks for the stand-in then.
+That cost nothing that we could see at 12 nodes. We have not measured it at 48, or on machines. HTTP reads through the stopping node still end at once.
