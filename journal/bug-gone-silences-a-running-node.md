@@ -9,3 +9,8 @@
 **Test.** `ForcedChangeTest.aHolderThatHasJustStartedDoesNotTakeARunningNodeForGone`.
 
 **Cost.** `--gone` takes effect up to a second later on a node that has just started.
+
+**Still open.** `members remove --gone` repeats its word while it runs. If the named node has come back with an empty disk, and is then cut off for over a second, a holder that is told the word marks the new process.
+That halts once it hears of the mark. Started again, it rejoins and becomes `whole`. The word names a node and not one of its processes, so only silence tells the lost one from the new one. Nothing more was tried.
+
+**Test of what is open.** `GoneDisksTest.aRepeatedWordSparesANodeThatHasComeBackAndIsCutOffForAMoment`, an expected failure.

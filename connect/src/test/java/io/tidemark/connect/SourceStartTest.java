@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTaskContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
@@ -56,6 +60,69 @@ class SourceStartTest {
         source.stop();
       }
     }
+  }
+
+  @Test
+  void aSourceThatWasUpToDateRestartsAfterAQuietTimeLongerThanKeep(@TempDir Path dir)
+      throws Exception {
+    var spec = new LocalSpec(dir).nodes(1).settings(Map.of("horizon", "3s", "keep", "15s"));
+    try (LocalCluster cluster = LocalCluster.start(spec).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      Map<String, ?> offset;
+      do {
+        offset = offsetAfterAQuietTime(cluster, client);
+      } while (offset == null);
+
+      List<ConnectException> failures = new ArrayList<>();
+      FinalsTask restarted = source(cluster, offset);
+      try {
+        do {
+          send(client);
+        } while (restarted.poll() == null);
+      } catch (ConnectException e) {
+        assertThat(e).hasMessageContaining("To skip the gap");
+        failures.add(e);
+      } finally {
+        restarted.stop();
+      }
+      KnownBug.expectFailure("source-stops-after-quiet-time", () -> assertThat(failures).isEmpty());
+    }
+  }
+
+  /**
+   * Runs a source from one event until {@code keep} has passed that, and returns its last offset.
+   * Returns null if the machine stood still for so long that the event was refused or missed.
+   */
+  private static Map<String, ?> offsetAfterAQuietTime(LocalCluster cluster, TidemarkClient client)
+      throws Exception {
+    FinalsTask source = source(cluster, null);
+    try {
+      Event event = Event.signal("s" + now(), "m42").withSent(now());
+      if (!(client.send(event).get() instanceof Receipt.Saved saved)) {
+        return null;
+      }
+      long later = client.layout().settings().windowOf(saved.stamp().latest() + 2 * Micros.SECOND);
+      var read = new Query.KeyResult(client.layout().partitionOf("m42"), "m42", later);
+      Map<String, ?> offset = null;
+      while (!(client.ask(read, Duration.ZERO).get() instanceof Answer.Removed)) {
+        List<SourceRecord> records = source.poll();
+        if (records != null) {
+          offset = records.get(records.size() - 1).sourceOffset();
+        }
+      }
+      return offset;
+    } catch (ConnectException fellBehind) {
+      return null;
+    } finally {
+      source.stop();
+    }
+  }
+
+  private static FinalsTask source(LocalCluster cluster, Map<String, ?> offset) {
+    FinalsTask source = new FinalsTask();
+    source.initialize(stub(SourceTaskContext.class, stub(OffsetStorageReader.class, offset)));
+    source.start(Map.of("name", "test", "topic", "finals", "tidemark.nodes", cluster.address(0)));
+    return source;
   }
 
   private static void send(TidemarkClient client) {

@@ -3,6 +3,7 @@ package io.tidemark.connect;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.testkit.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +74,24 @@ class StreamProgressTest {
     progress.polled(100 * SECOND, 1, 100 * SECOND, Map.of("behind", 100 * SECOND));
 
     assertThat(progress.lowWaterMicros(100 * SECOND)).isEqualTo(78 * SECOND);
+  }
+
+  /** The other broker answers, so the consumer's count of fetches rises and the polls are fresh. */
+  @Test
+  void aPartitionWhoseBrokerIsUnreachableIsNotTakenAsCaughtUp() {
+    progress.assigned("reachable");
+    progress.assigned("unreachable");
+    long cut = 100 * SECOND;
+    for (long now = 90 * SECOND; now <= 110 * SECOND; now += SECOND / 10) {
+      Map<String, Long> saved =
+          now <= cut ? Map.of("reachable", now, "unreachable", now) : Map.of("reachable", now);
+      progress.polled(now, saved.size(), now, saved);
+    }
+
+    long lowWater = progress.lowWaterMicros(110 * SECOND);
+    KnownBug.expectFailure(
+        "sink-takes-unreachable-broker-for-silence",
+        () -> assertThat(lowWater).as("the hold covers the backlog").isLessThanOrEqualTo(cut));
   }
 
   private void listen(int fromSecond, int toSecond) {

@@ -21,6 +21,7 @@ import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.wire.WireReader;
@@ -70,6 +71,31 @@ class GoneDisksTest {
         assertThat(loss.allows(word)).isFalse();
       }
     }
+  }
+
+  /** The word is true: the disk that it names is lost, and the node is back with a new one. */
+  @Test
+  void aRepeatedWordSparesANodeThatHasComeBackAndIsCutOffForAMoment() {
+    world.machine(0).crash();
+    world.runFor(3 * SECOND);
+    assertThat(consider(1, Set.of(0), Declaration.GONE).allows(Declaration.GONE)).isTrue();
+    empty(0);
+    awaitWhole();
+    world.runFor(5 * SECOND);
+    List<String> halts = new ArrayList<>();
+    world.onHalt((node, reason, cause) -> halts.add(node + ": " + reason));
+
+    world.network().isolate(0);
+    world.runFor(2 * SECOND);
+    consider(1, Set.of(0), Declaration.GONE, true);
+    world.network().heal();
+    world.runFor(10 * SECOND);
+
+    assertThat(halts).allMatch(halt -> halt.startsWith("0: An operator has declared"));
+    KnownBug.expectFailure("gone-silences-a-running-node", () -> assertThat(halts).isEmpty());
+
+    world.machine(0).start();
+    awaitWhole();
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
@@ -81,6 +82,40 @@ class HarmedHistoryTest {
     }
     replaceDisk(2);
     assertThat(nodes[2].lanes().get(0).has(1)).isTrue();
+  }
+
+  /** The other two holders have all that the file had. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/coverage", "/synced", ".open"})
+  void aNodeStartsThoughOneFileOfALaneCannotBeRead(String ending) {
+    start(Map.of("horizon", "1s", "keep", "20s"), SizeLimit::usual, 16 << 10);
+    send(1, 20 * SECOND);
+    List<String> files = List.of();
+    for (int step = 0; step < 60 && files.isEmpty(); step++) {
+      world.runFor(SECOND);
+      files =
+          disk(0).paths().stream()
+              .filter(path -> path.startsWith("history/lane-0/") && path.endsWith(ending))
+              .toList();
+    }
+    world.machine(0).kill();
+    assertThat(files).isNotEmpty();
+    files.forEach(path -> disk(0).spoilSectors(path, 0, Long.MAX_VALUE));
+    List<String> halts = new ArrayList<>();
+    world.onHalt((node, reason, cause) -> halts.add(reason));
+
+    for (int start = 0; start < 5; start++) {
+      world.machine(0).start();
+      world.runFor(5 * SECOND);
+    }
+
+    assertThat(halts).allMatch(reason -> reason.contains("could not open its disk"));
+    boolean runs = world.machine(0).isUp();
+    KnownBug.expectFailure("unreadable-lane-file-blocks-start", () -> assertThat(runs).isTrue());
+
+    files.forEach(disk(0)::lose);
+    world.machine(0).start();
+    awaitWhole();
   }
 
   @Test

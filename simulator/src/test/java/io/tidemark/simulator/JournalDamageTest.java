@@ -11,6 +11,7 @@ import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -133,6 +135,26 @@ class JournalDamageTest {
           .anyMatch(line -> line.contains("journal has lost entry"));
       cutPower();
     }
+  }
+
+  /** The power cut takes the marks, so the entry looks torn on both disks. */
+  @Tag("slow")
+  @Test
+  void theLastWriteBeforeAPowerCutIsNotSilentlyLostIfDamagedOnAllThatHadIt() throws IOException {
+    long window = saveInTheLastWrite("paid")[0];
+    cutPower();
+    // No gossip that tells of the entry is left on its way.
+    world.runFor(5 * SECOND);
+    for (int node = 0; node < 2; node++) {
+      disk(node).corrupt(LOG, journal(node).indexOf("paid"));
+    }
+    startAll();
+    world.runFor(20 * SECOND);
+
+    Long sum = finalSum(window);
+    KnownBug.expectFailure(
+        "rot-in-last-write-loses-event",
+        () -> assertThat(sum).as("no final, or the right one").isIn(null, 1_200L));
   }
 
   /** Harms one sector, at that fraction of the records: 2 is a half. */

@@ -19,6 +19,7 @@ import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -191,6 +192,30 @@ class LostEntriesTest {
     cut.cancel();
 
     assertStopsUntilTheLossIsAccepted(Set.of(holders[0], holders[2]), window);
+  }
+
+  /** The third node hears no gossip either, so nothing is left that knows of the event. */
+  @Test
+  void aFinalDoesNotChangeWhenTwoOfThreeNodesGoBackWhileTheThirdIsCutOff() {
+    boot(3);
+    Cancellable cut = world.network().isolate(2);
+    world.runFor(5 * SECOND);
+    List<SimulatedDisk> backups = backUp(0, 1);
+    long window = save("shop");
+    world.runFor(10 * SECOND);
+    assertThat(finalSums("shop", window)).contains(1_200L);
+    cutPowerOf(new int[] {0, 1});
+    // No gossip is left on its way.
+    world.runFor(5 * SECOND);
+    restore(0, backups.get(0));
+    restore(1, backups.get(1));
+    cut.cancel();
+    world.runFor(30 * SECOND);
+
+    List<Long> sums = finalSums("shop", window);
+    KnownBug.expectFailure(
+        "two-rolled-back-drops-new-events",
+        () -> assertThat(sums).as("no final, or the same one").isSubsetOf(-1L, 1_200L));
   }
 
   /** The lane has long passed the entry that the late node had heard of, and in a higher term. */
