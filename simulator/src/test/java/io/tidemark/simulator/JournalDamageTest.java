@@ -74,6 +74,54 @@ class JournalDamageTest {
     assertThat(sumOfFinals(window)).isEqualTo(1_200);
   }
 
+  /** The two holders that lack the event are a majority, and neither is blank. */
+  @Test
+  void theLastReceiptOutlivesABadSectorAndARestoredBackup() throws IOException {
+    SimulatedDisk backup = disk(1).snapshot();
+    long window = saveWithoutNodeTwoAndCutPower();
+    rot(0, 2);
+    disk(1).rollBackTo(backup);
+    startAll();
+    awaitWhole();
+    assertThat(sumOfFinals(window)).isEqualTo(1_200);
+  }
+
+  @Test
+  void theLastReceiptOutlivesASecondStartOfTheDamagedNode() throws IOException {
+    long window = saveWithoutNodeTwoAndCutPower();
+    rot(0, 2);
+    disk(1).wipe();
+    startAll();
+    world.runFor(SECOND * 3 / 10);
+    world.machine(0).kill();
+    world.machine(0).start();
+    awaitWhole();
+    assertThat(sumOfFinals(window)).isEqualTo(1_200);
+  }
+
+  /** It has just reported that nothing is set aside any more, and has not been elected yet. */
+  @Test
+  void theLastReceiptOutlivesItsHolderBeingCutOffOnceItHasTakenItBack() throws IOException {
+    long window = saveWithoutNodeTwoAndCutPower();
+    rot(0, 2);
+    disk(1).wipe();
+    startAll();
+    String lane = world.layout().cluster().name(0) + "'s lane, and no other holder has given it";
+    for (int step = 0; step < 1_000 && lacks(lane); step++) {
+      world.runFor(SECOND / 200);
+    }
+    world.runFor(SECOND * 8 / 100);
+    world.network().isolate(0);
+    world.runFor(3 * SECOND);
+    world.network().heal();
+    awaitWhole();
+    assertThat(sumOfFinals(window)).isEqualTo(1_200);
+  }
+
+  private boolean lacks(String what) {
+    return nodes[0].status().copies().missing().stream().anyMatch(line -> line.contains(what));
+  }
+
   @Test
   void badSectorsInOtherPlacesOnEveryHolderLoseNothing() throws IOException {
     long window = saveWithoutNodeTwoAndCutPower();

@@ -47,6 +47,9 @@ record HolderReport(
   /** It is in its slow start, and would rather not yet take a seat or the lead from another. */
   static final int DEFERS = 256;
 
+  /** Its floor is the end of what it has set aside itself, and not taken from another's report. */
+  static final int SET_ASIDE = 512;
+
   /** Flags that can wait for the next report that is sent anyway. */
   private static final int QUIET = GAP | RESPONSIVE | NO_TRUSTED_TIME | DEFERS;
 

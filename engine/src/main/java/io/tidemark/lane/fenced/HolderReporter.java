@@ -41,15 +41,17 @@ final class HolderReporter {
 
   HolderReport report(int roleFlags) {
     LaneReplica.State saved = replica.saved();
+    LogPosition floor = lane.recovery.floor();
     int flags =
         (saved.term() == replica.log.term() && replica.hasGap() ? HolderReport.GAP : 0)
             | (saved.blank() ? HolderReport.BLANK : 0)
+            | (lane.recovery.isSetAside(floor) ? HolderReport.SET_ASIDE : 0)
             | (lane.shared.store().diskFull() ? HolderReport.DISK_FULL : 0);
     return new HolderReport(
         saved.term(),
         flags | roleFlags | hints,
         replica.end(),
-        lane.recovery.floor(),
+        floor,
         saved.matched(),
         replica.state().matched(),
         saved.installed());

@@ -98,6 +98,9 @@ final class LanePeer {
   boolean take(HolderReport received) {
     if (newest) {
       firstEnd = hasReported() ? firstEnd : received.end();
+      if (current.is(HolderReport.SET_ASIDE)) {
+        firstEnd = firstEnd.max(received.end());
+      }
       current = received;
       lastKnown = received;
     }
@@ -142,7 +145,10 @@ final class LanePeer {
     return lastKnown;
   }
 
-  /** Where its log ended when it first reported in that session. */
+  /**
+   * Where its log ended when it first reported in that session, with what it has since taken back
+   * of the entries that it had set aside.
+   */
   LogPosition firstEnd() {
     return firstEnd;
   }

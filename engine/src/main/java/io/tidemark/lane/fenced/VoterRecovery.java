@@ -149,25 +149,40 @@ final class VoterRecovery {
 
   /** Whatever the node acknowledged before this process started is in a log that this covers. */
   LogPosition floor() {
-    LogPosition floor =
-        replica
-            .log
-            .endBeforeDamage(holders::isGone)
-            .map(end -> new LogPosition(end.term(), end.number()))
-            .filter(end -> !isGivenUp(end))
-            .map(setAside::max)
-            .orElse(setAside);
+    LogPosition floor = endOfSetAside();
     for (LanePeer peer : witnesses) {
-      floor = holders.isGone(peer.node) || hasDropped(peer) ? floor : floor.max(peer.firstEnd());
-      // That peer may have set aside the only other copy of what this disk has lost.
-      if (replica.state().blank()
-          && !peer.current().is(HolderReport.BLANK)
-          && !holders.isGone(peer.node)
-          && !hasDropped(peer)) {
-        floor = floor.max(peer.current().floor());
+      if (!holders.isGone(peer.node) && !hasDropped(peer)) {
+        floor = floor.max(peer.firstEnd()).max(floorToShare(peer.lastKnown()));
       }
     }
     return floor;
+  }
+
+  /** Whether that floor comes from what this node has set aside. */
+  boolean isSetAside(LogPosition floor) {
+    return floor.number() > 0 && floor.equals(endOfSetAside());
+  }
+
+  private LogPosition endOfSetAside() {
+    return replica
+        .log
+        .endBeforeDamage(holders::isGone)
+        .map(end -> new LogPosition(end.term(), end.number()))
+        .filter(end -> !isGivenUp(end))
+        .map(setAside::max)
+        .orElse(setAside);
+  }
+
+  /**
+   * That peer may have set aside the only other copy of what this disk has lost, and a restart of
+   * the peer does not change that. No floor comes back to where it began, so each can be dropped.
+   */
+  private LogPosition floorToShare(HolderReport peer) {
+    boolean counts =
+        peer.is(HolderReport.SET_ASIDE)
+            ? !isGivenUp(peer.floor())
+            : replica.state().blank() && !peer.is(HolderReport.BLANK);
+    return counts ? peer.floor() : LogPosition.START;
   }
 
   /** Whether an operator has accepted a loss since that entry was set aside. */
