@@ -61,25 +61,55 @@ public final class QuarantinedSegments {
       List<JournalRecord> records = damaged.readPastAllDamage(0);
       at = damaged.sizeBytes();
       RecordHeader last = records.isEmpty() ? null : records.get(records.size() - 1).header();
-      if (last != null && synced.isBeyond(segment, last.offset())) {
+      if (last != null && synced.segment() >= segment) {
         at = Math.max(at, last.end());
-        for (Map.Entry<Integer, TermEnd> end : SyncedMark.readEnds(disk).entrySet()) {
-          alone(segment, at + fromMark.size(), RecordHeader.Type.END, end.getKey(), end.getValue())
+        for (Map.Entry<Integer, TermEnd> end : endsByMark(disk, records, synced).entrySet()) {
+          long offset = at + fromMark.size();
+          bare(
+                  segment,
+                  offset,
+                  last.batchStart(),
+                  RecordHeader.Type.END,
+                  end.getKey(),
+                  end.getValue())
               .writeTo(fromMark);
         }
-        alone(segment, at + fromMark.size(), RecordHeader.Type.MARK, 0, new TermEnd(0, 0))
-            .writeTo(fromMark);
+        if (synced.isBeyond(segment, last.offset())) {
+          // As a write of its own, it shows all before it as synced.
+          long offset = at + fromMark.size();
+          bare(segment, offset, offset, RecordHeader.Type.MARK, 0, new TermEnd(0, 0))
+              .writeTo(fromMark);
+        }
       }
     }
     copy(disk, segment, SUFFIX, at, fromMark.toBytes());
   }
 
-  /** A record without a body that is a write of its own, and so shows all before it as synced. */
-  private static RecordHeader alone(
-      long segment, long offset, RecordHeader.Type type, int lane, TermEnd end) {
+  /** The mark may lag, as after a kill during a write. It then still speaks for the other lanes. */
+  private static Map<Integer, TermEnd> endsByMark(
+      Disk disk, List<JournalRecord> records, SyncedMark synced) throws IOException {
+    Map<Integer, TermEnd> ends = new TreeMap<>(SyncedMark.readEnds(disk));
+    for (JournalRecord record : records) {
+      RecordHeader header = record.header();
+      switch (header.type()) {
+        case ENTRY, TRUNCATE, SKIP -> {
+          if (!synced.isBeyond(header.segment(), header.offset())) {
+            ends.remove(header.lane());
+          }
+        }
+        default -> {}
+      }
+    }
+    return ends;
+  }
+
+  /** A record without a body. */
+  private static RecordHeader bare(
+      long segment, long offset, long batchStart, RecordHeader.Type type, int lane, TermEnd end) {
     int checksum = Checksums.of(JournalRecord.NO_BODY, 0, 0);
+    int intoBatch = Math.toIntExact(offset - batchStart);
     return new RecordHeader(
-        segment, offset, type, lane, end.number(), end.term(), 0, 0, 0, checksum);
+        segment, offset, type, lane, end.number(), end.term(), 0, intoBatch, 0, checksum);
   }
 
   /** False if the disk has no room for it, or fails otherwise. */

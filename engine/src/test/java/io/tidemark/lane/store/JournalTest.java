@@ -387,6 +387,30 @@ class JournalTest {
     assertThat(log().endBeforeDamage(node -> false)).contains(new TermEnd(3, 3));
   }
 
+  /** The kill comes between a write and its mark, and that write has only another lane. */
+  @Test
+  void aMarkThatLagsByOneWriteStillShowsWhichEntryIsLost() throws IOException {
+    startWithOneLongSegment();
+    LongStream.rangeClosed(1, 3).forEach(number -> log().append(1, entry(number)));
+    journals[0].sync(() -> {});
+    world.runFor(10 * MILLI);
+    byte[] mark = new byte[(int) disk().size(SyncedMark.PATH)];
+    disk().open(SyncedMark.PATH).read(0, mark, 0, mark.length);
+    journals[0].log(1).append(1, entry(1));
+    journals[0].sync(() -> {});
+    world.runFor(10 * MILLI);
+    world.machines().forEach(SimulatedMachine::kill);
+    disk().open(SyncedMark.PATH).write(0, mark, 0, mark.length);
+    disk().corrupt(FIRST_SEGMENT, 2 * (RecordHeader.BYTES + entry(1).bytes().length) + 5);
+    world.machine(0).start();
+
+    assertThat(log().last()).isEqualTo(2);
+    assertThat(log().endBeforeDamage(node -> true)).contains(new TermEnd(3, 1));
+    assertThat(QuarantinedSegments.lastSyncedEntries(disk()))
+        .containsExactly(
+            new QuarantinedSegments.SyncedEntry(FIRST_SEGMENT + ".damaged", 0, new TermEnd(3, 1)));
+  }
+
   /** A power cut alone does this, so nothing may wait for an operator. */
   @Test
   void holdersOnWhichTheSameEntryIsTornDoNotWaitForEachOtherOrForOneThatIsGone() {
