@@ -23,6 +23,7 @@ final class HistoryCluster {
   final World world;
   final Set<Integer> away = new HashSet<>();
   final Set<Integer> gone = new HashSet<>();
+  final Set<Integer> nearlyFull = new HashSet<>();
   int[] proper = {0, 1, 2};
   int[] current = proper;
   long recentFromMicros = Micros.NEVER;
@@ -94,7 +95,10 @@ final class HistoryCluster {
       history.register(SeriesKind.LANE, this);
       history.register(SeriesKind.ARCHIVE, this);
       history.start(
-          new NodeConditions(away::contains, gone::contains, () -> disk.freeBytes() == 0));
+          new NodeConditions(
+              away::contains,
+              gone::contains,
+              () -> disk.freeBytes() == 0 || nearlyFull.contains(host.self())));
     }
 
     Catalog lane() {

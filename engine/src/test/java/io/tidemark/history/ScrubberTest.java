@@ -10,6 +10,7 @@ import static io.tidemark.history.SampleSeries.boundary;
 import static io.tidemark.history.SampleSeries.paths;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.history.HistoryCluster.TestNode;
 import io.tidemark.host.Counter;
@@ -17,6 +18,8 @@ import io.tidemark.host.SizeLimit;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that vanish, or that the disk won't read. Each chunk has four blocks of five entries. */
 class ScrubberTest {
@@ -50,6 +53,36 @@ class ScrubberTest {
     cluster.runSeconds(1.1);
     assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.of(40, 45));
     assertThat(node.history.lacking(ARCHIVE).end()).isEqualTo(20 * SECOND);
+  }
+
+  /** A full disk mends nothing, and a bad sector is waited for. A restart may be tried on both. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartDoesNotForgetWhatAReadHasFound(boolean isUnreadable) throws IOException {
+    appendEntries(node.lane(), 2000);
+    node.lane().sync();
+    cluster.nearlyFull.add(0);
+    if (isUnreadable) {
+      spoilBlock(node, 0, 0);
+    } else {
+      node.disk.corrupt(chunk(node, 0), 400);
+    }
+    try (HistoryReader reader = node.lane().reader()) {
+      assertThatThrownBy(() -> reader.block(0));
+    }
+    cluster.runSeconds(1);
+    readSlowly();
+    TestNode restarted = cluster.restart(0);
+    for (int step = 0; step < 100; step++, cluster.runSeconds(0.02)) {
+      assertThat(isWhole(restarted)).isFalse();
+    }
+
+    appendEntries(cluster.node(1).lane(), 2000);
+    cluster.nearlyFull.clear();
+    cluster.runSeconds(30);
+    assertThat(isWhole(restarted)).isTrue();
+    assertEntriesAreRight(restarted.lane());
+    assertThat(paths(restarted.disk, "suspect")).isEmpty();
   }
 
   @Test
