@@ -25,6 +25,9 @@ final class NodeConnection {
   /** A node that owes a reply and says nothing for this long is taken as gone. */
   private static final long SILENCE_MICROS = 20 * Micros.SECOND;
 
+  /** A reply that has had no more bytes for this long is not taken as arriving any more. */
+  private static final long STALL_MICROS = Micros.SECOND;
+
   private record Pending<T>(Function<WireReader, T> decoder, PendingCall<T> call) {
     Runnable decode(WireReader body) {
       T reply = decoder.apply(body);
@@ -46,7 +49,7 @@ final class NodeConnection {
   private long heardAtMicros;
   private boolean closed;
   private boolean saidGoodbye;
-  private boolean turnedAway;
+  private @Nullable String refusal;
   private IntConsumer onLayoutVersion = version -> {};
 
   /** {@code delayMicros} is the simulated time that traffic takes each way. */
@@ -86,6 +89,13 @@ final class NodeConnection {
     return !closed && welcome.isDone();
   }
 
+  /** Whether part of a reply is here, and more of it keeps coming. */
+  boolean isReceiving() {
+    return isOpen()
+        && socket.isMidFrame()
+        && loop.nowMicros() - socket.readAtMicros() < STALL_MICROS;
+  }
+
   /** Whether the node has said that it is shutting down. */
   boolean saidGoodbye() {
     return saidGoodbye;
@@ -93,7 +103,12 @@ final class NodeConnection {
 
   /** Whether it failed for a reason that no later try would escape. */
   boolean hasWrongSettings() {
-    return turnedAway || socket.hasWrongSettings();
+    return refusal != null || socket.hasWrongSettings();
+  }
+
+  /** Why the node would not take this client's token or version, if that is how it ended. */
+  @Nullable String refusal() {
+    return refusal;
   }
 
   boolean isClosed() {
@@ -223,9 +238,11 @@ final class NodeConnection {
   private void onGreeting(Frame type, WireReader body) {
     if (type != Frame.WELCOME) {
       Frame.ErrorCode problem = body.oneOf(Frame.ErrorCode.values());
-      turnedAway =
-          problem == Frame.ErrorCode.FORBIDDEN || problem == Frame.ErrorCode.UNSUPPORTED_VERSION;
-      close(body.string());
+      String detail = body.string();
+      if (problem == Frame.ErrorCode.FORBIDDEN || problem == Frame.ErrorCode.UNSUPPORTED_VERSION) {
+        refusal = detail;
+      }
+      close(detail);
       return;
     }
     Welcome greeting = Welcome.read(body);
@@ -239,7 +256,8 @@ final class NodeConnection {
 
   private void checkSilence() {
     long limit = isOpen() ? SILENCE_MICROS : CONNECT_TIMEOUT_MICROS;
-    if ((!isOpen() || !pending.isEmpty()) && loop.nowMicros() - heardAtMicros > limit) {
+    long lastMicros = isOpen() ? Math.max(heardAtMicros, socket.readAtMicros()) : heardAtMicros;
+    if ((!isOpen() || !pending.isEmpty()) && loop.nowMicros() - lastMicros > limit) {
       close("No reply for " + Micros.format(limit));
     }
   }
