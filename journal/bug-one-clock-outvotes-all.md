@@ -14,8 +14,10 @@ pass no time that no peer vouches for (`SecondOpinion`).
 **Tests.** In `CheckedClockTest`: `oneNodeThatRanDoesNotOutvoteTheClocksOfThoseThatStart`, `withoutAMajorityOneNodesFastClocksStillPassNoTimeEarly` and
 `oneNodesSteadyTimeDoesNotUseUpTheOthersAllowanceForJumps`.
 
-**Cost.** If most clocks really have jumped and a starting node hears only one running peer, it now believes the jump, as a cold start always did.
-No rule can have both: to the starting nodes, that is the same picture as the suspended machine. A start that hears one peer disagree waits the full 3 s.
+**Cost.** A start that hears one peer disagree waits the full 3 s. If most clocks really jump while only one node is there to see it, the nodes that
+start believe the jump, as a cold start always did. No rule can have both. A machine that was suspended for an hour while the others were off has a monotonic clock
+an hour behind all wall clocks, and so has one that ran on while all wall clocks jumped an hour ahead. Every node reads and hears the same in both. To stall whenever
+a lone peer says "ahead" would let every suspended machine stop the cluster. See also [the bug that the first version had](bug-restarts-forgive-a-jump.md).
 
 **Left.** A node whose two clocks leap ahead together by under 5 s looks to itself like a paused one, until its peers have answered again. The lanes that it
 leads can be that far ahead. No window closes before the other lanes have passed it too.

@@ -39,7 +39,8 @@ public final class CheckedClock implements Clock {
       long takenAtMicros,
       @Nullable OffsetBounds reading,
       OffsetBounds believed,
-      OffsetBounds steady) {}
+      OffsetBounds steady,
+      ClockReport.Jump jump) {}
 
   private final Host host;
 
@@ -79,8 +80,8 @@ public final class CheckedClock implements Clock {
     Stamp reading = host.clock().read();
     long now = host.loop().nowMicros();
     return agreed == null
-        ? new ClockReport(reading, null, null)
-        : new ClockReport(reading, agreed.at(now), guard.steadyTime(now));
+        ? new ClockReport(reading, null, null, ClockReport.Jump.NONE)
+        : new ClockReport(reading, agreed.at(now), guard.steadyTime(now), guard.jump());
   }
 
   /** Takes what a peer reported at some time since {@code askedAtMicros}. */
@@ -88,7 +89,7 @@ public final class CheckedClock implements Clock {
     long now = host.loop().nowMicros();
     if (peer != host.self()) {
       Stamp reading = isUsable(report.reading()) ? report.reading() : null;
-      var usable = new ClockReport(reading, report.believed(), report.steady());
+      var usable = new ClockReport(reading, report.believed(), report.steady(), report.jump());
       secondOpinion.take(peer, usable, askedAtMicros, now, host.clock().read());
     }
     if (peer != host.self() && now - askedAtMicros <= SLOWEST_ANSWER_MICROS) {
@@ -97,11 +98,19 @@ public final class CheckedClock implements Clock {
       OffsetBounds reading = isUsable(report.reading()) ? bounds.apply(report.reading()) : null;
       samples.put(
           peer,
-          new Sample(now, reading, bounds.apply(report.believed()), bounds.apply(report.steady())));
+          new Sample(
+              now,
+              reading,
+              bounds.apply(report.believed()),
+              bounds.apply(report.steady()),
+              report.jump()));
     } else if (!isUsable(report.reading())) {
       samples.remove(peer);
     }
     reconsider();
+    if (peer != host.self() && report.jump() != ClockReport.Jump.NONE) {
+      guard.notePeerSeesJump();
+    }
     logChange();
   }
 
@@ -282,7 +291,9 @@ public final class CheckedClock implements Clock {
     firstMajorityAtMicros = Math.min(firstMajorityAtMicros, now);
     List<OffsetBounds> steadyTimes = List.copyOf(ofPeers(Sample::steady, now).values());
     boolean waitedEnough = now - firstMajorityAtMicros >= STARTING_WAIT_MICROS;
-    if (guard.judge(clocks, steadyTimes, hasHeardAll(), waitedEnough)) {
+    boolean seenByTwo =
+        samples.values().stream().anyMatch(one -> one.jump() == ClockReport.Jump.SEEN_BY_TWO);
+    if (guard.judge(clocks, steadyTimes, seenByTwo, hasHeardAll(), waitedEnough)) {
       agreed = clocks;
     } else if (guard.isStarted()) {
       keepUpWithPeers(now);
@@ -326,10 +337,10 @@ public final class CheckedClock implements Clock {
     if (most != null && (agreed == null || !agreed.carriedTo(nowMicros).meets(most))) {
       agreed = most;
     } else if (agreed == null) {
-      // Two peers have overruled the clocks. The second latest is not one wrong node's own idea.
+      // Peers have overruled the clocks. The second latest is not one wrong node's own idea.
       List<OffsetBounds> inOrder = new ArrayList<>(beliefs.values());
       inOrder.sort(Comparator.comparingLong(OffsetBounds::lowMicros));
-      agreed = inOrder.get(inOrder.size() - 2);
+      agreed = inOrder.get(Math.max(0, inOrder.size() - 2));
     }
   }
 

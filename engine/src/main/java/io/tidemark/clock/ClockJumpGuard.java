@@ -18,8 +18,8 @@ import java.util.OptionalLong;
  * node then takes over. That one rule serves a node that starts, a machine whose monotonic clock
  * stood still in a pause, and the spread of an operator's {@link #accept} from one node to all.
  *
- * <p>Any one node's monotonic clock may be wrong, so it takes two running peers to keep a starting
- * node from believing the clocks.
+ * <p>Any one node's monotonic clock may be wrong, so it takes two to keep a starting node from
+ * believing the clocks: two running peers, or one that has heard another see the jump too.
  */
 final class ClockJumpGuard {
   /** A shorter horizon could not be told from the error of a sample. */
@@ -36,6 +36,7 @@ final class ClockJumpGuard {
   private boolean started;
   private long jumpMicros;
   private long largestJumpMicros;
+  private boolean peerSawJump;
 
   ClockJumpGuard(long horizonMicros) {
     limitMicros = Math.max(horizonMicros, MIN_LIMIT_MICROS);
@@ -53,6 +54,18 @@ final class ClockJumpGuard {
   /** How far ahead of the steady time the clocks are while they are not believed, and else 0. */
   long jumpMicros() {
     return jumpMicros;
+  }
+
+  ClockReport.Jump jump() {
+    if (jumpMicros == 0) {
+      return ClockReport.Jump.NONE;
+    }
+    return peerSawJump ? ClockReport.Jump.SEEN_BY_TWO : ClockReport.Jump.SEEN_ALONE;
+  }
+
+  /** It counts only while this node sees a jump too, and until it believes the clocks again. */
+  void notePeerSeesJump() {
+    peerSawJump = jumpMicros != 0;
   }
 
   /** Whether {@link #judge} would believe these clocks without the word of a peer. */
@@ -73,24 +86,30 @@ final class ClockJumpGuard {
    * Returns whether to believe what most clocks say now.
    *
    * @param peers the steady times of the peers that have one
+   * @param seenByTwo whether one of them tells of a jump that another node has seen too
    * @param heardAll whether every voting group has answered
    * @param waitedEnough whether a node that is starting has waited long enough for running peers
    */
   boolean judge(
-      OffsetBounds clocks, Collection<OffsetBounds> peers, boolean heardAll, boolean waitedEnough) {
+      OffsetBounds clocks,
+      Collection<OffsetBounds> peers,
+      boolean seenByTwo,
+      boolean heardAll,
+      boolean waitedEnough) {
     if (isNear(clocks)) {
       long step = slackMicros(clocks.takenAtMicros());
       return believe(
           clocks, offset + Math.max(-step, Math.min(step, clocks.middleMicros() - offset)));
     }
     OptionalLong theirs = nearestSteadyTime(clocks, peers);
+    boolean twoRemember = peers.size() > 1 || (seenByTwo && !peers.isEmpty());
     // A lone peer may be the one that is wrong, so its word leaves half the limit for real jumps.
-    long reachMicros = started || peers.size() > 1 ? limitMicros : limitMicros / 2;
+    long reachMicros = started || twoRemember ? limitMicros : limitMicros / 2;
     if (theirs.isPresent() && clocks.distanceTo(theirs.getAsLong()) <= reachMicros) {
       return believe(clocks, theirs.getAsLong());
     }
     if (!started) {
-      if (peers.size() <= 1) {
+      if (!twoRemember) {
         // With one peer against the clocks, it gives a second all the time that there is.
         return (waitedEnough || (heardAll && peers.isEmpty()))
             && believe(clocks, clocks.middleMicros());
@@ -127,6 +146,7 @@ final class ClockJumpGuard {
     believedAtMicros = clocks.takenAtMicros();
     jumpMicros = 0;
     largestJumpMicros = 0;
+    peerSawJump = false;
     return true;
   }
 }

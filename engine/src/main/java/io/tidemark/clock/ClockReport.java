@@ -11,6 +11,16 @@ import org.jspecify.annotations.Nullable;
  *     its monotonic clock; null while the node is starting and has no idea of the time
  * @param steady the time by its {@link ClockJumpGuard}, which no jump moves, widened by the drift
  *     since it last believed the clocks; null exactly if {@code believed} is
+ * @param jump whether it refuses to believe most clocks
  */
 public record ClockReport(
-    @Nullable Stamp reading, @Nullable Stamp believed, @Nullable Stamp steady) {}
+    @Nullable Stamp reading, @Nullable Stamp believed, @Nullable Stamp steady, Jump jump) {
+  /** Who has seen most clocks jump. */
+  public enum Jump {
+    NONE,
+    /** Only this node, so the fault may be in its own monotonic clock. */
+    SEEN_ALONE,
+    /** A peer too, which may have stopped since. */
+    SEEN_BY_TWO
+  }
+}

@@ -163,6 +163,49 @@ class CheckedClockTest {
     assertAllFollowMonotonicTime();
   }
 
+  /** Its word is then that of all who saw the jump with it, so no one clock can be the cause. */
+  @ParameterizedTest
+  @CsvSource({"3, 3600", "6, 3600", "6, -3600"})
+  void aJumpThatTwoNodesSawIsRememberedWhileAnyNodeRuns(int nodes, long seconds) {
+    resize(nodes);
+    boot();
+    world.runFor(2 * SECOND);
+    world.machines().forEach(machine -> machine.clock().jump(seconds * SECOND));
+    world.runFor(5 * SECOND);
+
+    for (int survivor = 0; survivor < 2; survivor++) {
+      for (int node = 0; node < nodes; node++) {
+        if (node != survivor) {
+          restart(node);
+        }
+      }
+      assertNoTimePassesEarly(nodes, 10 * SECOND);
+      assertAllFollowMonotonicTime();
+    }
+
+    clocks[0].acceptJump();
+    world.runFor(10 * SECOND);
+    assertAllAreTrusted();
+  }
+
+  @Test
+  void aJumpThatIsOverGivesOneNodesClockNoMoreWeight() {
+    resize(6);
+    boot();
+    world.runFor(2 * SECOND);
+    world.machines().forEach(machine -> machine.clock().jump(HOUR));
+    world.runFor(5 * SECOND);
+    world.machines().forEach(machine -> machine.clock().reset());
+    world.runFor(5 * SECOND);
+    IntStream.range(1, 6).forEach(node -> world.machine(node).crash());
+    spoilMonotonicClock(0, -HOUR);
+
+    IntStream.range(1, 6).forEach(node -> world.machine(node).start());
+    world.runFor(10 * SECOND);
+
+    assertAllAreTrusted();
+  }
+
   /** Its monotonic clock alone is wrong, or both of its clocks are. */
   @ParameterizedTest
   @CsvSource({"60, false", "-3600, false", "60, true", "-3600, true"})
