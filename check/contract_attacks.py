@@ -15,6 +15,7 @@ import web
 from cluster import ROOT, Trouble
 from contract_cli import exits, save_everywhere, unchanged
 from faults import ALERT_LAG, PATIENCE, STALL
+from gone import names_as_at_risk
 from polls import HELLO, MAGIC, frame, number, read_frame
 from rules import is_final
 from visitor import same
@@ -175,9 +176,12 @@ def two_rolled_back(v):
         later += [copy for node in (home, v.random.choice(cluster.names)) for copy in save_on_many_keys(v, node, 5)]
         time.sleep(0.2)
     yield from ((final_count(v, copy) in (1, None), ("a final without", copy)) for copy in before + later)
+    given_up = []
     if any("has gone back" in str(cluster.status(node).get("not_ready")) for node in cluster.names):
         yield exits("the audit of a lane that has gone back", cluster.command("audit"), 1)
-        yield exits("--gone without --accept-loss", cluster.command("members remove", "--gone", *pair), 1)
+        yield exits("--gone without --accept-loss", refused := cluster.command("members remove", "--gone", *pair), 1)
+        given_up = [copy for copy in before if names_as_at_risk(refused.stdout + refused.stderr, home, copy["window"], v.rules.window)]
+        yield given_up == before, f"It must name the time of the lost events, {before[0]['window']}: {refused.stdout} {refused.stderr}"
         yield exits("--accept-loss", cluster.command("members remove", "--gone", "--accept-loss", *pair, timeout=180), 0)
     else:  # a stand-in may have had the entries
         logged = {record["key"] for record in cluster.audit()[2]}
@@ -185,7 +189,8 @@ def two_rolled_back(v):
     yield same("ready again", cluster.await_ready(), True)
     later += [copy for node in cluster.names for copy in save_on_many_keys(v, node)]
     yield from ((final_count(v, copy, "20s") == 1, ("saved after the rollback, and not counted", copy)) for copy in later)
-    yield from ((final_count(v, copy) in (1, None), ("a final that changed", copy)) for copy in before)
+    yield from ((final_count(v, copy) in (1, None), ("a final that changed", copy)) for copy in before if copy not in given_up)
+    yield exits("the audit, in which finals that counted a lost event differ", cluster.command("audit"), int(bool(given_up)))
 
 
 def all_holders_lost(v):
