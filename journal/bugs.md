@@ -228,5 +228,126 @@
 | A former owner decided to free its archives while its disk hung, and then became a stand-in again. When the disk came back, the old decision deleted windows from which the new shard had just recovered. The shard took that for damage, and its partitions started again. Nothing was lost, since the owners had those windows | the simulation, in 1 of 20,000 seeds: `DAMAGE_IS_REAL` in 8401234 | a shard claims its archive before it reads it, which cancels a release that was decided earlier; `HistoryTest.aReleaseThatWaitsForTheDiskIsCancelledByAClaim` |
 | The check called a commit unsynced that two disks had synced. A node that was still joining was removed at once, as its lane saves no event, and its disk was destroyed. 6 ms later a follower that had not heard of this committed an entry without events, on its own sync and that node's. The check looked at the emptied disk. We first suspected the journal's checkpoints | the simulation: `SAVED_IS_SYNCED` in seed 8417478, 1 of 20,000. A copy of the disk from just before its destruction had the entry | the check was wrong. In such a lane, and in no other, a destroyed disk counts with what it had synced; `AbandonedLaneTest`. Receipts are judged as before |
 | Behind two one-way cuts, a lane's leader and its home sent through different proxies. The leader allowed only for its own, near one, so the home always seemed to lag, and never got its lane back | the simulation: `RECOVERY` in seed 8529739 | the round trip counts the way by which the peer's messages come too; `ForwardingNetworkTest` |
-| **Open.** After a flood, a node that had been nine times slower was called away and back until 12 s after healing. It got its seat in its own lane back after 24 s, and did not lead it after 30. We have not traced why | the simulation: `RECOVERY` in seed 8663100, at 33bbe359 | |
+| After a flood, a node that had been nine times slower was called away and back until 12 s after healing. It got its seat in its own lane back after 24 s, and did not lead it after 30. | the simulation: `RECOVERY` in seed 8663100, at 33bbe359 | [it remembers its own delay](bug-flood-seed-8663100.md) |
 | **Open.** On six nodes at 2,000,000 events a second, CPU per event is 21% higher than at e2f38a3 | [timing alternately](one-mechanism.md#nor-did-it-keep-its-speed-on-few-nodes) | |
+
+## One file for each later bug
+
+From a close reading of b356b388, and from attacks on the fixes. [The README](../README.md#known-issues) names those that are open.
+
+- [404-before-changes-are-known](bug-404-before-changes-are-known.md): Feeds that might lack a new lane could vouch for a 404
+- [abandoned-bodies](bug-abandoned-bodies.md): Bodies whose client had gone stayed queued
+- [accept-loss-never-returns](bug-accept-loss-never-returns.md): `--gone --accept-loss` never returned if all three holders came back empty
+- [accept-loss-splits-members](bug-accept-loss-splits-members.md): After an accepted loss, nodes kept different lists of members
+- [accept-loss-waits-for-removed-node](bug-accept-loss-waits-for-removed-node.md): `--gone --accept-loss` waited for a node that had been removed long before
+- [add-writes-unloadable-file](bug-add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
+- [ask-names-wrong-partition](bug-ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
+- [audit-fails-after-freed-archive](bug-audit-fails-after-freed-archive.md): The audit failed for good after rot in a freed archive
+- [audit-fails-for-good-after-keep-is-raised](bug-audit-fails-for-good-after-keep-is-raised.md): The audit failed for good once `keep` had been raised
+- [audit-fails-for-good-after-power-cut-of-stand-in](bug-audit-fails-for-good-after-power-cut-of-stand-in.md): The audit failed for good after a stand-in had lost power
+- [check-outlives-preview-window](bug-check-outlives-preview-window.md): A check that ended after a preview had given up its window halted the node
+- [chrony-polling-ends](bug-chrony-polling-ends.md): A passing lack of descriptors made a node refuse events for good
+- [client-accepts-another-cluster](bug-client-accepts-another-cluster.md): The Java client took another cluster's node for its own
+- [damage-in-the-last-write](bug-damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
+- [damaged-start-loses-votes](bug-damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
+- [emptied-lane-is-founded-again](bug-emptied-lane-is-founded-again.md): A lane whose emptied holders started first began again
+- [emptied-nodes-ignore-removed-list](bug-emptied-nodes-ignore-removed-list.md): Emptied nodes founded the cluster anew, though their file listed a removed node
+- [emptied-while-running](bug-emptied-while-running.md): A node whose folder was emptied gave receipts for a journal that no longer existed
+- [event-list-not-marked-provisional](bug-event-list-not-marked-provisional.md): A window's list of events did not say whether it was final, and a final one could list a repeat
+- [failed-access-stops-node](bug-failed-access-stops-node.md): One passing error from `access(2)` stopped a node
+- [final-window-lists-a-repeat](bug-final-window-lists-a-repeat.md): During a preview, a final window listed a repeat as a counted event
+- [flood-seed-8663100](bug-flood-seed-8663100.md): After a flood, a node took 31.6 s to recover
+- [forced-lane-stops-at-restart](bug-forced-lane-stops-at-restart.md): After an accepted loss, an old `*.damaged` file stopped every lane at the next restart
+- [forgotten-marks-of-two-starts](bug-forgotten-marks-of-two-starts.md): Marks from before and after a restart could make an owner count a resend twice
+- [forwarded-asks-fill-link](bug-forwarded-asks-fill-link.md): Forwarded asks could fill a link between nodes
+- [forwarded-asks](bug-forwarded-asks.md): One token filled an owner's heap with asks that other nodes forwarded
+- [full-btrfs-stops-node](bug-full-btrfs-stops-node.md): A full btrfs stopped a node whose ids had spilled
+- [get-calls-open-window-final](bug-get-calls-open-window-final.md): `get` called an open window final if it had no event yet
+- [gone-removes-on-one-missed-survey](bug-gone-removes-on-one-missed-survey.md): `--gone` removed a running node that missed one survey
+- [gone-silences-a-running-node](bug-gone-silences-a-running-node.md): A holder that had just started marked a running node as gone
+- [high-copy-rate-overflows](bug-high-copy-rate-overflows.md): A very high `copy_mb_per_s` stopped a node that copied
+- [hot-window-exhausts-heap](bug-hot-window-exhausts-heap.md): One hot merchant's window ran all its owners out of memory, at every start
+- [http10-partial-window](bug-http10-partial-window.md): Over HTTP/1.0, a window's listing could end early and look whole
+- [java-client-saves-broken-names](bug-java-client-saves-broken-names.md): The Java client made one event of two
+- [joiners-blind-failure-detector](bug-joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
+- [journal-rot-in-turn-loses-event](bug-journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
+- [json-names-stay](bug-json-names-stay.md): Long member names stayed on the heap
+- [keep-not-noted-on-a-full-disk](bug-keep-not-noted-on-a-full-disk.md): A `keep` that was set on full disks failed the audit
+- [large-finals-never-copied](bug-large-finals-never-copied.md): A window with over 64 MB of finals could not be copied
+- [last-copy-waits-for-a-dead-source](bug-last-copy-waits-for-a-dead-source.md): The last copy of recent entries waited for a source that had failed
+- [linked-folder-removed](bug-linked-folder-removed.md): A linked `lanes/` was deleted at the first checkpoint
+- [list-says-false-things](bug-list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
+- [long-audit-fails-under-keep](bug-long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
+- [long-horizon-halts-partition](bug-long-horizon-halts-partition.md): A partition halts when two horizons need over 2,097,152 pages
+- [lookup-404-after-late-repeat](bug-lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
+- [lookup-gives-another-event](bug-lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
+- [many-key-asks](bug-many-key-asks.md): One ask that named very many keys held a node's loop for 50 to 120 ms
+- [many-partitions-freeze-all](bug-many-partitions-freeze-all.md): With many partitions, adding a node froze every node
+- [many-partitions-never-ready](bug-many-partitions-never-ready.md): With 4,096 partitions a cluster never got ready
+- [nested-file-hides-history](bug-nested-file-hides-history.md): A file that lay inside another's range hid the positions before it
+- [one-clock-outvotes-all](bug-one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
+- [one-id-many-copies-exhausts-heap](bug-one-id-many-copies-exhausts-heap.md): Many small copies of one id ran an owner out of memory
+- [one-page-of-pairs-blocks-reads](bug-one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes
+- [output-errors-go-unnoticed](bug-output-errors-go-unnoticed.md): The commands never noticed that their output was lost
+- [peer-port-lockout](bug-peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting
+- [position-hangs-after-close](bug-position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed
+- [preview-of-long-window-exhausts-heap](bug-preview-of-long-window-exhausts-heap.md): With a long window, a short standstill ran the owners out of memory
+- [python-example-dies-on-problem](bug-python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully
+- [reads-of-open-window-exhaust-heap](bug-reads-of-open-window-exhaust-heap.md): Eight reads at once of an open window ran an owner out of memory
+- [relay-spins-at-holders-gap](bug-relay-spins-at-holders-gap.md): A relay asked one holder for ever for what it lacked
+- [removal-stops-stream-watchdog](bug-removal-stops-stream-watchdog.md): Once a row had closed, a stream on a node that had fallen behind never ended
+- [removed-token-silences-subscription](bug-removed-token-silences-subscription.md): A subscription whose token had been removed fell silent
+- [repeated-event-stalls-finals](bug-repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
+- [resend-without-sent-counts-twice](bug-resend-without-sent-counts-twice.md): An event with no time of its own counted twice
+- [restart-forgets-found-damage](bug-restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
+- [restarts-forgive-a-jump](bug-restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
+- [restored-holder-hears-nobody](bug-restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
+- [rot-in-last-write-loses-event](bug-rot-in-last-write-loses-event.md): Rot in the last write of both holders lost a saved event
+- [second-force-keeps-too-much](bug-second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
+- [send-holds-back-last-csv-row](bug-send-holds-back-last-csv-row.md): `send` kept a piped CSV row back until the next began
+- [send-saves-cut-off-row](bug-send-saves-cut-off-row.md): `send` saved a CSV row that was cut off
+- [set-aside-entries-outvoted](bug-set-aside-entries-outvoted.md): Two holders outvoted the only one that had a saved event
+- [sink-dies-without-read-right](bug-sink-dies-without-read-right.md): With the documented token, one late record stopped the Kafka sink for good
+- [sink-future-stamp-moves-hold](bug-sink-future-stamp-moves-hold.md): One record from a fast clock made the Kafka sink refuse its backlog
+- [sink-pause-looks-like-silence](bug-sink-pause-looks-like-silence.md): A paused Kafka sink moved its hold past all that came meanwhile
+- [sink-rebalance-refuses-held-records](bug-sink-rebalance-refuses-held-records.md): A partition that moved to another task left its hold behind
+- [sink-restart-passes-unread-partitions](bug-sink-restart-passes-unread-partitions.md): The Kafka sink moved its hold past partitions that it had not read yet
+- [sink-stuck-on-late-backlog](bug-sink-stuck-on-late-backlog.md): After a long outage, the Kafka sink never caught up on a busy cluster
+- [sink-takes-unreachable-broker-for-silence](bug-sink-takes-unreachable-broker-for-silence.md): The Kafka sink takes one unreachable broker for a silent partition
+- [slow-audit-fails-on-running-cluster](bug-slow-audit-fails-on-running-cluster.md): A slow audit failed on a sound, running cluster
+- [slow-query-pins-evicted-pages](bug-slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
+- [source-never-starts-with-keep](bug-source-never-starts-with-keep.md): With `keep` set and one owner dead, a new Kafka source wrote nothing
+- [source-stops-after-quiet-time](bug-source-stops-after-quiet-time.md): After a quiet time longer than `keep`, a restarted Kafka source stops
+- [spilled-id-tables-use-up-mappings](bug-spilled-id-tables-use-up-mappings.md): A node with 134 partitions used up its memory mappings
+- [spilled-ids-unchecked](bug-spilled-ids-unchecked.md): One damaged scratch file made a node count resends twice
+- [stale-certificate](bug-stale-certificate.md): A new node kept the certificate of a mistyped host
+- [start-drops-synced-entries](bug-start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
+- [subscriber-on-slow-link-stalls](bug-subscriber-on-slow-link-stalls.md): A subscriber with history to read over a slow link never got it
+- [subscription-ends-through-stale-node](bug-subscription-ends-through-stale-node.md): A subscription ended when it asked for a new node through one that had not heard of it
+- [sum-overflows-silently](bug-sum-overflows-silently.md): A sum that passed 64 bits was given as a final, negative total
+- [tail-of-quiet-key-ends-with-keep](bug-tail-of-quiet-key-ends-with-keep.md): A quiet stream could not move to another node once its last final was older than `keep`
+- [tasks-fail-if-cluster-is-down-at-start](bug-tasks-fail-if-cluster-is-down-at-start.md): Both connectors failed for good if no node answered as they started
+- [ten-byte-length-halts-all-owners](bug-ten-byte-length-halts-all-owners.md): One event halted all three owners of its key
+- [ten-byte-length](bug-ten-byte-length.md): One event halted all three owners of its key, at every start
+- [tls-handshake-buffer](bug-tls-handshake-buffer.md): A stranger filled the heap behind a TLS hello
+- [tls-key-updates](bug-tls-key-updates.md): One connection filled the heap with answers to TLS key updates
+- [token-sent-in-clear](bug-token-sent-in-clear.md): A token went out in clear although an authority was given
+- [too-many-mappings](bug-too-many-mappings.md): Nodes with 200 partitions used up their memory mappings
+- [totals-never-spill](bug-totals-never-spill.md): With short windows, one batch ran every node out of memory, at every start
+- [two-rolled-back-drops-new-events](bug-two-rolled-back-drops-new-events.md): After two holders were rolled back, later events were in no final
+- [undone-removal-explains-a-loss](bug-undone-removal-explains-a-loss.md): A removal that had been undone was taken for the cause of a later loss
+- [unknown-hides-its-sent](bug-unknown-hides-its-sent.md): An `unknown` receipt did not say which `sent` to use
+- [unreadable-file-stops-scrubber-and-keep](bug-unreadable-file-stops-scrubber-and-keep.md): One unreadable chunk stopped all scrubbing, and `keep` in its lane
+- [unreadable-lane-file-blocks-start](bug-unreadable-lane-file-blocks-start.md): One unreadable file of a lane keeps its node from starting
+- [unreadable-lane-file-ends-start-for-good](bug-unreadable-lane-file-ends-start-for-good.md): One unreadable file of a lane ended a start for good
+- [unreadable-segment-stops-other-partitions](bug-unreadable-segment-stops-other-partitions.md): One unreadable segment kept a starting node from computing its other partitions
+- [unstarted-joiner-blocks-removal](bug-unstarted-joiner-blocks-removal.md): While an added node had not been started, no node was whole and no removal ended
+- [whole-though-a-chunk-is-missing](bug-whole-though-a-chunk-is-missing.md): A node said `whole` before it had looked for its files
+- [whole-though-a-chunk-is-unreadable](bug-whole-though-a-chunk-is-unreadable.md): A node that could not read a chunk said `whole`
+- [whole-with-a-damaged-journal](bug-whole-with-a-damaged-journal.md): A node with a damaged journal said `whole`, and a saved event was lost
+- [whole-without-a-journal](bug-whole-without-a-journal.md): A node without a journal stayed `whole`
+- [whole-without-the-only-finals-of-lost-times](bug-whole-without-the-only-finals-of-lost-times.md): After `--accept-loss`, nodes were `whole` without the finals of those times
+- [wrong-final-from-paused-stand-in](bug-wrong-final-from-paused-stand-in.md): A stand-in that had been paused gave a second, wrong final
+- [wrong-final-while-owner-warms-up](bug-wrong-final-while-owner-warms-up.md): A final changed while an owner fetched its last two horizons again
+- [wrong-final-while-warming-up](bug-wrong-final-while-warming-up.md): An owner that was catching up gave wrong finals for windows that its own archive had
+- [wrong-totals-for-a-whole-window](bug-wrong-totals-for-a-whole-window.md): A window's listing gave wrong final totals from behind a preview
