@@ -9,3 +9,5 @@
 **Tests.** `HarmedHistoryTest.theFinalsOfLostTimesOutliveDisksThatAreReplacedInTurn` fails without the fix. `HistoryTest.anAcceptedLossExcusesOnlyWindowsThatEveryDiskSaysItLacks` has the rule.
 
 **Cost.** A node that lacks such windows asks all members again after each start, and is not `whole` until each has answered or been declared gone.
+An owner that starts empty is also not `whole` before it has stored a window, since only then does its archive see the gap and ask for it. If a lane has lost all of its entries,
+that is about two horizons after the lane went on. With the default settings, simulated nodes were `whole` 40 s to a little over 60 s after finals had resumed.
