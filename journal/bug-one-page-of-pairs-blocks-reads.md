@@ -9,5 +9,6 @@ Such a page, and a look-up of one authorization, also held all the key's events 
 One that has looked at half a million events is dropped, and starts again on its token's worker for long reads.
 
 **Test.** `PairListTest.signalsThatAreNoPairAreNotLookedAt`, `CostlyReadsTest.aLongReadHoldsUpNoOtherReaderAndIsStillAnswered` and `aJobStopsWhenItsReaderHasGone`.
+`SlicedPairsTest` checks that slices of any size give exactly the pairs of the rule, in order.
 
 **Cost.** A long read does its first steps twice. If a key's stamps all overlap and its pairs are sparse, the time of a page grows with the square of the number of slices.

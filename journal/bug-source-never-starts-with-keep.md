@@ -10,4 +10,4 @@ This holds only for a source that has no offset and no `tidemark.from`.
 
 **Test.** `SourceStartTest`.
 
-**Cost.** Such a source leaves out those few seconds of the oldest windows.
+**Cost.** Such a source leaves out those few seconds of the oldest windows, and logs a warning that says which.

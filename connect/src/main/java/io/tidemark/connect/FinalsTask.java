@@ -18,9 +18,12 @@ import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The source's task. Its offset is the window and key of the last final that was written. */
 public final class FinalsTask extends SourceTask {
+  private static final Logger LOG = LoggerFactory.getLogger(FinalsTask.class);
   private static final Map<String, String> STREAM = Map.of("stream", "finals");
   private static final int RECORDS_PER_POLL = 10_000;
   private static final long SLOW_START_MICROS = 500 * Micros.MILLI;
@@ -103,7 +106,14 @@ public final class FinalsTask extends SourceTask {
             "The finals from window %d on are wanted, but the cluster keeps only those from %d. To skip the gap, reset this connector's offsets and leave out %s."
                 .formatted(lastWindow, removed.oldestWindow(), ConnectorOptions.FROM));
       }
-      windows = WindowReader.subscribe(client, stage, removed.oldestWindow() + nextMarginMicros());
+      long from = client.layout().settings().windowOf(removed.oldestWindow() + nextMarginMicros());
+      if (from > removed.oldestWindow()) {
+        LOG.warn(
+            "The oldest windows are removed sooner than this source can find them. It starts at window {}, and leaves out any from {} on that are still kept.",
+            from,
+            removed.oldestWindow());
+      }
+      windows = WindowReader.subscribe(client, stage, from);
     } else if (end instanceof Answer.Invalid invalid) {
       throw new ConnectException(invalid.detail());
     }
