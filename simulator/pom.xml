@@ -51,4 +51,14 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>slow</id>
+      <properties>
+        <!-- Dozens of plants are searched at once, on all cores, and each has its own compiled copy of the engine. -->
+        <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=2000m -XX:+UseParallelGC -XX:InitialRAMPercentage=15 -Dslf4j.internal.verbosity=ERROR</argLine>
+      </properties>
+    </profile>
+  </profiles>
 </project>
