@@ -11,6 +11,7 @@ import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -72,6 +74,54 @@ class JournalDamageTest {
     startAll();
     awaitWhole();
     assertThat(sumOfFinals(window)).isEqualTo(1_200);
+  }
+
+  /** The two holders that lack the event are a majority, and neither is blank. */
+  @Test
+  void theLastReceiptOutlivesABadSectorAndARestoredBackup() throws IOException {
+    SimulatedDisk backup = disk(1).snapshot();
+    long window = saveWithoutNodeTwoAndCutPower();
+    rot(0, 2);
+    disk(1).rollBackTo(backup);
+    startAll();
+    awaitWhole();
+    assertThat(sumOfFinals(window)).isEqualTo(1_200);
+  }
+
+  @Test
+  void theLastReceiptOutlivesASecondStartOfTheDamagedNode() throws IOException {
+    long window = saveWithoutNodeTwoAndCutPower();
+    rot(0, 2);
+    disk(1).wipe();
+    startAll();
+    world.runFor(SECOND * 3 / 10);
+    world.machine(0).kill();
+    world.machine(0).start();
+    awaitWhole();
+    assertThat(sumOfFinals(window)).isEqualTo(1_200);
+  }
+
+  /** It has just reported that nothing is set aside any more, and has not been elected yet. */
+  @Test
+  void theLastReceiptOutlivesItsHolderBeingCutOffOnceItHasTakenItBack() throws IOException {
+    long window = saveWithoutNodeTwoAndCutPower();
+    rot(0, 2);
+    disk(1).wipe();
+    startAll();
+    String lane = world.layout().cluster().name(0) + "'s lane, and no other holder has given it";
+    for (int step = 0; step < 1_000 && lacks(lane); step++) {
+      world.runFor(SECOND / 200);
+    }
+    world.runFor(SECOND * 8 / 100);
+    world.network().isolate(0);
+    world.runFor(3 * SECOND);
+    world.network().heal();
+    awaitWhole();
+    assertThat(sumOfFinals(window)).isEqualTo(1_200);
+  }
+
+  private boolean lacks(String what) {
+    return nodes[0].status().copies().missing().stream().anyMatch(line -> line.contains(what));
   }
 
   @Test
@@ -133,6 +183,26 @@ class JournalDamageTest {
           .anyMatch(line -> line.contains("journal has lost entry"));
       cutPower();
     }
+  }
+
+  /** The power cut takes the marks, so the entry looks torn on both disks. */
+  @Tag("slow")
+  @Test
+  void theLastWriteBeforeAPowerCutIsNotSilentlyLostIfDamagedOnAllThatHadIt() throws IOException {
+    long window = saveInTheLastWrite("paid")[0];
+    cutPower();
+    // No gossip that tells of the entry is left on its way.
+    world.runFor(5 * SECOND);
+    for (int node = 0; node < 2; node++) {
+      disk(node).corrupt(LOG, journal(node).indexOf("paid"));
+    }
+    startAll();
+    world.runFor(20 * SECOND);
+
+    Long sum = finalSum(window);
+    KnownBug.expectFailure(
+        "rot-in-last-write-loses-event",
+        () -> assertThat(sum).as("no final, or the right one").isIn(null, 1_200L));
   }
 
   /** Harms one sector, at that fraction of the records: 2 is a half. */
