@@ -9,21 +9,22 @@ The client had to hear of that and ask again through another node, which takes a
 193 ms after a window's end, and computed that window at 200 ms, when the ask for it was gone.
 The totals came from the second owner, in Virginia, at 303 ms instead of 238. So only a stop in the last moments before a final costs much.
 
-The cause is old. The seed draws the moment of the stop after the warm-up, so any change of timing moves it. We set it by hand, for seed 11:
+The cause is old. Seed 11 draws the moment of the stop after the warm-up: 498 ms at b356b388, which is harmless, and 193 at 956af3c0 and eeee1d93.
+We also set it by hand:
 
 | Code | Stop, ms after the window's end | That window's totals, ms (238 in calm) |
 |---|---|---|
 | 956af3c0 | 110, 150, 193, 205 | 239, 267, 303, 238 |
 | b356b388 | 193 | 303 |
-| eeee1d93, where the test passes | 193 | 302 |
+| eeee1d93 | 193 | 302 |
 | With the fix | 193 | 237 |
 
 **Fix.** The node still says goodbye at once, but leaves open asks alone for those 1.9 s (`GracefulShutdown.ANSWERING_MICROS`),
 and only then ends what is left. The simulation has no server, and its stand-in for this part, in `SimulatedCluster`, changed in the same way.
-With seeds 1 to 12 of the run above, a stop now adds 3.5 ms on average and 19 at most. The average was 8.
+With seeds 1 to 12 of the run above, a stop now adds 3.5 ms on average and 19 at most.
 
 **Test.** `BackPressureTest.aGoodbyeLeavesOpenAsksToBeAnsweredWhileTheNodeStillAnswers`, which fails without the fix.
-`PlannedRestartTest` is unchanged. It meets this case only if its seed happens to draw such a moment.
+`PlannedRestartTest` is unchanged, and passes. It meets this case only if its seed happens to draw such a moment.
 
 **Cost.** No format changes. A subscriber now learns that the owner is going only when that stops answering, and looks for the stand-in then.
 That cost nothing that we could see at 12 nodes. We have not measured it at 48, or on machines. HTTP reads through the stopping node still end at once.
