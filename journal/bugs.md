@@ -269,6 +269,7 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [hot-window-exhausts-heap](bug-hot-window-exhausts-heap.md): One hot merchant's window ran all its owners out of memory, at every start
 - [http10-partial-window](bug-http10-partial-window.md): Over HTTP/1.0, a window's listing could end early and look whole
 - [java-client-saves-broken-names](bug-java-client-saves-broken-names.md): The Java client made one event of two
+- [java-lookup-denies-old-event](bug-java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
 - [joiners-blind-failure-detector](bug-joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
 - [journal-rot-in-turn-loses-event](bug-journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
 - [json-names-stay](bug-json-names-stay.md): Long member names stayed on the heap
@@ -290,6 +291,7 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [one-page-of-pairs-blocks-reads](bug-one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes
 - [output-errors-go-unnoticed](bug-output-errors-go-unnoticed.md): The commands never noticed that their output was lost
 - [peer-port-lockout](bug-peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting
+- [planned-restart-outlier](bug-planned-restart-outlier.md): A planned stop just before a final made that final late
 - [position-hangs-after-close](bug-position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed
 - [preview-of-long-window-exhausts-heap](bug-preview-of-long-window-exhausts-heap.md): With a long window, a short standstill ran the owners out of memory
 - [python-example-dies-on-problem](bug-python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully
@@ -309,6 +311,7 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [set-aside-entries-outvoted](bug-set-aside-entries-outvoted.md): Two holders outvoted the only one that had a saved event
 - [sink-dies-without-read-right](bug-sink-dies-without-read-right.md): With the documented token, one late record stopped the Kafka sink for good
 - [sink-future-stamp-moves-hold](bug-sink-future-stamp-moves-hold.md): One record from a fast clock made the Kafka sink refuse its backlog
+- [sink-overlooks-late-records](bug-sink-overlooks-late-records.md): The Kafka sink moved its hold past a partition whose records came too late
 - [sink-pause-looks-like-silence](bug-sink-pause-looks-like-silence.md): A paused Kafka sink moved its hold past all that came meanwhile
 - [sink-rebalance-refuses-held-records](bug-sink-rebalance-refuses-held-records.md): A partition that moved to another task left its hold behind
 - [sink-restart-passes-unread-partitions](bug-sink-restart-passes-unread-partitions.md): The Kafka sink moved its hold past partitions that it had not read yet
