@@ -1,7 +1,7 @@
 # The promises, checked after the fixes
 
 Of the 120 promises in [ALL-PROMISES.md](../check/ALL-PROMISES.md), **108 were kept, 0 are broken, and 12 were not judged.** Two runs broke P115, which was then fixed, and one failure is not settled.
-"Kept" means only that the evidence below showed no breach. The checker wrote none of the code. Fixes were still coming in, so **this is not a check of the final code**, and it is not a whole one.
+"Kept" means only that the evidence below showed no breach. The checker wrote none of the code. Fixes were still coming in, so **this is not a check of the final code**, and it is not a whole one. For the final code, see [the second run](#a-second-run-on-the-final-code).
 
 ## What ran
 
@@ -32,6 +32,26 @@ Clauses 107, 108, 109 and 116 fail at b356b388, as they should. The other new ch
 
 Eleven known bugs of P94, P95, P98, P102 and P103, about large reads and about subscribers, had no fix at these commits, and this check does not make their requests. At eeee1d93 the reproductions of
 [forwarded-asks](bug-forwarded-asks.md), [subscriber-on-slow-link-stalls](bug-subscriber-on-slow-link-stalls.md) and [subscription-ends-through-stale-node](bug-subscription-ends-through-stale-node.md) passed. The others were not run here.
+
+## A second run, on the final code
+
+Another checker, who wrote none of the code, ran these at a313a9e8, once each, and changed no check. Every node was its own process. The load was 20 to 160, so `--timed` was not used.
+**No saved event was lost, and no final was wrong. Two of the 14 independent scenarios failed**, as told below.
+
+| | Ran | Verdict |
+|---|---|---|
+| `check/run --seed 8200` | the whole contract; `fleet`, `stale`, `keep`, `harms`, `gone` 1; of `failures`, the long cut, the lost quorum and the start of all but one | All kept: 90 numbered checks, on 1,614,906 saved copies beside the floods |
+| The independent check | `net_tls` 8201, `journals3` 8202, `frenzy` 8203, `clocks` 8204, `single_links3` 8205, `members_tls` 8207, `net4` 8208, `hot` 8209, `journals4` 8210, `stale_blocks` 8212, `nofiles` 8213, `single_links6` 8214 | Held |
+| The same | `graceful` 8206, `holds_mix` 8211 | **Failed.** All 14 together judged 794,877 events through 1,255 faults, 259 of them power cuts |
+
+Checks 20, 61, 62, 73, 82, 84, 86 and 92 ran for the first time since the fixes. So P50, P56 and P85, which the table below has as not judged, were kept.
+Not run: the rest of `failures`, `gone` 0, `members`, `machines`, `no-spare`, `files`, `moves`, `stalls`, `warming`, `replay`, `backup`, `growth`, and the other independent scenarios. Check 95 has passed in neither run.
+
+| Failure | What happened | Verdict |
+|---|---|---|
+| `graceful` | A node that was cut off answered 10 look-ups with a saved repeat, though an earlier copy counts. Each answer was marked `provisional`, and other nodes gave that batch's earlier copies as `final` | P45 is kept: while a look-up is provisional, another copy may yet count. That mark came with the fixes. The check is older, and goes by the furthest node's frontier |
+| `holds_mix` | Two of four nodes lost power 0.2 s before a third got SIGTERM. Its lane had no majority, so it answered `unknown` for six batches | That is the only true answer, and P60's receipts were given. But "none is left in doubt" in members.md at this commit is **untrue for a lane without a majority** |
+| `replay`, 95, in the first run | Read from its record and the code, and not run again. Two stand-ins copied three lanes whole: just those in which they replaced the first follower, which is the relay. A feed that is asked of a still empty copy can only start where its gap does, and notes all from there as awaited (`LaneFeed.startAt`, as at b356b388) | No bug: [history.md](../docs/history.md#when-a-gap-is-filled) lets a stand-in copy what a relay asks for. The fault does not make sure of its premise, and **can fail again**. No log shows the request itself |
 
 ## Each promise
 
