@@ -28,6 +28,7 @@ public final class FaultAllowances {
   private final BitSet failedSyncs = new BitSet();
   private final Map<Integer, Integer> timesDamaged = new HashMap<>();
   private final Map<Integer, Integer> harmedFiles = new HashMap<>();
+  private final Map<Integer, BitSet> harmedLanes = new HashMap<>();
   private final Map<Integer, Long> liedUntil = new HashMap<>();
   private final Map<Integer, Long> falsifiedDigests = new HashMap<>();
   private boolean lossAccepted;
@@ -57,9 +58,13 @@ public final class FaultAllowances {
   /** One history file was harmed. Returns what to run once that is repaired, restart or not. */
   public Runnable harmedHistory(int node) {
     corrupted(node);
-    everDamaged.set(node);
     harmedFiles.merge(node, 1, Integer::sum);
     return () -> harmedFiles.merge(node, -1, Integer::sum);
+  }
+
+  /** The harmed history file held entries of this lane. */
+  public void harmedLane(int node, int lane) {
+    harmedLanes.computeIfAbsent(node, first -> new BitSet()).set(lane);
   }
 
   /** How often {@link #damaged} has been called for the node. */
@@ -85,8 +90,9 @@ public final class FaultAllowances {
     return () -> Objects.equals(damage.get(node), soFar);
   }
 
-  boolean wasDamaged(int node) {
-    return everDamaged.get(node);
+  /** Whether a fault may ever have taken entries of the lane from the node's disk. */
+  boolean wasDamaged(int node, int lane) {
+    return everDamaged.get(node) || harmedLanes.getOrDefault(node, new BitSet()).get(lane);
   }
 
   /**

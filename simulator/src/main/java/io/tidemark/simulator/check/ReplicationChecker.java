@@ -208,7 +208,7 @@ public final class ReplicationChecker {
     LaneHistory history = histories.get(lane);
     List<BitSet> intact =
         IntStream.of(holders)
-            .filter(holder -> !allowances.wasDamaged(holder))
+            .filter(holder -> !allowances.wasDamaged(holder, lane))
             .mapToObj(holder -> journal(world.machine(holder).disk()).entriesOf(lane, history))
             .toList();
     int needed = world.layout().founding().replicas() / 2 + 1 - (holders.length - intact.size());

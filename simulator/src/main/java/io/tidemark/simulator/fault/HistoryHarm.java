@@ -100,6 +100,9 @@ final class HistoryHarm {
     if (!name.matches()) {
       throw new IllegalStateException(path + " is not named as a history file is.");
     }
+    if (name.group("kind").equals("lane")) {
+      allowances.harmedLane(node, Integer.parseInt(name.group("number")));
+    }
     Host process = machine.host();
     watch(
         new Harm(
