@@ -82,4 +82,5 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [static-analysis.md](static-analysis.md) | What does the build check besides tests, what did that find, and what do the tests cover? |
 | [client-on-netty.md](client-on-netty.md) | Should the Java client have its own selector loop, or use Netty? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? It also lists the files `bug-NAME.md` |
+| [what-the-fixes-cost.md](what-the-fixes-cost.md) | What did the fixes since b356b388 cost in speed, formats and availability? |
 | [promise-check.md](promise-check.md) | How did each promise fare after those fixes? |

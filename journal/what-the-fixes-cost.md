@@ -1,0 +1,42 @@
+# What the fixes since b356b388 cost
+
+Each [bug's file](bugs.md#one-file-for-each-later-bug) has its own cost. This page has the sum of them.
+
+## Speed
+
+d432ffa6 was timed alternately against b356b388, three times each, on one 32-core virtual machine whose host had other users. Every answer was right. Nothing was tuned.
+
+```sh
+./tidemark bench workloads/steady.json --nodes 6 --rate 2000000 --seconds 25 --seed 9301
+./tidemark bench workloads/everyday.json --nodes 48 --per-process 4 --rate 240000 --wan --seconds 25 --seed 9301
+```
+
+| Median (range) | 6 nodes, before | after | 48 nodes, before | after |
+|---|---|---|---|---|
+| Cores | 5.89 (5.61-6.95) | 6.34 (6.03-6.43) | 12.7 (11.7-13.6) | 13.3 (12.8-14.2) |
+| Receipts at p99, ms | 33 (33-255) | 34 (33-36) | 97 (93-101) | 100 (94-101) |
+| The median window's totals, ms | 48 (47-50) | 49 (48-51) | 200 (195-207) | 202 (199-209) |
+| Its pairs, ms | 182 (178-184) | 185 (182-190) | 240 (240-251) | 247 (241-247) |
+
+So the nodes use perhaps 5 to 8% more CPU, which three runs can't tell from noise. Spilling, JSON ingest, faults and 400 nodes were not timed.
+
+## What users must change
+
+- Data folders (format 5) and the peers' messages (format 4) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
+- [Every event needs `sent` or its own stamp.](bug-resend-without-sent-counts-twice.md) A CSV row needs all its cells, and a line end.
+- A stream may send [an id without data](bug-tail-of-quiet-key-ends-with-keep.md). Java's `findEvent` without `sent` [throws if it finds nothing](bug-java-lookup-denies-old-event.md).
+- The Kafka sink's token [must also be able to read](bug-sink-dies-without-read-right.md). With an authority, [`http://` addresses are refused](bug-token-sent-in-clear.md).
+
+## Availability
+
+- A new cluster [saves nothing until all of its nodes have started](bug-emptied-lane-is-founded-again.md).
+- A lane that is [seen to have gone back](bug-two-rolled-back-drops-new-events.md) stops until an operator accepts the loss.
+- Holders that start together with one that has set entries aside [wait for that one](bug-set-aside-entries-outvoted.md), if it then stays away.
+- After an accepted loss, emptied owners [take about two horizons longer](bug-whole-without-the-only-finals-of-lost-times.md) to be `whole`.
+
+## Where the documents now promise less
+
+- A jump of most clocks that only one running node has seen is believed by nodes that start. It [can't be told from that node's own bad clock](bug-one-clock-outvotes-all.md).
+- A new Kafka source [may leave out the oldest seconds](bug-source-never-starts-with-keep.md) that `keep` is about to remove, and logs that. Before, it never started in that case.
+- Provisional listings of a window whose keys [don't fit in `memory_mb`](bug-totals-never-spill.md) lack some keys. Before, the node ran out of memory.
+- Three failed reads of [spilled ids](bug-spilled-ids-unchecked.md) start those partitions again from their archives.
