@@ -35,7 +35,7 @@ Eleven known bugs of P94, P95, P98, P102 and P103, about large reads and about s
 
 ## A second run, on the final code
 
-Another checker, who wrote none of the code, ran these at a313a9e8, once each, and changed no check. Every node was its own process. The load was 20 to 160, so `--timed` was not used.
+Another checker, who wrote none of the code, ran these at a313a9e8, once each, and changed no check. Every node was its own process. The load was 20 to 160, and after the first 11 minutes four clusters shared 12 to 14 cores, so `--timed` was not used. No time limit was missed.
 **No saved event was lost, and no final was wrong. Two of the 14 independent scenarios failed**, as told below.
 
 | | Ran | Verdict |
