@@ -40,3 +40,4 @@ So the nodes use perhaps 5 to 8% more CPU, which three runs can't tell from nois
 - A new Kafka source [may leave out the oldest seconds](bug-source-never-starts-with-keep.md) that `keep` is about to remove, and logs that. Before, it never started in that case.
 - Provisional listings of a window whose keys [don't fit in `memory_mb`](bug-totals-never-spill.md) lack some keys. Before, the node ran out of memory.
 - Three failed reads of [spilled ids](bug-spilled-ids-unchecked.md) start those partitions again from their archives.
+- A stopping node answers `unknown` if its lane has just lost its majority. It always did, and no other answer is true then, but members.md did not say so ([the check](promise-check.md)).
