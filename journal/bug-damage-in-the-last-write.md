@@ -14,10 +14,9 @@ All from the fault on was then cut off, without a copy.
 At first the mark's ends were used only if it lay beyond the last readable record. After a kill during a write it does not, so a lane whose last header was destroyed
 went unnoticed if that write had nothing of it. The mark now counts for every lane without a later record (`JournalTest.aMarkThatLagsByOneWriteStillShowsWhichEntryIsLost`).
 
-**What is left.** If the power fails, the mark is lost, and the same entry of the last write is damaged on all that have it, the lane goes on without it.
-Those disks hold the very bytes that a power cut during that write leaves, when nobody had a receipt and the lane must go on. No start can tell the two apart.
-Only a second sync before each receipt would, which doubles the disk's part of every receipt, for a case of two disks damaged at once. That was not done.
-A lane's last entry is also not noticed if its header is destroyed, and so is the mark, or a power cut has left that behind.
+At first a power cut could still take the mark. It is [now synced](bug-rot-in-last-write-loses-event.md) after a write with events.
+
+**What is left.** A lane's last entry is not noticed to be lost if the mark is destroyed as well.
 
 **Test.** `JournalDamageTest.damageToTwoDifferentEntriesOfTheLastWriteLosesNeither` and `finalsWaitIfTheLastWriteBeforeAKillIsLostOnAllThatHadIt`,
 and `IncompleteFoldersTest.anEntryThatMayHaveHadAReceiptAndThatNoHolderCanReadIsDamage`.

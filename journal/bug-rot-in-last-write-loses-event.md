@@ -1,9 +1,14 @@
-# Rot in the last write of both holders lost a saved event
+# Damage to the last write before a power cut lost a saved event
 
-It has the cause and the fix of [damage-in-the-last-write](bug-damage-in-the-last-write.md), which also says what is left.
+**How it showed.** An event was saved on two holders while the third was cut off, and the power failed before either wrote again. The entry was then damaged on both,
+or the journal's last sector was destroyed on one and the other disk was emptied. All three started, and the window was final with 0 instead of 1,200.
 
-**Still open.** An event is saved on two holders while the third is cut off. The power fails before either writes again, and that entry is then damaged on both.
-All three start, and the window is final with 0 instead of 1,200. The mark that would tell damage from a tear is not synced, so the power cut takes it.
-Writing the mark before each receipt fixed this for a kill. Syncing it too was not done, for its cost.
+**Cause.** Only the mark in `lanes/synced` tells damage to the last write from a tear. [It is written before each receipt](bug-damage-in-the-last-write.md), which covers a kill, but it was not synced, so a power cut took it.
+The disks then held the very bytes that a power cut during that write leaves, when nobody had a receipt and the lane must go on.
 
-**Test of what is open.** `JournalDamageTest.theLastWriteBeforeAPowerCutIsNotSilentlyLostIfDamagedOnAllThatHadIt`, an expected failure.
+**Fix.** After a write with events, the mark is synced too, before anything is acknowledged. A start then knows what it has lost, just as after a kill: finals wait, status says why, and the audit fails.
+The two syncs can't run side by side, since a mark that is ahead of a torn write would stop a lane after an ordinary power cut.
+
+**Test.** In `JournalDamageTest`, `theLastWriteBeforeAPowerCutIsNotSilentlyLostIfDamagedOnAllThatHadIt` and `finalsWaitIfThePowerFailsAndTheLastSectorAndTheOtherDiskAreLost`. All gave 0 without the fix.
+
+**Cost.** A write with events takes two syncs in place of one, on each holder. So a receipt waits for one more sync. Writes without events are as before.

@@ -12,8 +12,7 @@ That report is forgotten when its sender restarts, and has no such floor once th
 **Fix.** A report says whether its floor comes from the sender's own damage. Every holder that is starting takes such a floor over, from the last report of any session.
 The end that it notes for that peer grows with what the peer takes back. A floor that was taken over is not passed on to a holder that has data, so it goes when its source gives it up.
 
-**What is left.** If the bad sector hits the event itself, nothing on that disk shows it as committed, and the other copy is rolled back at the same time, the lane goes on without it.
-Those are two lost disks. They hold what one lost disk leaves when the entry never had a receipt, and then the lane must go on.
+A bad sector in the event itself is [another bug](bug-rot-and-backup-lose-event.md).
 
 **Test.** `JournalDamageTest.theLastReceiptOutlivesABadSectorAndARestoredBackup`, `theLastReceiptOutlivesASecondStartOfTheDamagedNode`
 and `theLastReceiptOutlivesItsHolderBeingCutOffOnceItHasTakenItBack`. The model has no damaged journals, and was not changed.

@@ -7,6 +7,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
+import io.tidemark.lane.store.QuarantinedSegments;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -25,6 +26,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -185,7 +187,7 @@ class JournalDamageTest {
     }
   }
 
-  /** The power cut takes the marks, so the entry looks torn on both disks. */
+  /** Only the mark tells this from a tear. */
   @Tag("slow")
   @Test
   void theLastWriteBeforeAPowerCutIsNotSilentlyLostIfDamagedOnAllThatHadIt() throws IOException {
@@ -196,13 +198,75 @@ class JournalDamageTest {
     for (int node = 0; node < 2; node++) {
       disk(node).corrupt(LOG, journal(node).indexOf("paid"));
     }
+    assertFinalsWait(window, 0);
+  }
+
+  /** With zeros there, the journal is just what it was before that write. */
+  @Tag("slow")
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 85", "1, 0"})
+  void finalsWaitIfThePowerFailsAndTheLastSectorAndTheOtherDiskAreLost(int damaged, byte filler)
+      throws IOException {
+    long window = saveInTheLastWrite("paid")[0];
+    cutPower();
+    world.runFor(5 * SECOND);
+    int from = (journal(damaged).indexOf("paid") - 150) / 512 * 512;
+    byte[] sectors = new byte[journal(damaged).length() - from];
+    Arrays.fill(sectors, filler);
+    disk(damaged).open(LOG).write(from, sectors, 0, sectors.length);
+    disk(damaged).open(LOG).sync();
+    disk(1 - damaged).wipe();
+
+    assertFinalsWait(window, damaged);
+  }
+
+  /** The backup has all that the third holder has, so the two agree that there was no more. */
+  @Tag("slow")
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void finalsWaitIfAnEventRotsOnOneHolderAndTheOtherIsRestored(int damaged) throws IOException {
+    SimulatedDisk backup = disk(1 - damaged).snapshot();
+    world.runFor(2 * SECOND);
+    long window = saveInTheLastWrite("paid")[0];
+    cutPower();
+    world.runFor(5 * SECOND);
+    disk(damaged).corrupt(LOG, journal(damaged).indexOf("paid"));
+    disk(1 - damaged).rollBackTo(backup);
+
+    assertFinalsWait(window, damaged);
+  }
+
+  /** The disks are those of an entry that never left its leader, and then rotted there. */
+  @Tag("slow")
+  @Test
+  void anEventThatRotsIsNotSilentlyLostToABackupFromTheMomentBeforeIt() throws IOException {
+    SimulatedDisk backup = disk(1).snapshot();
+    long window = saveInTheLastWrite("paid")[0];
+    cutPower();
+    world.runFor(5 * SECOND);
+    disk(0).corrupt(LOG, journal(0).indexOf("paid"));
+    disk(1).rollBackTo(backup);
     startAll();
     world.runFor(20 * SECOND);
 
     Long sum = finalSum(window);
     KnownBug.expectFailure(
-        "rot-in-last-write-loses-event",
+        "rot-and-backup-lose-event",
         () -> assertThat(sum).as("no final, or the right one").isIn(null, 1_200L));
+  }
+
+  /** Starts all nodes, twice. The damaged one must say why finals wait, and so must its folder. */
+  private void assertFinalsWait(long window, int damaged) throws IOException {
+    for (int start = 1; start <= 2; start++) {
+      startAll();
+      world.runFor(10 * SECOND);
+      assertThat(finalSum(window)).as("a final after start %d", start).isNull();
+      assertThat(nodes[damaged].status().copies().missing())
+          .anyMatch(line -> line.contains("journal has lost entry"));
+      cutPower();
+      assertThat(QuarantinedSegments.lastSyncedEntries(disk(damaged)))
+          .anyMatch(entry -> entry.lane() == 0);
+    }
   }
 
   /** Harms one sector, at that fraction of the records: 2 is a half. */

@@ -508,6 +508,9 @@ final class FencedLane implements Lane {
     }
     timeouts.heardReport(from.node, from.node == holders.ownerOf(log.term()));
     reporter.onReport(from.node, report);
+    if (report.term() == log.term()) {
+      log.noteSyncedBy(from.node, report.synced());
+    }
     if (report.term() > log.term()) {
       fence(report.term());
     } else if (role instanceof LaneLeader leader) {

@@ -147,6 +147,8 @@ public final class Journal {
     noteFreeBytes(host.disk().freeBytes());
     host.loop().every(MAINTENANCE_PERIOD_MICROS, this::maintain);
     host.loop()
+        .every(Timing.REFRESH_MICROS, () -> logs.values().forEach(LaneLog::saveSyncedByPeers));
+    host.loop()
         .every(FLUSH_PERIOD_MICROS, () -> logs.values().forEach(log -> log.chunks().flushEvents()));
   }
 

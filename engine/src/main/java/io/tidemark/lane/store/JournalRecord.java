@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.wire.WireWriter;
 
 /** One change to one lane, as the journal has it. */
@@ -9,6 +10,11 @@ record JournalRecord(RecordHeader header, byte[] body) {
   /** Whether this stands for a record whose bytes could not be read. */
   boolean isDamaged() {
     return body.length != header.lengthBytes();
+  }
+
+  boolean hasEvents() {
+    return header.type() == RecordHeader.Type.ENTRY
+        && header.lengthBytes() > LaneEntry.HEADER_BYTES;
   }
 
   boolean isSoundEntry() {

@@ -65,7 +65,7 @@ final class LaneState {
         votedFor = (int) header.number();
       }
       case MEMBERSHIP -> membership = record.body();
-      case MARK, CHECKPOINT, END -> {}
+      case MARK, CHECKPOINT, END, SYNCED_BY_PEER -> {}
     }
     commit(header.committed());
   }

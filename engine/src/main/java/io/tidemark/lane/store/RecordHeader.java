@@ -54,7 +54,9 @@ record RecordHeader(
      * Only in a copy that is set aside: the log had ended with entry {@code number} of {@code
      * term}.
      */
-    END
+    END,
+    /** The node whose number is {@code term} has synced the committed entry {@code number}. */
+    SYNCED_BY_PEER
   }
 
   private static final Type[] TYPES = Type.values();

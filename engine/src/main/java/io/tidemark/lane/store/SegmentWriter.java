@@ -77,7 +77,7 @@ final class SegmentWriter {
       return false;
     }
     noteEnds(batch);
-    mark(last);
+    mark(last, batch.stream().anyMatch(JournalRecord::hasEvents));
     return true;
   }
 
@@ -107,8 +107,12 @@ final class SegmentWriter {
     }
   }
 
-  /** It comes before the batch is acknowledged, so only a power cut leaves it behind a receipt. */
-  private void mark(RecordHeader last) throws IOException {
+  /**
+   * It comes before the batch is acknowledged. If a receipt may follow, it is synced too, since
+   * nothing else tells damage to the last write from a tear. One sync for both would not do: a
+   * power cut could then leave the mark ahead of a torn write.
+   */
+  private void mark(RecordHeader last, boolean mustLast) throws IOException {
     try {
       if (markFile == null || markFile.isDisplaced()) {
         clusterFile.requireFolder();
@@ -120,7 +124,7 @@ final class SegmentWriter {
         }
       }
       new SyncedMark(last.segment(), last.end()).writeTo(markFile.file(), ends);
-      if (!markIsSynced) {
+      if (mustLast || !markIsSynced) {
         markFile.file().sync();
         markIsSynced = true;
       }

@@ -14,8 +14,8 @@ import java.util.TreeMap;
 /**
  * A place up to which the journal was once synced. It is kept in a file of its own, so that a start
  * or an audit can tell a log that was cut short or overwritten from one that merely lags. It is
- * written after each batch, but synced only after a process's first batch: a mark that is old, torn
- * or absent only says less.
+ * written after each batch, and synced after a process's first batch and each that has events. A
+ * mark that is old, torn or absent only says less.
  *
  * <pre>
  * crc32c of the next two:int32  segment:int64  offset:int64

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * QUESTION  lane  timesForced
  * ANSWER    lane  timesForced  hasAll:bool  {@link TermEnd}*
  * FETCH     lane  timesForced  after
- * ENTRY     lane  timesForced  after  its term+1  the next term+1  bytes, or none  isBlank:bool
+ * ENTRY     lane  timesForced  after  its term+1  the next term+1  bytes, or none  isBlank:bool  last
  * </pre>
  */
 final class TailCheck {
@@ -77,7 +77,10 @@ final class TailCheck {
       if (after == log.last()) {
         long termBefore = TermEnd.readNumber(in) - 1;
         long term = TermEnd.readNumber(in) - 1;
-        log.offer(from, new SetAsideTail.Offer(termBefore, term, in.bytes(), in.bool()));
+        log.offer(
+            from,
+            new SetAsideTail.Offer(
+                termBefore, term, in.bytes(), in.bool(), TermEnd.readNumber(in)));
         if (log.last() > after) {
           fetch(lane, log);
         }
@@ -94,7 +97,7 @@ final class TailCheck {
         entry -> {
           WireWriter out = message(Kind.ENTRY, lane, log).varint(after);
           out.varint(termBefore + 1).varint(term + 1).bytes(entry).bool(log.votedFor() < 0);
-          host.network().send(to, out);
+          host.network().send(to, out.varint(log.last()));
         };
     if (after < log.last()) {
       log.read(after, after + 1, 0, found -> found.forEach(entry -> reply.accept(entry.bytes())));
