@@ -15,7 +15,6 @@ import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
@@ -110,12 +109,25 @@ class HarmedHistoryTest {
     }
 
     assertThat(halts).allMatch(reason -> reason.contains("could not open its disk"));
-    boolean runs = world.machine(0).isUp();
-    KnownBug.expectFailure("unreadable-lane-file-blocks-start", () -> assertThat(runs).isTrue());
-
-    files.forEach(disk(0)::lose);
-    world.machine(0).start();
+    assertThat(world.machine(0).isUp()).isTrue();
     awaitWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lanes/synced", "members/lanes", "progress/stored"})
+  void aNodeStartsThoughASmallFileCannotBeRead(String path) {
+    start(Map.of(), SizeLimit::usual, 16 << 10);
+    send(1, 2 * SECOND);
+    world.machine(0).kill();
+    disk(0).spoilSectors(path, 0, 1);
+    world.onHalt((node, reason, cause) -> {});
+
+    world.machine(0).start();
+    assertThat(world.machine(0).isUp()).as("one failure is no proof").isFalse();
+    world.machine(0).start();
+    assertThat(world.machine(0).isUp()).isTrue();
+    awaitWhole();
+    assertThat(disk(0).paths()).contains(path, path + ".bad");
   }
 
   @Test

@@ -78,6 +78,34 @@ class JournalDamageTest {
     assertThat(sumOfFinals(window)).isEqualTo(1_200);
   }
 
+  /** The power fails at each step of the start that gives the sector up. */
+  @Tag("slow")
+  @Test
+  void theLastReceiptOutlivesAnUnreadableSectorWhereverThePowerFails() throws IOException {
+    long window = saveWithoutNodeTwoAndCutPower();
+    SimulatedDisk before = disk(0).snapshot();
+    int half = journal(0).replaceAll("\0+$", "").length() / 2;
+    world.onHalt((node, reason, cause) -> {});
+    boolean hasBothNames = false;
+    for (int change = 1; !hasBothNames; change++) {
+      cutPower();
+      disk(0).rollBackTo(before);
+      disk(0).spoilSectors(LOG, half, half + 1);
+      world.machine(0).start();
+      disk(0).cutPowerAtChange(change);
+      world.machine(0).start();
+      disk(0).repair();
+      hasBothNames = disk(0).paths().containsAll(List.of(LOG, LOG + ".bad"));
+      world.machine(0).start();
+      assertThat(world.machine(0).isUp()).as("change %d", change).isTrue();
+      assertThat(QuarantinedSegments.lastSyncedEntries(disk(0))).isNotEmpty();
+    }
+    disk(1).wipe();
+    startAll();
+    awaitWhole();
+    assertThat(sumOfFinals(window)).isEqualTo(1_200);
+  }
+
   /** The two holders that lack the event are a majority, and neither is blank. */
   @Test
   void theLastReceiptOutlivesABadSectorAndARestoredBackup() throws IOException {
