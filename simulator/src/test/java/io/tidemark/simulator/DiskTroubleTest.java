@@ -107,6 +107,7 @@ class DiskTroubleTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"synced", "coverage"})
+  @Tag("slow")
   void aNodeThatCannotReadAnArchiveGoesOnWithoutItAndLeavesItAsItIs(String file) {
     boot(Map.of());
     send(0, 10, 3 * Micros.SECOND);
@@ -194,6 +195,7 @@ class DiskTroubleTest {
   }
 
   @Test
+  @Tag("slow")
   void aStartWithKeepDeletesOnDisksThatAreFullToTheLastByte() {
     boot(Map.of("horizon", "1s"));
     send(0, 20, 150 * Micros.SECOND);

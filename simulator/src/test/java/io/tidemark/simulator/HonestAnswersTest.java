@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,6 +129,7 @@ class HonestAnswersTest {
 
   @ParameterizedTest
   @ValueSource(ints = {6, 9, 13})
+  @Tag("slow")
   void afterARestartOfAllNodesButOneAcknowledgedEventsHaveProvisionalResults(int size) {
     boot(size, Map.of());
     save(0, "before");

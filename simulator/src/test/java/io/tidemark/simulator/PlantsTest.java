@@ -70,6 +70,7 @@ class PlantsTest {
 
   @ParameterizedTest(allowZeroInvocations = true)
   @MethodSource("common")
+  @Tag("slow")
   void theSimulationFinds(Plant plant, @TempDir Path folder) throws Exception {
     try (URLClassLoader patched = plant.grow(folder)) {
       Long seed = search(plant, patched);

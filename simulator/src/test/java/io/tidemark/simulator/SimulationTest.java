@@ -34,6 +34,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("slow")
   void oneSeedGivesOneTraceOnAnyThread() throws IOException {
     JsonNode alone = simulate("--seeds", "1..8", "--threads", "1");
 

@@ -21,6 +21,7 @@ class SlowStartTest {
   private SimulatedCluster simulatedCluster;
 
   @Test
+  @Tag("slow")
   void aNodeThatReturnsAloneTakesEventsSoon() {
     boot(6);
     killUntilReplaced(0);
@@ -51,6 +52,7 @@ class SlowStartTest {
   }
 
   @Test
+  @Tag("slow")
   void aNodeThatStaysLateGetsItsWorkBackInTheEnd() {
     boot(6);
     killUntilReplaced(0);

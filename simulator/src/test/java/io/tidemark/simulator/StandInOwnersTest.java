@@ -45,6 +45,7 @@ class StandInOwnersTest {
   private int bystander;
 
   @Test
+  @Tag("slow")
   void finalsAndHistoryOutliveAllThreeOwnersWhoThenTakeTheirWorkBack() {
     boot(12, Map.of());
     world.runFor(12 * SECOND);
@@ -98,6 +99,7 @@ class StandInOwnersTest {
   }
 
   @Test
+  @Tag("slow")
   void anEmptiedOwnerComputesOnlyThePresentAndCopiesThePast() {
     boot(3, Map.of());
     // History then takes many reads, and a window is often too large for one message.

@@ -51,6 +51,7 @@ class UnreadableLogsTest {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("slow")
   void finalsWaitThroughEveryRestartIfNoHolderCanReadALane(Damage damage) {
     saveAnEventAndStop(3);
     world.machines().forEach(machine -> inflict(damage, machine.disk()));
