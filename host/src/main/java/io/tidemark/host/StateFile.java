@@ -4,6 +4,7 @@ import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -74,14 +75,29 @@ public record StateFile<T>(
     disk.rename(temporary, path);
   }
 
+  /** As {@link #encode} gave it. No bytes if the file is missing or damaged. */
+  byte[] soundContent(Disk disk) throws IOException {
+    try {
+      byte[] content = content(disk).orElse(new byte[0]);
+      Checksums.verified(content);
+      return content;
+    } catch (MalformedException | EOFException e) {
+      return new byte[0];
+    }
+  }
+
   private Optional<WireReader> verified(Disk disk) throws IOException {
+    return content(disk).map(Checksums::verified);
+  }
+
+  private Optional<byte[]> content(Disk disk) throws IOException {
     if (!disk.exists(path)) {
       return Optional.empty();
     }
     try (Disk.File file = disk.open(path)) {
       byte[] bytes = new byte[(int) Math.min(file.sizeBytes(), MAX_BYTES)];
       file.read(0, bytes, 0, bytes.length);
-      return Optional.of(Checksums.verified(bytes));
+      return Optional.of(bytes);
     }
   }
 }

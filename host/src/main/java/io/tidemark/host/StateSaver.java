@@ -9,9 +9,16 @@ import org.slf4j.LoggerFactory;
  * Writes a {@link StateFile} for the node's loop, which it never blocks. One write is under way at
  * a time, and of the values that come meanwhile only the last is written. A write that the disk
  * refuses is tried again until it succeeds, and holds up nothing else.
+ *
+ * <p>It also reads the file again and again, and writes it anew if it has been harmed.
  */
 public final class StateSaver<T> {
   private static final Logger LOG = LoggerFactory.getLogger(StateSaver.class);
+
+  private static final long SCRUB_PAUSE_MICROS = Timing.GIVE_UP_MICROS;
+
+  /** One failed read may be a lack of descriptors. So many in a row may be a bad sector. */
+  private static final int MAX_FAILED_READS = 3;
 
   private enum Status {
     SAVED,
@@ -27,6 +34,11 @@ public final class StateSaver<T> {
   private byte[] latest = {};
   private Runnable announceLatest = () -> {};
 
+  /** What was last written, or else found by the first read. No bytes if neither. */
+  private byte[] onDisk = {};
+
+  private int failedReads;
+
   public StateSaver(Host host, StateFile<T> file) {
     this(host, file, value -> {});
   }
@@ -39,6 +51,7 @@ public final class StateSaver<T> {
     this.file = file;
     this.onSaved = onSaved;
     worker = host.worker(file.path(), host.loop());
+    scrub();
   }
 
   /** Encodes the value at once, so it may change afterwards. A repeat of the last is ignored. */
@@ -59,6 +72,29 @@ public final class StateSaver<T> {
     return status == Status.SAVED;
   }
 
+  /** The worker runs jobs in order, so a read sees all writes that have called back before it. */
+  private void scrub() {
+    worker.attempt(
+        () -> file.soundContent(host.disk()),
+        found -> {
+          failedReads = 0;
+          onDisk = onDisk.length == 0 ? found : onDisk;
+          afterScrub(!Arrays.equals(found, onDisk));
+        },
+        failure -> afterScrub(++failedReads >= MAX_FAILED_READS));
+  }
+
+  private void afterScrub(boolean isHarmed) {
+    if (isHarmed && onDisk.length > 0 && status == Status.SAVED) {
+      LOG.warn("The file {} is damaged, missing or unreadable, and is written anew.", file.path());
+      latest = onDisk;
+      announceLatest = () -> {};
+      status = Status.WRITING;
+      writeLatest();
+    }
+    host.loop().schedule(SCRUB_PAUSE_MICROS, this::scrub);
+  }
+
   private void writeLatest() {
     byte[] content = latest;
     Runnable announce = announceLatest;
@@ -68,6 +104,7 @@ public final class StateSaver<T> {
           return content;
         },
         written -> {
+          onDisk = written;
           status = Arrays.equals(written, latest) ? Status.SAVED : Status.WRITING;
           if (status == Status.WRITING) {
             writeLatest();

@@ -19,6 +19,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** It is here and not in the module {@code host}, because it needs the simulated disk. */
 class StateFileTest {
@@ -96,6 +98,32 @@ class StateFileTest {
     assertThat(saver.isSaved()).isTrue();
     assertThat(saved).containsExactly("first", "third");
     assertThat(FILE.read(disk)).contains("third");
+  }
+
+  enum Harm {
+    DAMAGED,
+    DELETED,
+    UNREADABLE
+  }
+
+  /** Such a file may not change for years, and could so be lost on one node after another. */
+  @ParameterizedTest
+  @EnumSource
+  void aFileThatIsHarmedIsWrittenAgain(Harm harm) throws IOException {
+    saver.save("value");
+    for (int start = 0; start < 2; start++) {
+      world.runFor(Micros.SECOND);
+      switch (harm) {
+        case DAMAGED -> disk.corrupt(FILE.path(), 6);
+        case DELETED -> disk.lose(FILE.path());
+        case UNREADABLE -> disk.spoilSectors(FILE.path(), 0, 1);
+      }
+      world.runFor(40 * Micros.SECOND);
+      assertThat(FILE.read(disk)).contains("value");
+      world.machine(0).crash();
+      world.machine(0).start();
+    }
+    assertThat(saved).containsExactly("value");
   }
 
   @Test
