@@ -107,16 +107,20 @@ final class LaneReplica {
    * Call it before adopting a configuration. After an accepted loss, this copy may have entries
    * that the lane has gone on without. Only the voters of the forced change itself keep theirs,
    * since its first leader will have the best of their logs. After a rollback only the first of
-   * them does, since two of them may have committed different entries under one number.
+   * them does, since two of them may have committed different entries under one number. Nor does
+   * another that has committed more than was kept: its disk is not the one that was asked.
    */
   void dropWhatWasLost(LaneMembership merged, int self) {
     LaneConfiguration newer = merged.configuration();
+    boolean agreesWithFirst =
+        !merged.followsRollback() && log.committed() <= newer.loss().keptEntries();
     boolean keeps =
         newer.isForced()
-            && (merged.followsRollback() ? newer.holders().get(0) == self : newer.hasVoter(self));
+            && (newer.holders().get(0) == self || (newer.hasVoter(self) && agreesWithFirst));
     int missed = newer.loss().count() - membership.configuration().loss().count();
     if (missed > 1 || (missed == 1 && !keeps)) {
       long kept = missed == 1 ? newer.loss().keptEntries() : 0;
+      log.giveUpSetAsideBelow(Terms.baseAfter(newer.loss()));
       log.truncateAfter(Math.max(kept, log.removed()));
       matched = log.committed();
       leaderSynced = 0;

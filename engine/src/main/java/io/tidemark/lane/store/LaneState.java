@@ -39,6 +39,7 @@ final class LaneState {
   private long term;
   private int votedFor = -1;
   private byte[] membership = new byte[0];
+  private long givenUpBelowTerm;
   private boolean written;
 
   /**
@@ -64,7 +65,10 @@ final class LaneState {
         term = header.term();
         votedFor = (int) header.number();
       }
-      case MEMBERSHIP -> membership = record.body();
+      case MEMBERSHIP -> {
+        membership = record.body();
+        givenUpBelowTerm = header.term();
+      }
       case MARK, CHECKPOINT, END, SYNCED_BY_PEER -> {}
     }
     commit(header.committed());
@@ -269,6 +273,11 @@ final class LaneState {
 
   byte[] membership() {
     return membership.clone();
+  }
+
+  /** As {@link LaneLog#giveUpSetAsideBelow}. */
+  long givenUpBelowTerm() {
+    return givenUpBelowTerm;
   }
 
   /** Whether the journal has any record of this lane. */

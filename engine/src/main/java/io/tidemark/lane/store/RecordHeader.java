@@ -44,7 +44,7 @@ record RecordHeader(
     SKIP,
     /** In {@code term}, this node voted for node {@code number}. */
     VOTE,
-    /** The body is the lane's membership. */
+    /** The body is the lane's membership. Set-aside logs that end below {@code term} are void. */
     MEMBERSHIP,
     /** Carries only the committed number. */
     MARK,
