@@ -4,8 +4,8 @@
 
 **Cause.** `FileTree.at` looked only at the file that ends first.
 
-**Fix.** It takes the first file of that folder that has the position. A small file in an earlier folder than the large one still hides it.
+**Fix.** It takes the first file of that folder that has the position. A small file in an earlier folder than the large one is found when the positions that it hides are mended. It is set aside, and deleted once the series has all of its range.
 
-**Test.** `CatalogTest.aFileThatWasLeftInsideAnotherHidesNoneOfIt` fails without the fix.
+**Test.** `CatalogTest.aFileThatWasLeftInsideAnotherHidesNoneOfIt` fails without the fix, and so does `aFileThatWasLeftInAnEarlierFolderHidesNothingOnceItIsMended`.
 
 **Cost.** Nothing.

@@ -98,6 +98,11 @@ final class Series {
       return Optional.empty();
     }
     String folder = catalog.id().folder();
+    if (catalog.isReleaseDue()) {
+      return Optional.of(
+          "It had decided to delete %s before it needed that again, and waits for its disk."
+              .formatted(folder));
+    }
     Ranges unreadable = catalog.unreadable();
     if (!unreadable.isEmpty()) {
       return Optional.of(
@@ -178,6 +183,7 @@ final class Series {
     Optional<Ranges> releasable = policy.releasable(sources);
     if (releasable.isPresent()) {
       long claimsSeen = catalog.claims();
+      catalog.setReleaseDue(true);
       chores.add(() -> release(releasable.get(), claimsSeen));
     }
     Optional<Boundary> removal =
@@ -212,6 +218,7 @@ final class Series {
               return tryTo(catalog::tidy) && failed == 0;
             },
             succeeded -> {
+              catalog.setReleaseDue(false);
               nextChoreAtMicros = context.nowMicros() + (succeeded ? 0 : Worker.RETRY_MICROS);
               advance();
             });

@@ -366,6 +366,28 @@ class CatalogTest {
   }
 
   @Test
+  void aFileThatWasLeftInAnEarlierFolderHidesNothingOnceItIsMended() throws IOException {
+    long border = 1 << 16;
+    lane.skipTo(boundary(border - 10));
+    lane.append(entries(border - 10, border + 10), border + 10);
+    lane.closeFile();
+    lane.tidy();
+    Span inside =
+        new Span(
+            new Boundary(border - 5, 0, 0, Hash.NONE), new Boundary(border - 2, 0, 0, Hash.NONE));
+    disk.open(new FileTree(disk, LANE).pathOf(inside)).close();
+    Catalog started = Catalog.open(disk, LANE);
+
+    for (int turn = 0; turn < 3; turn++) {
+      started.listNextFolder();
+      started.mend();
+    }
+
+    assertThat(started.damaged()).isEqualTo(Ranges.NONE);
+    assertThat(started.reader().block(border - 8).records()).hasSize(20);
+  }
+
+  @Test
   void aReaderBesideARunningNodeFollowsTheOpenFileWhenThatIsClosed() throws IOException {
     appendEntries(lane, 10);
     Catalog auditor = Catalog.open(disk, LANE);

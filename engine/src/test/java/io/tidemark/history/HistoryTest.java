@@ -262,6 +262,35 @@ class HistoryTest {
     assertThat(former.archive().hasFiles()).isFalse();
   }
 
+  /** Nodes 0 to 2 and 7 to 9 swap roles twice, and no disk is lost. */
+  @Test
+  void nobodyCountsOnFilesWhoseDeletionWaitsForTheDisk() throws IOException {
+    int[] first = {7, 8, 9};
+    for (int number : new int[] {0, 1, 2, 7, 8, 9}) {
+      appendEntries(cluster.node(number).lane(), 45);
+    }
+    cluster.away.add(2);
+    cluster.runSeconds(5);
+    List<Runnable> goOn =
+        IntStream.of(first)
+            .mapToObj(one -> cluster.node(one).disk.stall("history-writes"))
+            .toList();
+    cluster.away.clear();
+    cluster.runSeconds(5);
+
+    cluster.proper = first;
+    cluster.current = first;
+    cluster.runSeconds(10);
+    List<String> doubts = cluster.node(7).history.doubts();
+    goOn.forEach(Runnable::run);
+    cluster.runSeconds(20);
+
+    assertThat(cluster.node(7).lane().coverage().present()).isEqualTo(Ranges.of(0, 45));
+    assertThat(doubts).isNotEmpty();
+    assertThat(cluster.node(7).history.doubts()).isEmpty();
+    assertThat(cluster.node(0).lane().hasFiles()).isFalse();
+  }
+
   @Test
   void aFormerNodeKeepsItsFilesWhileItsLayoutDiffers() throws IOException {
     for (int number : new int[] {0, 1, 2, 7}) {

@@ -8,6 +8,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.lane.store.QuarantinedSegments;
+import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -22,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -281,6 +283,37 @@ class JournalDamageTest {
     KnownBug.expectFailure(
         "rot-and-backup-lose-event",
         () -> assertThat(sum).as("no final, or the right one").isIn(null, 1_200L));
+  }
+
+  /** The disk that is gone may have had the entry, so only an operator can give it up. */
+  @Tag("slow")
+  @Test
+  void aDamagedEntryWaitsForAHolderThatIsGoneUntilItsFileIsTakenAway() throws IOException {
+    long window = saveInTheLastWrite("paid")[0];
+    cutPower();
+    world.runFor(5 * SECOND);
+    disk(0).corrupt(LOG, journal(0).indexOf("paid"));
+    world.network().heal();
+    for (int start = 1; start <= 2; start++) {
+      for (int node : List.of(0, 2)) {
+        disk(node).respond();
+        world.machine(node).start();
+      }
+      for (int turn = 0; turn < 10; turn++) {
+        world.runFor(SECOND);
+        for (int node : List.of(0, 2)) {
+          nodes[node].considerGone(
+              Set.of(1), DiskLoss.Declaration.ACCEPT_LOSS, turn > 0, loss -> {});
+        }
+      }
+      if (start == 1) {
+        assertThat(finalSum(window)).isNull();
+        assertThat(lacks("journal has lost entry")).isTrue();
+        world.machines().forEach(SimulatedMachine::kill);
+        disk(0).lose(LOG + ".damaged");
+      }
+    }
+    assertThat(finalSum(window)).isZero();
   }
 
   /** Starts all nodes, twice. The damaged one must say why finals wait, and so must its folder. */

@@ -8,10 +8,12 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.host.Host;
+import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.world.NodeProgram;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -19,6 +21,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,28 @@ class RaisedKeepTest {
 
     restartWithout(1, "");
     requireAllWholeWithoutTheOldWindow();
+  }
+
+  /** A backup has the oldest history, and what followed it has been removed everywhere. */
+  @Test
+  void aStretchThatAllHaveRemovedIsLackedUntilItsLossIsAccepted() {
+    saveOldWindow();
+    SimulatedDisk backup = world.machine(2).disk().snapshot();
+    send(300 * SECOND);
+    trimAndRestart("0", 0, 1, 2);
+    world.machine(2).crash();
+    world.machine(2).disk().rollBackTo(backup);
+    world.machine(2).start();
+    world.runFor(40 * SECOND);
+    assertThat(missing(2)).isNotEmpty();
+
+    for (int turn = 0; turn < 8; turn++) {
+      for (Node node : nodes) {
+        node.considerGone(Set.of(2), DiskLoss.Declaration.ACCEPT_LOSS, turn > 0, loss -> {});
+      }
+      world.runFor(SECOND);
+    }
+    requireAllWholeWithTheOldWindow();
   }
 
   @Test

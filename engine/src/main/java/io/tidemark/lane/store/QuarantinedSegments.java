@@ -249,28 +249,27 @@ public final class QuarantinedSegments {
   private static Collection<RecordHeader> lastCommitted(JournalSegment segment) throws IOException {
     Map<Integer, RecordHeader> last = new TreeMap<>();
     Map<Integer, TreeMap<Long, RecordHeader>> uncommitted = new HashMap<>();
-    segment.findHeader(
-        0,
-        header -> {
-          TreeMap<Long, RecordHeader> tail =
-              uncommitted.computeIfAbsent(header.lane(), lane -> new TreeMap<>());
-          switch (header.type()) {
-            case ENTRY -> {
-              tail.tailMap(header.number(), true).clear();
-              tail.put(header.number(), header);
-            }
-            case TRUNCATE -> tail.tailMap(header.number(), false).clear();
-            case SKIP -> {
-              tail.clear();
-              last.put(header.lane(), header);
-            }
-            default -> {}
-          }
-          Map<Long, RecordHeader> committed = tail.headMap(header.committed(), true);
-          committed.values().forEach(entry -> last.put(entry.lane(), entry));
-          committed.clear();
-          return false;
-        });
+    // This steps over the bodies, in which an event's bytes may look like a header.
+    for (JournalRecord record : segment.readPastAllDamage(0)) {
+      RecordHeader header = record.header();
+      TreeMap<Long, RecordHeader> tail =
+          uncommitted.computeIfAbsent(header.lane(), lane -> new TreeMap<>());
+      switch (header.type()) {
+        case ENTRY -> {
+          tail.tailMap(header.number(), true).clear();
+          tail.put(header.number(), header);
+        }
+        case TRUNCATE -> tail.tailMap(header.number(), false).clear();
+        case SKIP -> {
+          tail.clear();
+          last.put(header.lane(), header);
+        }
+        default -> {}
+      }
+      Map<Long, RecordHeader> committed = tail.headMap(header.committed(), true);
+      committed.values().forEach(entry -> last.put(entry.lane(), entry));
+      committed.clear();
+    }
     last.values().removeIf(header -> header.number() == 0);
     return last.values();
   }

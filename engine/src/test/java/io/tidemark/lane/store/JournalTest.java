@@ -19,6 +19,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -438,6 +439,56 @@ class JournalTest {
       assertThat(journals[machine.node()].hasSetAsideData()).isFalse();
       assertThat(machine.disk().paths()).noneMatch(path -> path.endsWith(".torn"));
     }
+  }
+
+  @Test
+  void aHeaderThatIsForgedInsideAnEntryIsNotBelievedAfterDamageElsewhere() {
+    startWithAForgedHeaderAndDamageAt(5);
+
+    assertThat(log().committedInSetAsideData()).isEmpty();
+  }
+
+  @Test
+  void aHeaderThatIsForgedInsideAnEntryIsNotBelievedOnceTheRealOneIsDamaged() {
+    startWithAForgedHeaderAndDamageAt(RecordHeader.BYTES + entry(1).bytes().length + 5);
+
+    KnownBug.expectFailure(
+        "forged-header-stops-lane", () -> assertThat(log().committedInSetAsideData()).isEmpty());
+  }
+
+  /** The second entry has the header of a skip in it. Ids in hexadecimal can spell any bytes. */
+  private void startWithAForgedHeaderAndDamageAt(long position) {
+    startWithOneLongSegment();
+    long offset = 2L * RecordHeader.BYTES + entry(1).bytes().length + LaneEntry.HEADER_BYTES;
+    var forged = new RecordHeader(1, offset, RecordHeader.Type.SKIP, 0, 999, 999, 0, 0, 0, 0);
+    log().append(1, entry(1));
+    log().append(1, new LaneEntry(forged.writeTo(LaneEntry.header(2, 2, 0)).toBytes()));
+    journals[0].sync(() -> {});
+    world.runFor(10 * MILLI);
+    world.machine(0).kill();
+    disk().corrupt(FIRST_SEGMENT, position);
+    world.machine(0).start();
+    assertThat(journals[0].hasSetAsideData()).isTrue();
+  }
+
+  /** The leader has committed these entries too, but no longer remembers where their term ended. */
+  @Test
+  void aSkipKeepsCommittedEntriesOfATermThatTheLeaderHasForgotten() {
+    LaneLog leader = journals[1].log(0);
+    for (long number = 1; number <= 3; number++) {
+      log().append(1, entry(number));
+      leader.append(1, entry(number));
+    }
+    for (long term = 2; term <= 1 + LaneState.MAX_TERM_ENDS; term++) {
+      leader.append(term, entry(leader.last() + 1));
+    }
+    leader.committed(leader.last());
+
+    log().skipTo(leader.skipPoint());
+
+    List<Long> kept = readAll();
+    KnownBug.expectFailure(
+        "old-terms-are-forgotten", () -> assertThat(kept).containsExactly(1L, 2L, 3L));
   }
 
   private void replaceByACopy(String path) throws IOException {

@@ -1,0 +1,12 @@
+# A holder that has missed over 256 leaders drops entries that it may have acknowledged
+
+Open.
+
+**How it shows.** By reading, and then in a test of two copies. A holder has entries that were committed, but has not heard so. It comes back after 256 more terms, and is told to skip ahead. It drops those entries, and has a gap there.
+It fetches them again, so they are lost only if no other disk has them. For that, one disk must be lost, and every holder since must have skipped them and failed to copy them through all those terms.
+
+**Cause.** Which entries are committed is told by where each term ends, and a holder remembers that only for the last 256 terms. A former holder can't learn it either, but keeps its entries until a holder has its own.
+
+**What was tried.** Nothing. A longer list would only move the limit. A fix has to keep such entries beside the log until the gap is filled, or look old terms up in the chunks, which the leader may lack too.
+
+**Test.** `JournalTest.aSkipKeepsCommittedEntriesOfATermThatTheLeaderHasForgotten`, an expected failure.
