@@ -12,3 +12,4 @@ The two syncs can't run side by side, since a mark that is ahead of a torn write
 **Test.** In `JournalDamageTest`, `theLastWriteBeforeAPowerCutIsNotSilentlyLostIfDamagedOnAllThatHadIt` and `finalsWaitIfThePowerFailsAndTheLastSectorAndTheOtherDiskAreLost`. All gave 0 without the fix.
 
 **Cost.** A write with events takes two syncs in place of one, on each holder. So a receipt waits for one more sync. Writes without events are as before.
+Six local nodes on four cores and one shared disk, at 10,000 events a second, gave median receipts of 17.1 and 18.4 ms before, and 22.2 and 17.1 ms after. So two runs of 20 s each could not tell it from noise. A disk that syncs slowly will show it.
