@@ -4,7 +4,8 @@
 
 **Cause.** A partition's progress was the time of its last record, even a refused one.
 
-**Fix.** It is the median time of the poll's records that were saved or [came too late](bug-sink-overlooks-late-records.md). In a backlog it is the lower of two polls in a row, so a lone record moves nothing.
+**Fix.** It is the median time of the poll's records that were saved or [came too late](bug-sink-overlooks-late-records.md). After stale records it is the lower of two polls in a row, so a lone record moves nothing.
+[Many fast clocks](bug-sink-fast-clocks-pass-backlog.md) needed more.
 
 **Test.** `TasksTest.recordsFromAFastClockDoNotMoveTheHoldPastABacklog`, and `StreamProgressTest`.
 

@@ -4,9 +4,9 @@
 
 **Cause.** A worker goes on calling a paused task with empty polls, as it does when no broker answers. The sink took them for silence.
 
-**Fix.** An empty poll vouches only for the time of the consumer's last fetch, which the task reads from the consumer's `fetch-total` in JMX
-(`ConsumerFetches`). Connect offers a task nothing better. If the metric is switched off or the `client.id` is overridden, empty polls are believed as before.
+**Fix.** At first an empty poll vouched only for the time of the consumer's last fetch, as JMX showed it. That missed one broker among several, so the task now
+[compares its consumer's positions with the partitions' ends](bug-sink-takes-unreachable-broker-for-silence.md).
 
 **Test.** `TasksTest.emptyPollsOfAConsumerThatDoesNotFetchAreNoSilence`.
 
-**Cost.** While the connector is paused, finals run up to a horizon behind. On an idle topic they wait up to one `fetch.max.wait.ms` (500 ms) longer.
+**Cost.** While the connector is paused, finals run up to a horizon behind.

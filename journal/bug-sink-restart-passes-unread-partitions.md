@@ -5,10 +5,9 @@
 **Cause.** A consumer hands out a backlog partition by partition. The sink counted the time spent on one as the others' silence, and took a
 silent partition to have reached the present. That was also wrong for an idle partition that got records while a `put` was slow.
 
-**Fix.** Silence starts again whenever most recent records are stale by their Kafka timestamps, or the task has stood still. A silent
-partition advances only with a fresh or empty poll, and only as far as that shows. A task can't see its consumer's lag, so one unreachable broker
-among several still looks like its partitions' silence.
+**Fix.** At first, silence started again whenever most recent records were stale by their Kafka timestamps. That missed one unreachable broker among several, so the task now
+[compares its consumer's positions with the partitions' ends](bug-sink-takes-unreachable-broker-for-silence.md).
 
 **Test.** `TasksTest.aPartitionThatWaitsForItsTurnInABacklogKeepsItsHold`, and `StreamProgressTest`.
 
-**Cost.** While the sink is behind, or most producers' clocks are slow by more than `tidemark.hold.ms`, an idle partition delays finals, by up to a horizon.
+**Cost.** While the sink is behind, so are finals, by up to a horizon.

@@ -1,13 +1,17 @@
-# The Kafka sink takes one unreachable broker for a silent partition
+# The Kafka sink took one unreachable broker for a silent partition
 
-Open. It was found by reading, and has not been run with real brokers.
+**How it showed.** A task with `tidemark.hold.ms` read from two brokers, and one of them was dead for some seconds. The hold moved on, and a stamped record that had waited on that broker was not counted.
 
-**How it shows.** A task with `tidemark.hold.ms` reads from several brokers, and can't reach one of them for longer than that. Its hold moves on with the other partitions.
-The stamped records that waited on that broker can then be refused with `frontier-passed`: they become dead letters, or stop the task.
+**Cause.** The sink guessed from its polls whether a silent partition was caught up: by its other records' timestamps, and by one count of fetches for all brokers.
+It is the cause of [sink-restart-passes-unread-partitions](bug-sink-restart-passes-unread-partitions.md) and [sink-pause-looks-like-silence](bug-sink-pause-looks-like-silence.md) too.
 
-**Cause.** `StreamProgress` takes a partition that has been silent for a while as caught up, as long as the consumer fetches. It learns that from `fetch-total`, which is one number for all brokers.
+**Fix.** Evidence takes the place of those guesses. `EndOffsetWatch` keeps asking the leaders for the partitions' end offsets. Once the consumer's positions have passed an answer,
+every record still to come was appended after the question, and no partition's progress goes beyond that moment. While a broker does not answer, and for 4 s more, no silence counts.
 
-**What was tried.** That number [fixed the case](bug-sink-pause-looks-like-silence.md) in which the consumer fetches nothing at all. Nothing was tried for one broker.
+Connect offers a task neither positions nor the brokers' addresses, so `WorkerOffsets` reads the worker's private fields. The consumer's metrics would not do: its lag on a partition
+keeps its last value while the broker is away. Nor would the offsets of delivered records, since a transaction's marker is never delivered.
 
-**Test.** `StreamProgressTest.aPartitionWhoseBrokerIsUnreachableIsNotTakenAsCaughtUp`, an expected failure: 10 s after the cut, the hold is 8 s past the backlog.
-Its polls are just those of an idle partition, which is the bug. A fix must tell `StreamProgress` which partitions were fetched, and the test must then do so too.
+**Tests.** `LostBrokerTest`, with two real brokers, and `StreamProgressTest.aPartitionWhoseBrokerIsUnreachableIsNotTakenAsCaughtUp`.
+
+**Cost.** Each task with a hold has a Kafka admin client, which asks for end offsets up to ten times a second. While a partition has no leader or an open transaction, finals wait, by up to a horizon.
+In a worker without those fields they always do, and the log says why.

@@ -1,7 +1,6 @@
 package io.tidemark.connect;
 
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.ConfigDef;
@@ -19,12 +18,7 @@ public final class TidemarkSinkConnector extends SinkConnector {
 
   @Override
   public List<Map<String, String>> taskConfigs(int maxTasks) {
-    List<Map<String, String>> tasks = new ArrayList<>();
-    for (int task = 0; task < maxTasks; task++) {
-      tasks.add(new HashMap<>(values));
-      tasks.get(task).put(ConnectorOptions.TASK, String.valueOf(task));
-    }
-    return tasks;
+    return Collections.nCopies(maxTasks, values);
   }
 
   @Override

@@ -15,20 +15,24 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.connect.cli.ConnectDistributed;
 
-/** A real broker and a real Connect worker, each in a process of its own. */
+/** One or two real brokers and a real Connect worker, each in a process of its own. */
 final class KafkaFixture implements AutoCloseable {
   private final Path dir;
   private final int brokerPort;
   private final int restPort;
+  private final int controllerPort;
+  private final int secondBrokerPort;
   private final Process broker;
+  private Process secondBroker;
   private Process worker;
 
   KafkaFixture(Path dir) throws IOException {
     this.dir = Files.createDirectories(dir);
-    int controllerPort;
     try (var first = new ServerSocket(0);
         var second = new ServerSocket(0);
-        var third = new ServerSocket(0)) {
+        var third = new ServerSocket(0);
+        var fourth = new ServerSocket(0)) {
+      secondBrokerPort = fourth.getLocalPort();
       brokerPort = first.getLocalPort();
       controllerPort = second.getLocalPort();
       restPort = third.getLocalPort();
@@ -60,6 +64,41 @@ final class KafkaFixture implements AutoCloseable {
   void createTopic(String name, int partitions) throws Exception {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
       admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all().get();
+    }
+  }
+
+  /** Partition 0 is on the first broker, and 1 on the second. False until that has joined. */
+  boolean tryToCreateOnBothBrokers(String name) throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
+      if (admin.describeCluster().nodes().get().size() < 2) {
+        return false;
+      }
+      admin
+          .createTopics(List.of(new NewTopic(name, Map.of(0, List.of(0), 1, List.of(1)))))
+          .all()
+          .get();
+      return true;
+    }
+  }
+
+  void startSecondBroker() throws IOException {
+    secondBroker =
+        start(
+            "second-broker",
+            """
+        process.roles=broker
+        node.id=1
+        log.dirs=second-data
+        listeners=PLAINTEXT://127.0.0.1:%d
+        controller.listener.names=CONTROLLER
+        controller.quorum.voters=0@127.0.0.1:%d
+        """
+                .formatted(secondBrokerPort, controllerPort));
+  }
+
+  void killSecondBroker() {
+    if (secondBroker != null) {
+      secondBroker.destroyForcibly().onExit().join();
     }
   }
 
@@ -123,6 +162,23 @@ final class KafkaFixture implements AutoCloseable {
     }
   }
 
+  /** Returns once the connector's first task has obeyed. */
+  void setPaused(String connector, boolean paused) throws IOException, InterruptedException {
+    HttpClient http = HttpClient.newHttpClient();
+    String url = "http://127.0.0.1:" + restPort + "/connectors/" + connector;
+    var order =
+        HttpRequest.newBuilder(URI.create(url + (paused ? "/pause" : "/resume")))
+            .PUT(HttpRequest.BodyPublishers.noBody())
+            .build();
+    var status = HttpRequest.newBuilder(URI.create(url + "/tasks/0/status")).build();
+    do {
+      http.send(order, HttpResponse.BodyHandlers.discarding());
+      Thread.sleep(100);
+    } while (!http.send(status, HttpResponse.BodyHandlers.ofString())
+        .body()
+        .contains(paused ? "PAUSED" : "RUNNING"));
+  }
+
   String workerLog() throws IOException {
     return Files.readString(dir.resolve("worker.log"));
   }
@@ -130,6 +186,7 @@ final class KafkaFixture implements AutoCloseable {
   @Override
   public void close() {
     killWorker();
+    killSecondBroker();
     broker.destroyForcibly().onExit().join();
   }
 
@@ -159,14 +216,10 @@ final class KafkaFixture implements AutoCloseable {
         .onExit()
         .thenRun(() -> Runtime.getRuntime().halt(0));
     String[] properties = {args[0] + ".properties"};
-    if (args[0].equals("broker")) {
+    if (args[0].endsWith("broker")) {
       kafka.tools.StorageTool.execute(
           new String[] {
-            "format",
-            "-t",
-            org.apache.kafka.common.Uuid.randomUuid().toString(),
-            "-c",
-            properties[0]
+            "format", "--ignore-formatted", "-t", "q1Sh-9_ISia_zwGINzRvyQ", "-c", properties[0]
           },
           System.out);
       kafka.Kafka.main(properties);

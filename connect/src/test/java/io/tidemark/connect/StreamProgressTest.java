@@ -3,100 +3,183 @@ package io.tidemark.connect;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.testkit.KnownBug;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
+/** A task with two partitions, which polls ten times a second. Its watch is the real one. */
 class StreamProgressTest {
-  private final StreamProgress<String> progress = new StreamProgress<>(2 * SECOND);
+  private static final TopicPartition A = new TopicPartition("events", 0);
+  private static final TopicPartition B = new TopicPartition("events", 1);
+  private static final long POLL = SECOND / 10;
+
+  private final StreamProgress<TopicPartition> progress = new StreamProgress<>(2 * SECOND);
+  private final Map<TopicPartition, Long> ends = new HashMap<>(Map.of(A, 0L, B, 0L));
+  private final Map<TopicPartition, Long> positions = new HashMap<>(ends);
+  private final Set<TopicPartition> assigned = new HashSet<>(ends.keySet());
+  private CompletableFuture<Void> brokers = CompletableFuture.completedFuture(null);
+  private long now = 90 * SECOND;
+
+  private final EndOffsetWatch watch =
+      new EndOffsetWatch(
+          new KafkaOffsets() {
+            @Override
+            public String clusterId() {
+              return "kafka";
+            }
+
+            @Override
+            public CompletableFuture<Map<TopicPartition, Long>> ends(Set<TopicPartition> asked) {
+              return brokers.thenApply(answered -> Map.copyOf(ends));
+            }
+
+            @Override
+            public long position(TopicPartition partition) {
+              return positions.get(partition);
+            }
+          },
+          progress);
+
+  StreamProgressTest() {
+    assigned.forEach(partition -> progress.assigned(partition, now));
+  }
 
   @Test
   void theSlowestPartitionDecidesUntilItFallsSilent() {
-    progress.assigned("fast");
-    progress.assigned("slow");
-    listen(100, 101);
-    progress.settled("fast", 100 * SECOND);
-    assertThat(progress.lowWaterMicros(101 * SECOND)).isNegative();
+    pollUntil(91, time -> pass(A, time));
+    assertThat(lowWater()).isNegative();
 
-    progress.settled("slow", 90 * SECOND);
-    listen(101, 102);
-    assertThat(progress.lowWaterMicros(102 * SECOND)).isEqualTo(88 * SECOND);
+    pass(B, 80 * SECOND);
+    pollUntil(92, time -> pass(A, time));
+    assertThat(lowWater()).isEqualTo(78 * SECOND);
 
-    listen(102, 104);
-    progress.settled("fast", 103 * SECOND);
-    assertThat(progress.lowWaterMicros(104 * SECOND)).isEqualTo(101 * SECOND);
-    listen(104, 110);
-    assertThat(progress.lowWaterMicros(110 * SECOND)).isEqualTo(108 * SECOND);
+    pollUntil(94, time -> pass(A, time - SECOND));
+    assertThat(lowWater()).isEqualTo(91 * SECOND);
+    pollUntil(100, time -> {});
+    assertThat(lowWater()).isEqualTo(98 * SECOND - POLL);
   }
 
   @Test
   void aWorkerThatStoodStillTakesNoPartitionForSilent() {
-    progress.assigned("behind");
-    listen(100, 101);
-    progress.settled("behind", 90 * SECOND);
+    pollUntil(100, time -> {});
+    append(B, 1);
 
-    listen(120, 120);
-    assertThat(progress.lowWaterMicros(120 * SECOND)).isEqualTo(88 * SECOND);
+    now = 120 * SECOND;
+    pollUntil(130, time -> {});
+    assertThat(lowWater()).isEqualTo(98 * SECOND);
   }
 
   @Test
-  void aSilentPartitionStopsWhereItIsOnceThePollsBringABacklog() {
-    progress.assigned("busy");
-    progress.assigned("idle");
-    listen(90, 100);
+  void aSilentPartitionStopsWhereItIsWhileItsRecordsWaitForTheirTurn() {
+    pollUntil(100, time -> {});
 
-    // A put took five seconds. What came to "idle" meanwhile waits behind the other's records.
-    for (long now = 105 * SECOND; now < 115 * SECOND; now += SECOND / 10) {
-      progress.polled(now, 500, now - 5 * SECOND, Map.of("busy", now - 5 * SECOND));
-    }
-    assertThat(progress.lowWaterMicros(115 * SECOND)).isEqualTo(98 * SECOND);
+    append(B, 1);
+    pollUntil(115, time -> pass(A, time));
+    assertThat(lowWater()).isEqualTo(98 * SECOND);
 
-    listen(115, 120);
-    assertThat(progress.lowWaterMicros(120 * SECOND)).isEqualTo(118 * SECOND);
+    read(B, 100 * SECOND);
+    pollUntil(120, time -> {});
+    assertThat(lowWater()).isEqualTo(118 * SECOND - POLL);
+  }
+
+  @Test
+  void aTaskThatIsAlwaysBehindStillMovesItsHold() {
+    append(A, 200);
+
+    pollUntil(
+        200,
+        time -> {
+          append(A, 1);
+          read(A, time - 20 * SECOND);
+        });
+
+    assertThat(lowWater()).isBetween(160 * SECOND, 178 * SECOND);
   }
 
   @Test
   void aFewSlowClocksDoNotKeepASilentPartitionFromCatchingUp() {
-    progress.assigned("idle");
+    pollUntil(110, time -> pass(A, time % SECOND == SECOND / 2 ? 0 : time));
 
-    for (long now = 100 * SECOND; now <= 110 * SECOND; now += SECOND / 10) {
-      progress.polled(now, 3, now % SECOND == SECOND / 2 ? 0 : now, Map.of());
-    }
-
-    assertThat(progress.lowWaterMicros(110 * SECOND)).isEqualTo(108 * SECOND);
+    assertThat(lowWater()).isEqualTo(108 * SECOND - POLL);
   }
 
   @Test
   void aFastClocksRecordThatIsAloneInItsPollIsNoProgress() {
-    progress.assigned("behind");
-    progress.polled(100 * SECOND, 500, 80 * SECOND, Map.of("behind", 80 * SECOND));
+    pollUntil(100, time -> pass(A, 80 * SECOND));
 
-    progress.polled(100 * SECOND, 1, 100 * SECOND, Map.of("behind", 100 * SECOND));
+    pass(A, 100 * SECOND);
 
-    assertThat(progress.lowWaterMicros(100 * SECOND)).isEqualTo(78 * SECOND);
+    assertThat(lowWater()).isEqualTo(78 * SECOND);
   }
 
-  /** The other broker answers, so the consumer's count of fetches rises and the polls are fresh. */
+  @Test
+  void noNumberOfPollsWithFastClocksMovesTheHoldPastABacklog() {
+    pollUntil(100, time -> {});
+    append(A, 1_000);
+
+    pollUntil(110, time -> read(A, time));
+
+    assertThat(lowWater()).isEqualTo(98 * SECOND);
+  }
+
+  /** The other broker answers, so the polls are fresh. */
   @Test
   void aPartitionWhoseBrokerIsUnreachableIsNotTakenAsCaughtUp() {
-    progress.assigned("reachable");
-    progress.assigned("unreachable");
-    long cut = 100 * SECOND;
-    for (long now = 90 * SECOND; now <= 110 * SECOND; now += SECOND / 10) {
-      Map<String, Long> saved =
-          now <= cut ? Map.of("reachable", now, "unreachable", now) : Map.of("reachable", now);
-      progress.polled(now, saved.size(), now, saved);
-    }
+    pollUntil(100, time -> assigned.forEach(partition -> pass(partition, time)));
 
-    long lowWater = progress.lowWaterMicros(110 * SECOND);
-    KnownBug.expectFailure(
-        "sink-takes-unreachable-broker-for-silence",
-        () -> assertThat(lowWater).as("the hold covers the backlog").isLessThanOrEqualTo(cut));
+    brokers = new CompletableFuture<>();
+    pollUntil(105, time -> pass(A, time));
+    brokers.completeExceptionally(new IllegalStateException("No leader."));
+    pollUntil(110, time -> pass(A, time));
+    assertThat(lowWater()).as("the hold covers the backlog").isEqualTo(98 * SECOND);
+
+    brokers = CompletableFuture.completedFuture(null);
+    pollUntil(115, time -> pass(A, time));
+    assertThat(lowWater()).as("and what producers have kept").isEqualTo(98 * SECOND);
+    pollUntil(120, time -> pass(A, time));
+    assertThat(lowWater()).isEqualTo(118 * SECOND - POLL);
   }
 
-  private void listen(int fromSecond, int toSecond) {
-    for (long now = fromSecond * SECOND; now <= toSecond * SECOND; now += SECOND / 10) {
-      progress.polled(now);
+  @Test
+  void anEndThatIsNeverReachedSinceTheLogWasCutBackHoldsNothingUp() {
+    append(A, 1_000);
+    pollUntil(110, time -> {});
+
+    append(A, -1_000);
+    pollUntil(111, time -> {});
+
+    assertThat(lowWater()).isEqualTo(109 * SECOND - POLL);
+  }
+
+  private void pollUntil(int second, LongConsumer poll) {
+    while (now < second * SECOND) {
+      now += POLL;
+      poll.accept(now);
+      watch.advance(assigned, now);
     }
+  }
+
+  private void append(TopicPartition partition, long records) {
+    ends.merge(partition, records, Long::sum);
+  }
+
+  private void read(TopicPartition partition, long timeMicros) {
+    positions.merge(partition, 1L, Long::sum);
+    progress.settled(partition, timeMicros, now);
+  }
+
+  /** A record is read as soon as it is appended. */
+  private void pass(TopicPartition partition, long timeMicros) {
+    append(partition, 1);
+    read(partition, timeMicros);
+  }
+
+  private long lowWater() {
+    return progress.lowWaterMicros(now);
   }
 }

@@ -14,14 +14,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.metrics.JmxReporter;
-import org.apache.kafka.common.metrics.KafkaMetricsContext;
-import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -50,6 +49,29 @@ class TasksTest {
   private final Map<TopicPartition, OffsetAndMetadata> delivered = new HashMap<>();
   private long offset;
 
+  /** The partitions that have a record waiting. The task has read all others to their ends. */
+  private final Set<TopicPartition> unread = new HashSet<>();
+
+  private final KafkaOffsets offsets =
+      new KafkaOffsets() {
+        @Override
+        public String clusterId() {
+          return "kafka";
+        }
+
+        @Override
+        public CompletableFuture<Map<TopicPartition, Long>> ends(Set<TopicPartition> partitions) {
+          Map<TopicPartition, Long> ends = new HashMap<>();
+          partitions.forEach(each -> ends.put(each, unread.contains(each) ? 1L : 0L));
+          return CompletableFuture.completedFuture(ends);
+        }
+
+        @Override
+        public long position(TopicPartition partition) {
+          return 0;
+        }
+      };
+
   @AfterEach
   void stop() {
     stops.forEach(Runnable::run);
@@ -62,6 +84,7 @@ class TasksTest {
     EventsTask sink = sink(0, HOLD, 0, 1);
     put(sink, plain(0, now()), plain(1, now()));
     long start = now();
+    unread.add(partition(1));
     Thread.sleep(2_000);
 
     for (long time = start; time < start + 4 * SECOND; time += 100 * MILLI) {
@@ -155,31 +178,37 @@ class TasksTest {
   }
 
   @Test
+  void aConnectorThatIsGivenOtherNodesFindsItsHolds() throws Exception {
+    startCluster(3);
+    EventsTask before =
+        sink(0, Map.of("tidemark.hold.ms", "500", "tidemark.nodes", cluster.address(0)), 0);
+    put(before, plain(0, now()));
+    long start = now();
+    Thread.sleep(2_000);
+
+    EventsTask after =
+        sink(0, Map.of("tidemark.hold.ms", "500", "tidemark.nodes", cluster.address(1)), 0);
+    put(after, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  @Test
   void emptyPollsOfAConsumerThatDoesNotFetchAreNoSilence() throws Exception {
     startCluster(3);
-    try (Metrics paused = new Metrics()) {
-      JmxReporter reporter = new JmxReporter();
-      reporter.contextChange(new KafkaMetricsContext("kafka.consumer"));
-      paused.addReporter(reporter);
-      paused.addMetric(
-          paused.metricName(
-              "fetch-total",
-              "consumer-fetch-manager-metrics",
-              Map.of("client-id", "connector-consumer-test-0")),
-          (config, now) -> 7);
-      EventsTask sink = sink(0, HOLD, 0);
-      put(sink, plain(0, now()));
+    EventsTask sink = sink(0, HOLD, 0);
+    put(sink, plain(0, now()));
+    put(sink);
+    long start = now();
+    unread.add(partition(0));
+
+    for (int poll = 0; poll < 30; poll++) {
+      Thread.sleep(100);
       put(sink);
-      long start = now();
-
-      for (int poll = 0; poll < 30; poll++) {
-        Thread.sleep(100);
-        put(sink);
-      }
-      put(sink, stamped(0, start));
-
-      assertThat(deadLettersOnceCommitted(sink)).isEmpty();
     }
+    put(sink, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
   }
 
   @Test
@@ -269,7 +298,7 @@ class TasksTest {
         };
     var connector = new TidemarkSinkConnector();
     connector.start(settings(more));
-    EventsTask task = new EventsTask();
+    EventsTask task = new EventsTask((context, options) -> offsets);
     task.initialize(stub(SinkTaskContext.class, "errantRecordReporter", reporter));
     stops.add(task::stop);
     task.start(connector.taskConfigs(number + 1).get(number));

@@ -1,0 +1,97 @@
+package io.tidemark.connect;
+
+import io.tidemark.time.Micros;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells {@link StreamProgress} up to when the partitions have been read. It keeps asking where they
+ * end. Once the consumer has passed those offsets, all that is still to come was appended after the
+ * question. Polls can't show that: an idle partition's look like those of one that is paused, waits
+ * for its turn, or has no broker.
+ */
+final class EndOffsetWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(EndOffsetWatch.class);
+  private static final long PERIOD_MICROS = 100 * Micros.MILLI;
+  private static final long OVERDUE_MICROS = Micros.SECOND;
+  private static final int MAX_UNREACHED = 100;
+
+  private record Question(long atMicros, CompletableFuture<Map<TopicPartition, Long>> ends) {}
+
+  private final KafkaOffsets offsets;
+  private final StreamProgress<TopicPartition> progress;
+
+  /** Answered, oldest first. */
+  private final Deque<Question> unreached = new ArrayDeque<>();
+
+  private @Nullable Question open;
+  private boolean failing;
+
+  EndOffsetWatch(KafkaOffsets offsets, StreamProgress<TopicPartition> progress) {
+    this.offsets = offsets;
+    this.progress = progress;
+  }
+
+  /** Call it only when every record that has been polled is dealt with. */
+  void advance(Set<TopicPartition> assigned, long nowMicros) {
+    if (open != null) {
+      long ageMicros = Math.abs(nowMicros - open.atMicros());
+      if (!open.ends().isDone() && ageMicros > OVERDUE_MICROS) {
+        progress.interrupted(nowMicros);
+      }
+      if (!open.ends().isDone() || ageMicros < PERIOD_MICROS) {
+        return;
+      }
+      takeAnswer(open, nowMicros);
+    }
+    // The newest may be reached first, if a log has been cut back.
+    if (!unreached.isEmpty() && reportIfReached(unreached.getLast(), assigned)) {
+      unreached.clear();
+    }
+    while (!unreached.isEmpty() && reportIfReached(unreached.getFirst(), assigned)) {
+      unreached.removeFirst();
+    }
+    open = assigned.isEmpty() ? null : new Question(nowMicros, offsets.ends(Set.copyOf(assigned)));
+  }
+
+  private void takeAnswer(Question question, long nowMicros) {
+    try {
+      question.ends().join();
+    } catch (CompletionException e) {
+      if (!failing) {
+        LOG.warn(
+            "The holds stay where they are, and finals wait, until Kafka says where every partition ends. {}",
+            String.valueOf(e.getCause()));
+      }
+      failing = true;
+      progress.interrupted(nowMicros);
+      return;
+    }
+    failing = false;
+    if (unreached.size() == MAX_UNREACHED) {
+      unreached.removeLast();
+    }
+    unreached.add(question);
+  }
+
+  private boolean reportIfReached(Question question, Set<TopicPartition> assigned) {
+    Map<TopicPartition, Long> ends = question.ends().join();
+    boolean reached =
+        ends.entrySet().stream()
+            .filter(end -> assigned.contains(end.getKey()))
+            .allMatch(
+                end -> end.getValue() >= 0 && offsets.position(end.getKey()) >= end.getValue());
+    if (reached) {
+      ends.keySet().forEach(partition -> progress.readUntil(partition, question.atMicros()));
+    }
+    return reached;
+  }
+}
