@@ -32,14 +32,14 @@ final class EventRecords {
       throw malformed("An authorization needs an 'amount', and a signal has none.");
     }
     String id = text(value, "id");
-
+    String device = text(value, "device");
     Stamp stamp = stamp(number(value, "earliest"), number(value, "latest"));
     return new Event(
-        id != null ? id : idFromPlace(record),
+        id != null ? id : idFromPlace(record, amount, device, stamp),
         key(record, text(value, "key")),
         kind,
         amount == null ? 0 : amount,
-        text(value, "device"),
+        device,
         sent(record, number(value, "sent"), stamp),
         stamp);
   }
@@ -74,8 +74,21 @@ final class EventRecords {
     throw malformed("An event needs a 'key', or a record whose own key is a string.");
   }
 
-  private static String idFromPlace(SinkRecord record) {
-    return Long.toHexString(KeyHash.hash(record.originalTopic()))
+  /** Another Kafka cluster, or a topic that is made again, has other records in the same places. */
+  private static String idFromPlace(
+      SinkRecord record, @Nullable Long amount, @Nullable String device, @Nullable Stamp stamp) {
+    String times = stamp == null ? "" : stamp.earliest() + "/" + stamp.latest();
+    String content =
+        record.originalTopic()
+            + " "
+            + record.timestamp()
+            + " "
+            + amount
+            + " "
+            + times
+            + " "
+            + device;
+    return Long.toHexString(KeyHash.hash(content))
         + "-"
         + record.originalKafkaPartition()
         + "-"

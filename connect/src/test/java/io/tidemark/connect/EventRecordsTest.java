@@ -7,6 +7,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
@@ -35,5 +36,22 @@ class EventRecordsTest {
       assertThat(EventRecords.toEvent(record, Settings.DEFAULTS, List.of("currency")))
           .isEqualTo(Event.authorization("a1", "shop", 5).withSent(9));
     }
+  }
+
+  /** As in two Kafka clusters, or in a topic that was made again. */
+  @Test
+  void recordsInTheSamePlaceAreOneEventOnlyIfTheyAreTheSame() {
+    String id = idOf(1_000, 5);
+
+    assertThat(idOf(1_000, 5)).isEqualTo(id);
+    assertThat(List.of(id, idOf(1_001, 5), idOf(1_000, 6))).doesNotHaveDuplicates();
+  }
+
+  private static String idOf(long timestampMillis, long amount) {
+    var value = Map.of("kind", "authorization", "amount", amount);
+    var record =
+        new SinkRecord(
+            "events", 0, null, "shop", null, value, 7, timestampMillis, TimestampType.CREATE_TIME);
+    return EventRecords.toEvent(record, Settings.DEFAULTS, List.of()).id();
   }
 }
