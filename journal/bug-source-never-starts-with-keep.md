@@ -5,9 +5,9 @@
 **Cause.** The source finds the oldest window by asking for an older one. "Removed" waits 4 s for the dead owner's opinion, and by then
 the window that it names had been removed too, again and again.
 
-**Fix.** After two such slow tries the source starts 5 s after the oldest window, and doubles that with each further try, up to 320 s.
-This holds only for a source that has no offset and no `tidemark.from`.
+**Fix.** After that wait, a read asks the other owners once more, so "Removed" names the window that is oldest then. If the source still misses it, each further try aims twice as far ahead, from 5 ms on.
+(The first fix started 5 s late after two tries, and so left out finals that it could have read.) This holds only for a source that has no offset and no `tidemark.from`.
 
-**Test.** `SourceStartTest`.
+**Tests.** `SourceStartTest`, and `HedgedReadsTest.afterTheWaitForADeadOwnerRemovedNamesTheWindowThatIsOldestThen`.
 
-**Cost.** Such a source leaves out those few seconds of the oldest windows, and logs a warning that says which.
+**Cost.** While an owner is silent, "Removed" takes one more round trip. If nine tries in a row fail, or fewer with windows under 1 s, the source leaves out windows that are just being removed, and logs which.

@@ -1,12 +1,13 @@
-# After a quiet time longer than `keep`, a restarted Kafka source stops
+# After a quiet time longer than `keep`, a restarted Kafka source stopped
 
-Open.
+**How it showed.** With `keep=15s`, a source wrote one final and ran on, up to date, while no event came. When it was restarted after `keep` had passed that final, its task failed:
+"The finals from window … on are wanted, but the cluster keeps only those from …". The gap was empty. And a source that had written no final yet had no offset, so it started again at the oldest window, and said nothing of a real gap.
 
-**How it shows.** With `keep=15s`, a source wrote one final and ran on, up to date, while no event came. When it was restarted after `keep` had passed that final, its task failed:
-"The finals from window … on are wanted, but the cluster keeps only those from …". The gap was empty. Resetting the connector's offsets, as the message says, gets past it.
+**Cause.** The offset was the window and key of the last final, since Connect stores one only with a record. After a restart the task could not tell empty windows that it had seen from windows that it had missed.
 
-**Cause.** The offset is the window and key of the last final, since `FinalsTask` can store one only with a record. After a restart it can't tell empty windows that it has seen from windows that it has missed.
+**Fix.** If the cluster has `keep`, the task writes a record to a topic of its own as it starts, and whenever its offset is a minute (or a sixteenth of `keep`) behind. That record's offset is the first window that is not complete.
+In the finals' topic such records would have broken its readers.
 
-**What was tried.** Nothing for the source. [The fix for `tail`](bug-tail-of-quiet-key-ends-with-keep.md) sends a place without data, which here would be a record in some topic.
+**Tests.** `SourceStartTest.aSourceThatWasUpToDateRestartsAfterAQuietTimeLongerThanKeep` and `aSourceThatHasWrittenNoFinalYetStillNoticesAGap`.
 
-**Test.** `SourceStartTest.aSourceThatWasUpToDateRestartsAfterAQuietTimeLongerThanKeep`, an expected failure.
+**Cost.** With `keep`, a source needs a second topic, `tidemark.progress.topic`. If Kafka neither has nor makes it, the worker waits for it, and writes no finals meanwhile.

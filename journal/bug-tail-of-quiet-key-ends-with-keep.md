@@ -13,5 +13,4 @@ and stands before all finals of its window. `tail` and the Python example keep i
 
 **Cost.** Readers must expect an `id` without `data`. A quiet stream has about 25 more bytes for each window.
 
-**Not fixed.** The Kafka source can store an offset only with a record. If the whole cluster has had no final for longer than `keep`, and the source then restarts,
-it [stops and reports a gap that may be empty](bug-source-stops-after-quiet-time.md).
+The Kafka source [had the same flaw](bug-source-stops-after-quiet-time.md).

@@ -33,11 +33,9 @@ final class ConnectorOptions extends AbstractConfig {
   static final String HOLD_MS = "tidemark.hold.ms";
   static final String IGNORE = "tidemark.ignore";
   static final String TOPIC = "topic";
+  static final String PROGRESS_TOPIC = "tidemark.progress.topic";
   static final String FROM = "tidemark.from";
   static final String FINAL = "tidemark.final";
-
-  /** Set by the sink for each task: its number. */
-  static final String TASK = "tidemark.task";
 
   static final ConfigDef SINK =
       common()
@@ -58,6 +56,12 @@ final class ConnectorOptions extends AbstractConfig {
   static final ConfigDef SOURCE =
       common()
           .define(TOPIC, ConfigDef.Type.STRING, Importance.HIGH, "The topic that gets the finals.")
+          .define(
+              PROGRESS_TOPIC,
+              ConfigDef.Type.STRING,
+              null,
+              Importance.MEDIUM,
+              "If the cluster has 'keep': the topic whose records store the offset while no final comes. By default, that of the finals with '-progress' added. Empty writes none.")
           .define(
               FROM,
               ConfigDef.Type.LONG,

@@ -1,8 +1,10 @@
 package io.tidemark.connect;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.cluster.Settings;
 import io.tidemark.query.Answer;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
@@ -21,22 +23,27 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The source's task. Its offset is the window and key of the last final that was written. */
+/**
+ * The source's task. Its offset is the window and key of the last final that was written, or, with
+ * an empty key, a window before which all finals were.
+ */
 public final class FinalsTask extends SourceTask {
   private static final Logger LOG = LoggerFactory.getLogger(FinalsTask.class);
   private static final Map<String, String> STREAM = Map.of("stream", "finals");
   private static final int RECORDS_PER_POLL = 10_000;
-  private static final long SLOW_START_MICROS = 500 * Micros.MILLI;
-  private static final long FIRST_MARGIN_MICROS = 5 * Micros.SECOND;
-  private static final int MAX_MARGIN_DOUBLINGS = 6;
+  private static final long FIRST_MARGIN_MICROS = 5 * Micros.MILLI;
+  private static final int MAX_MARGIN_DOUBLINGS = 16;
+  private static final long MAX_QUIET_MICROS = 60 * Micros.SECOND;
+  private static final int PROGRESS_RECORDS_PER_KEEP = 16;
 
   private ConnectorOptions options;
   private TidemarkClient client;
   private String topic;
+  private String progressTopic;
   private Stage stage;
   private WindowReader windows;
   private Iterator<Result> unwritten = Collections.emptyIterator();
-  private int slowStarts;
+  private int misses;
   private long lastWindow;
   private String lastKey = "";
 
@@ -45,6 +52,8 @@ public final class FinalsTask extends SourceTask {
   public void start(Map<String, String> values) {
     options = new ConnectorOptions(ConnectorOptions.SOURCE, values);
     topic = options.getString(ConnectorOptions.TOPIC);
+    progressTopic =
+        requireNonNullElse(options.getString(ConnectorOptions.PROGRESS_TOPIC), topic + "-progress");
     stage =
         options.getString(ConnectorOptions.FINAL).equals("totals")
             ? Stage.TOTALS_FINAL
@@ -83,19 +92,33 @@ public final class FinalsTask extends SourceTask {
       if (result.window() != lastWindow || result.key().compareTo(lastKey) > 0) {
         lastWindow = result.window();
         lastKey = result.key();
-        Struct value = ResultRecords.toValue(result, stage == Stage.FINAL);
-        records.add(
-            new SourceRecord(
-                STREAM,
-                Map.of("window", lastWindow, "key", lastKey),
-                topic,
-                Schema.STRING_SCHEMA,
-                lastKey,
-                value.schema(),
-                value));
+        records.add(record(topic, lastKey, ResultRecords.toValue(result, stage == Stage.FINAL)));
       }
     }
-    return records.isEmpty() ? null : records;
+    return records.isEmpty() ? progress() : records;
+  }
+
+  /**
+   * Connect stores an offset only with a record. Without this one, a task that restarts after
+   * {@code keep} has passed its last final, or before its first, could not tell what it has missed.
+   */
+  private @Nullable List<SourceRecord> progress() {
+    Settings settings = client.layout().settings();
+    long dueMicros = Math.min(MAX_QUIET_MICROS, settings.keepMicros() / PROGRESS_RECORDS_PER_KEEP);
+    long window = windows.takenBeforeMicros();
+    if (settings.keepMicros() == 0
+        || progressTopic.isEmpty()
+        || window - lastWindow <= settings.windowMicros() + dueMicros) {
+      return null;
+    }
+    lastWindow = window;
+    lastKey = "";
+    return List.of(record(progressTopic, topic, ResultRecords.toProgress(window)));
+  }
+
+  private SourceRecord record(String to, String key, Struct value) {
+    Map<String, ?> offset = Map.of("window", lastWindow, "key", lastKey);
+    return new SourceRecord(STREAM, offset, to, Schema.STRING_SCHEMA, key, value.schema(), value);
   }
 
   private void checkForEnd() {
@@ -120,14 +143,12 @@ public final class FinalsTask extends SourceTask {
   }
 
   /**
-   * "Removed" comes only after seconds while an owner is silent, and {@code keep} may have moved on
-   * by then. If that has happened twice, the start is put later, and twice as far with each try.
+   * The oldest window may be removed before it can be asked for. Each try aims twice as far ahead
+   * of it, which comes to a whole window only once many have failed, or if windows are very short.
    */
   private long nextMarginMicros() {
-    if (windows.lastedMicros() < SLOW_START_MICROS || ++slowStarts < 2) {
-      return 0;
-    }
-    return FIRST_MARGIN_MICROS << Math.min(slowStarts - 2, MAX_MARGIN_DOUBLINGS);
+    int before = misses++;
+    return before == 0 ? 0 : FIRST_MARGIN_MICROS << Math.min(before - 1, MAX_MARGIN_DOUBLINGS);
   }
 
   @Override

@@ -37,7 +37,14 @@ final class ResultRecords {
           .field("error", Schema.STRING_SCHEMA)
           .build();
 
+  private static final Schema PROGRESS = numbers("Progress", "complete_before").build();
+
   private ResultRecords() {}
+
+  /** Says that all finals of the windows before {@code window} have been written. */
+  static Struct toProgress(long window) {
+    return new Struct(PROGRESS).put("complete_before", window);
+  }
 
   static Struct toValue(Result result, boolean withPairs) {
     if (!result.totals().fitsInLongs()) {

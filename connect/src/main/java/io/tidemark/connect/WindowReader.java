@@ -28,8 +28,7 @@ final class WindowReader implements Subscription.Listener {
   private final NavigableMap<Long, List<ResultBlock>> partial = new TreeMap<>();
   private final BlockingQueue<List<ResultBlock>> whole = new LinkedBlockingQueue<>();
   private final CompletableFuture<ResultStream> stream = new CompletableFuture<>();
-  private final long startNanos = System.nanoTime();
-  private volatile long lastedMicros;
+  private volatile long completeBeforeMicros;
   private volatile @Nullable Answer end;
 
   private WindowReader() {}
@@ -58,12 +57,14 @@ final class WindowReader implements Subscription.Listener {
 
   /** Why no more windows will come, or null. */
   @Nullable Answer end() {
-    return whole.isEmpty() ? end : null;
+    Answer why = end;
+    return whole.isEmpty() ? why : null;
   }
 
-  /** How long the subscription ran, once it has ended. */
-  long lastedMicros() {
-    return lastedMicros;
+  /** {@link #next} has given all results of the windows before this. 0 says nothing. */
+  long takenBeforeMicros() {
+    long window = completeBeforeMicros;
+    return whole.isEmpty() ? window : 0;
   }
 
   @Override
@@ -75,6 +76,7 @@ final class WindowReader implements Subscription.Listener {
   public void onCompleteBefore(long window) {
     whole.addAll(partial.headMap(window).values());
     partial.headMap(window).clear();
+    completeBeforeMicros = window;
     if (whole.size() >= WINDOWS_AHEAD) {
       stream.thenAccept(ResultStream::pause);
     }
@@ -82,7 +84,6 @@ final class WindowReader implements Subscription.Listener {
 
   @Override
   public void onEnd(Answer why) {
-    lastedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos);
     end = why;
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
@@ -10,12 +11,10 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,8 +52,8 @@ class SourceStartTest {
         List<SourceRecord> finals;
         do {
           send(client);
-          finals = source.poll();
-        } while (finals == null);
+          finals = finalsIn(source.poll());
+        } while (finals.isEmpty());
         assertThat(finals.get(0).key()).isEqualTo("m42");
       } finally {
         source.stop();
@@ -73,20 +72,56 @@ class SourceStartTest {
         offset = offsetAfterAQuietTime(cluster, client);
       } while (offset == null);
 
-      List<ConnectException> failures = new ArrayList<>();
       FinalsTask restarted = source(cluster, offset);
       try {
         do {
           send(client);
-        } while (restarted.poll() == null);
-      } catch (ConnectException e) {
-        assertThat(e).hasMessageContaining("To skip the gap");
-        failures.add(e);
+        } while (finalsIn(restarted.poll()).isEmpty());
       } finally {
         restarted.stop();
       }
-      KnownBug.expectFailure("source-stops-after-quiet-time", () -> assertThat(failures).isEmpty());
     }
+  }
+
+  @Test
+  void aSourceThatHasWrittenNoFinalYetStillNoticesAGap(@TempDir Path dir) throws Exception {
+    var spec = new LocalSpec(dir).nodes(1).settings(Map.of("horizon", "3s", "keep", "15s"));
+    try (LocalCluster cluster = LocalCluster.start(spec).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      FinalsTask source = source(cluster, null);
+      List<SourceRecord> first;
+      do {
+        first = source.poll();
+      } while (first == null);
+      source.stop();
+      assertThat(first).extracting(SourceRecord::topic).containsExactly("finals-progress");
+
+      long missed = client.layout().settings().windowOf(now() + Micros.SECOND);
+      var read = new Query.KeyResult(client.layout().partitionOf("m42"), "m42", missed);
+      while (!(client.ask(read, Duration.ZERO).get() instanceof Answer.Removed)) {
+        send(client);
+        Thread.sleep(200);
+      }
+
+      FinalsTask restarted = source(cluster, first.get(0).sourceOffset());
+      try {
+        assertThatThrownBy(
+                () -> {
+                  while (restarted.poll() == null) {
+                    send(client);
+                  }
+                })
+            .hasMessageContaining("To skip the gap");
+      } finally {
+        restarted.stop();
+      }
+    }
+  }
+
+  private static List<SourceRecord> finalsIn(List<SourceRecord> polled) {
+    return polled == null
+        ? List.of()
+        : polled.stream().filter(record -> record.topic().equals("finals")).toList();
   }
 
   /**

@@ -14,6 +14,7 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.testkit.world.NetworkConditions;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -117,6 +118,22 @@ class HedgedReadsTest {
     assertThat(recorder.delays).hasSize(9);
     inflict(Trouble.KILLED, keeper);
     assertThatThrownBy(() -> world.runFor(10 * SECOND)).hasMessageContaining("Removed");
+  }
+
+  @Test
+  void afterTheWaitForADeadOwnerRemovedNamesTheWindowThatIsOldestThen() {
+    start(1);
+    owners.forEach(owner -> owner.hasRemovedAll = true);
+    inflict(Trouble.KILLED, nearest);
+    List<Long> agesMicros = new ArrayList<>();
+
+    reads.ask(
+        new Query.Finals(partition, 0, Stage.FINAL, KeyFilter.ALL),
+        Micros.NEVER,
+        answer -> agesMicros.add(world.nowMicros() - ((Answer.Removed) answer).oldestWindow()));
+    world.runFor(10 * SECOND);
+
+    assertThat(agesMicros).hasSize(1).allMatch(age -> age < 3 * SECOND / 2);
   }
 
   @Test
