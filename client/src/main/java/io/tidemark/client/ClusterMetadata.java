@@ -194,13 +194,18 @@ final class ClusterMetadata {
         .thenAccept(this::adopt);
   }
 
-  /** The seeds are tried too: one may be a name that leads to whichever nodes there are now. */
+  /**
+   * Every second try goes to a seed, however many nodes there were: one may be a name that leads to
+   * whichever nodes there are now.
+   */
+  static String addressFor(int attempt, List<String> seeds, List<String> known) {
+    List<String> choice = attempt % 2 == 0 || known.isEmpty() ? seeds : known;
+    return choice.get(attempt / 2 % choice.size());
+  }
+
   private void reintroduce() {
-    List<String> known =
-        Stream.concat(config.seeds.stream(), byDistance().mapToObj(this::addressOf))
-            .distinct()
-            .toList();
-    introduce(loop, config, known.get(nextToIntroduce++ % known.size()))
+    List<String> known = byDistance().mapToObj(this::addressOf).toList();
+    introduce(loop, config, addressFor(nextToIntroduce++, config.seeds, known))
         .thenAccept(
             other -> {
               if (other.welcome().cluster() == seed.welcome().cluster()) {

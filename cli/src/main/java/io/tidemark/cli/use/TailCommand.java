@@ -67,8 +67,12 @@ public final class TailCommand implements Callable<Integer> {
           throw refused;
         }
         moveOn(node, String.valueOf(refused.getMessage()));
-      } catch (IOException | SetupException e) {
+      } catch (IOException e) {
         moveOn(node, "Lost the node.");
+      } catch (SetupException noneAnswers) {
+        moveOn(node, "Lost the node.");
+        // A local cluster's folder may name other nodes by now.
+        node = options.dir().isPresent() ? options.connect() : node;
       }
     }
   }

@@ -6,16 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tidemark.cli.Main;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.HostPort;
+import io.tidemark.server.runtime.NodeEntry;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** {@code tail}, against a server on which the test plays the nodes. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -37,7 +44,44 @@ class TailCommandTest {
     assertThat(tail(FIRST, FULL, SECOND)).isZero();
   }
 
+  @Test
+  void itFindsTheNodesThatHaveReplacedAllThoseInItsFolder(@TempDir Path dir) throws IOException {
+    HttpServer successor = node(SECOND);
+    HttpServer founder = node(FIRST);
+    founder.removeContext("/v1/status");
+    founder.createContext(
+        "/v1/status",
+        call -> {
+          describe(dir, successor);
+          reply(call, "{\"frontier\": 0}");
+        });
+    describe(dir, founder);
+    try {
+      assertThat(run("--dir=" + dir)).isZero();
+    } finally {
+      founder.stop(0);
+      successor.stop(0);
+    }
+  }
+
   private int tail(String... streams) throws IOException {
+    HttpServer node = node(streams);
+    try {
+      return run("--url=127.0.0.1:" + node.getAddress().getPort());
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  private static int run(String cluster) {
+    return Main.commandLine()
+        .setOut(new PrintWriter(new StringWriter()))
+        .setErr(new PrintWriter(new StringWriter()))
+        .execute("tail", cluster, "--json", "--count=2");
+  }
+
+  /** After its last stream, it hangs up on every call for another. */
+  private HttpServer node(String... streams) throws IOException {
     Iterator<String> next = List.of(streams).iterator();
     HttpServer node =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -49,14 +93,15 @@ class TailCommandTest {
           reply(call, next.next());
         });
     node.start();
-    try {
-      return Main.commandLine()
-          .setOut(new PrintWriter(new StringWriter()))
-          .setErr(new PrintWriter(new StringWriter()))
-          .execute("tail", "--url=127.0.0.1:" + node.getAddress().getPort(), "--json", "--count=2");
-    } finally {
-      node.stop(0);
-    }
+    return node;
+  }
+
+  private static void describe(Path dir, HttpServer node) throws IOException {
+    HostPort client = HostPort.loopback(node.getAddress().getPort());
+    var entry = new NodeEntry(HostPort.loopback(1), client, null, dir.resolve("data"), null);
+    new ClusterFile(
+            "id", Cluster.standard(1, Settings.DEFAULTS), List.of(entry), false, false, 0, null)
+        .write(dir.resolve(ClusterFile.NAME));
   }
 
   private static void reply(HttpExchange call, String body) throws IOException {
