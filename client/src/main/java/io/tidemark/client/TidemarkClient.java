@@ -182,13 +182,22 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** From when on that hold still lets events in. Empty if the node has no such hold. */
   public CompletableFuture<OptionalLong> findHold(int node, String name) {
+    return askForTime(node, Frame.FIND_HOLD, new WireWriter().string(name));
+  }
+
+  /** A time that has surely passed, by that node's clock. Empty while it knows none. */
+  public CompletableFuture<OptionalLong> readClock(int node) {
+    return askForTime(node, Frame.READ_CLOCK, new WireWriter());
+  }
+
+  private CompletableFuture<OptionalLong> askForTime(int node, Frame type, WireWriter request) {
     return onLoop(
         () ->
             producer
                 .connectionTo(node)
                 .call(
-                    Frame.FIND_HOLD,
-                    new WireWriter().string(name),
+                    type,
+                    request,
                     reply -> reply.bool() ? OptionalLong.of(reply.int64()) : OptionalLong.empty()));
   }
 

@@ -45,12 +45,12 @@ final class EndOffsetWatch {
     if (open != null) {
       long ageMicros = Math.abs(nowMicros - open.atMicros());
       if (!open.ends().isDone() && ageMicros > OVERDUE_MICROS) {
-        progress.interrupted(nowMicros);
+        progress.interrupted();
       }
       if (!open.ends().isDone() || ageMicros < PERIOD_MICROS) {
         return;
       }
-      takeAnswer(open, nowMicros);
+      takeAnswer(open);
     }
     // The newest may be reached first, if a log has been cut back.
     if (!unreached.isEmpty() && reportIfReached(unreached.getLast(), assigned)) {
@@ -62,7 +62,7 @@ final class EndOffsetWatch {
     open = assigned.isEmpty() ? null : new Question(nowMicros, offsets.ends(Set.copyOf(assigned)));
   }
 
-  private void takeAnswer(Question question, long nowMicros) {
+  private void takeAnswer(Question question) {
     try {
       question.ends().join();
     } catch (CompletionException e) {
@@ -72,7 +72,7 @@ final class EndOffsetWatch {
             String.valueOf(e.getCause()));
       }
       failing = true;
-      progress.interrupted(nowMicros);
+      progress.interrupted();
       return;
     }
     failing = false;

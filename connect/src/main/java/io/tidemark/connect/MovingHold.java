@@ -46,6 +46,9 @@ final class MovingHold {
   private long triedAtMicros = Micros.BEGINNING;
   private String trouble = "";
 
+  /** The node's clock less {@link #monotonicMicros}, as of the holds' last move. */
+  private long clockOffsetMicros;
+
   /** Since when the holds have not stood although some node answers. */
   private long searchingSinceMicros = Micros.NEVER;
 
@@ -85,6 +88,18 @@ final class MovingHold {
 
   boolean stands() {
     return fromMicros != Micros.NEVER;
+  }
+
+  /**
+   * The present by the clock of {@link #node}, once the holds have stood. A hold that followed the
+   * worker's clock would hold nothing back if that were fast.
+   */
+  long nodeTimeMicros() {
+    return monotonicMicros() + clockOffsetMicros;
+  }
+
+  static long monotonicMicros() {
+    return TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
   }
 
   /** Why it last failed to stand, if it has. */
@@ -189,6 +204,7 @@ final class MovingHold {
   private void place(long wantedMicros) {
     fromMicros = Micros.NEVER;
     try {
+      var clock = client.readClock(node).orTimeout(1, TimeUnit.SECONDS);
       long earliest = Micros.NEVER;
       for (Held held : forAll(name -> client.holdAsFarAs(node, name, wantedMicros)).join()) {
         if (held instanceof Held.Not not) {
@@ -197,6 +213,12 @@ final class MovingHold {
         }
         earliest = Math.min(earliest, ((Held.At) held).from());
       }
+      OptionalLong passed = clock.join();
+      if (passed.isEmpty()) {
+        noteTrouble(node, "It does not know the time.");
+        return;
+      }
+      clockOffsetMicros = passed.getAsLong() - monotonicMicros();
       fromMicros = earliest;
       searchingSinceMicros = Micros.NEVER;
       passedOver.clear();

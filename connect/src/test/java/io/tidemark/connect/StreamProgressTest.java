@@ -46,7 +46,7 @@ class StreamProgressTest {
           progress);
 
   StreamProgressTest() {
-    assigned.forEach(partition -> progress.assigned(partition, now));
+    assigned.forEach(progress::assigned);
   }
 
   @Test
@@ -147,6 +147,7 @@ class StreamProgressTest {
 
   @Test
   void anEndThatIsNeverReachedSinceTheLogWasCutBackHoldsNothingUp() {
+    pollUntil(100, time -> {});
     append(A, 1_000);
     pollUntil(110, time -> {});
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
 import java.lang.reflect.Proxy;
@@ -212,6 +213,24 @@ class TasksTest {
   }
 
   @Test
+  void anIdlePartitionsHoldFollowsTheNodesClockAndNotAFastWorkers() throws Exception {
+    long behind = 60 * SECOND;
+    startCluster(spec(1).clocks(List.of(new ClockSpec(-behind, MILLI, 0, behind))));
+    EventsTask sink = sink(0, HOLD, 0);
+    put(sink, plain(0, now() - behind));
+    for (int poll = 0; poll < 30; poll++) {
+      Thread.sleep(100);
+      put(sink);
+    }
+    long start = now() - behind;
+    Thread.sleep(1_000);
+
+    put(sink, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
+  }
+
+  @Test
   void theDocumentedTokenGetsPastALateRecordAndAWeakerOneIsRefusedAtTheStart() throws Exception {
     startCluster(1);
     EventsTask sink = sink(0, Map.of(), 0);
@@ -274,8 +293,15 @@ class TasksTest {
   }
 
   /** In one process, so that no stall lets another node take the lane that has the hold. */
+  private LocalSpec spec(int nodes) {
+    return new LocalSpec(dir.resolve("cluster")).nodes(nodes).perProcess(nodes).secure(true);
+  }
+
   private void startCluster(int nodes) {
-    var spec = new LocalSpec(dir.resolve("cluster")).nodes(nodes).perProcess(nodes).secure(true);
+    startCluster(spec(nodes));
+  }
+
+  private void startCluster(LocalSpec spec) {
     cluster = LocalCluster.start(spec.settings(Map.of("horizon", "5m"))).awaitReady();
   }
 

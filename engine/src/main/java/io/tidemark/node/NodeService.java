@@ -27,6 +27,9 @@ public interface NodeService {
   /** This node's own frontier: the furthest back that a hold can be placed now. */
   long promisedMicros();
 
+  /** A time that has surely passed. Empty while this node knows none. */
+  OptionalLong readClock();
+
   /** From when on that hold still lets events in. Empty if this node has no such hold. */
   OptionalLong findHold(String name);
 

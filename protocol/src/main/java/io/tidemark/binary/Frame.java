@@ -27,7 +27,9 @@ public enum Frame {
   /** Unasked: the version of the node's layout, unless that is the founding one. */
   MEMBERS,
   FIND_HOLD,
-  HOLD_FOUND;
+  HOLD_FOUND,
+  READ_CLOCK,
+  CLOCK;
 
   /** A client's first four bytes, high byte first. Neither HTTP nor TLS can start this way. */
   public static final int MAGIC = 0xB754444D;
