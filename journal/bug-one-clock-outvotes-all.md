@@ -19,5 +19,4 @@ start believe the jump, as a cold start always did. No rule can have both. A mac
 an hour behind all wall clocks, and so has one that ran on while all wall clocks jumped an hour ahead. Every node reads and hears the same in both. To stall whenever
 a lone peer says "ahead" would let every suspended machine stop the cluster. See also [the bug that the first version had](bug-restarts-forgive-a-jump.md).
 
-**Left.** A node whose two clocks leap ahead together by under 5 s looks to itself like a paused one, until its peers have answered again. The lanes that it
-leads can be that far ahead. No window closes before the other lanes have passed it too.
+A leap of both clocks of one node [was mended later](bug-leap-of-both-clocks-moves-frontiers.md).

@@ -12,3 +12,11 @@ starting node from believing the clocks. That node then says the same. A node fo
 
 **Cost.** One byte in gossip's answers has two more values. If the last node that saw a jump runs on alone, and its own monotonic clock then goes wrong too,
 the nodes that start follow it until `clock accept`.
+
+**Two more ways,** both found by reading and then shown by their tests.
+
+- A starting node that had been kept from believing a jump said that it had seen it alone, until it next heard a peer that saw it. If all others restarted just then, they believed the jump.
+  It now says at once that two have seen it. Test: `aJumpIsRememberedByANodeThatHasOnlyJustBeenToldOfIt`.
+- Jumps of 20 s, each followed by a restart of all nodes but one, were all believed, though the limit for their sum is 30 s. A lone peer's steady time is taken only within half the limit, and nothing said that
+  others had seen the same. A report now also says when believed jumps have used up over half of the limit, and whether a second node has said so. Its steady time is then taken within the whole limit.
+  That can't keep a node from believing the clocks. The same byte has two further values. Test: `smallJumpsAddUpAcrossARestartOfAllNodesButOne`.

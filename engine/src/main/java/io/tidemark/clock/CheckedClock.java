@@ -46,7 +46,7 @@ public final class CheckedClock implements Clock {
 
   private final ClockJumpGuard guard;
   private final Map<Integer, Sample> samples = new TreeMap<>();
-  private final SecondOpinion secondOpinion = new SecondOpinion();
+  private final SecondOpinion secondOpinion;
   private ClockVoters voters;
   private Set<Integer> gone = Set.of();
   private long firstMajorityAtMicros = Micros.NEVER;
@@ -59,6 +59,7 @@ public final class CheckedClock implements Clock {
 
   public CheckedClock(Host host) {
     this.host = host;
+    secondOpinion = new SecondOpinion(host.loop().nowMicros());
     voters = new ClockVoters(host.layout(), gone);
     guard = new ClockJumpGuard(host.layout().settings().horizonMicros());
     reconsider();
@@ -73,6 +74,11 @@ public final class CheckedClock implements Clock {
   /** From now on majorities are taken without these nodes. */
   public void leaveOut(Set<Integer> declaredGone) {
     gone = declaredGone;
+  }
+
+  /** Call it at least every 200 ms, so that a leap of this node's clocks shows as a gap. */
+  public void noteAwake() {
+    secondOpinion.noteAwake(host.loop().nowMicros());
   }
 
   /** What to answer a peer that asks for the time. */
@@ -108,8 +114,8 @@ public final class CheckedClock implements Clock {
       samples.remove(peer);
     }
     reconsider();
-    if (peer != host.self() && report.jump() != ClockReport.Jump.NONE) {
-      guard.notePeerSeesJump();
+    if (peer != host.self()) {
+      guard.notePeerSees(report.jump());
     }
     logChange();
   }
@@ -251,7 +257,12 @@ public final class CheckedClock implements Clock {
 
   @Override
   public long confirmed(long passedMicros) {
-    return isChecked() ? passedMicros : vouchedFor(passedMicros);
+    // The samples of the last agreement say nothing about a leap that has come since their
+    // questions.
+    long askedFromMicros = checkedAtMicros - Timing.EXPIRY_MICROS - SLOWEST_ANSWER_MICROS;
+    return isChecked() && !secondOpinion.sawGapSince(askedFromMicros, host.loop().nowMicros())
+        ? passedMicros
+        : vouchedFor(passedMicros);
   }
 
   private long vouchedFor(long passedMicros) {
@@ -291,9 +302,8 @@ public final class CheckedClock implements Clock {
     firstMajorityAtMicros = Math.min(firstMajorityAtMicros, now);
     List<OffsetBounds> steadyTimes = List.copyOf(ofPeers(Sample::steady, now).values());
     boolean waitedEnough = now - firstMajorityAtMicros >= STARTING_WAIT_MICROS;
-    boolean seenByTwo =
-        samples.values().stream().anyMatch(one -> one.jump() == ClockReport.Jump.SEEN_BY_TWO);
-    if (guard.judge(clocks, steadyTimes, seenByTwo, hasHeardAll(), waitedEnough)) {
+    List<ClockReport.Jump> jumps = samples.values().stream().map(Sample::jump).toList();
+    if (guard.judge(clocks, steadyTimes, jumps, hasHeardAll(), waitedEnough)) {
       agreed = clocks;
     } else if (guard.isStarted()) {
       keepUpWithPeers(now);

@@ -33,7 +33,8 @@ public interface Clock {
 
   /**
    * Cuts the {@code earliest} of a trusted reading to what a second node vouches for, if most
-   * clocks have not agreed lately. A frontier never rests on one node's clocks alone.
+   * clocks have not agreed lately, or this node has just been paused. A frontier never rests on one
+   * node's clocks alone.
    */
   default long confirmed(long passedMicros) {
     return passedMicros;

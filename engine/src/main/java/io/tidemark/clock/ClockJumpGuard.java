@@ -38,6 +38,9 @@ final class ClockJumpGuard {
   private long largestJumpMicros;
   private boolean peerSawJump;
 
+  /** What it reports while it believes the clocks. */
+  private ClockReport.Jump believed = ClockReport.Jump.NONE;
+
   ClockJumpGuard(long horizonMicros) {
     limitMicros = Math.max(horizonMicros, MIN_LIMIT_MICROS);
   }
@@ -58,14 +61,18 @@ final class ClockJumpGuard {
 
   ClockReport.Jump jump() {
     if (jumpMicros == 0) {
-      return ClockReport.Jump.NONE;
+      return believed;
     }
     return peerSawJump ? ClockReport.Jump.SEEN_BY_TWO : ClockReport.Jump.SEEN_ALONE;
   }
 
-  /** It counts only while this node sees a jump too, and until it believes the clocks again. */
-  void notePeerSeesJump() {
-    peerSawJump = jumpMicros != 0;
+  /** A peer's word counts only while this node sees the same kind of jump. */
+  void notePeerSees(ClockReport.Jump theirs) {
+    if (theirs == ClockReport.Jump.SEEN_ALONE || theirs == ClockReport.Jump.SEEN_BY_TWO) {
+      peerSawJump = jumpMicros != 0;
+    } else if (theirs != ClockReport.Jump.NONE && believed != ClockReport.Jump.NONE) {
+      believed = ClockReport.Jump.BELIEVED_BY_TWO;
+    }
   }
 
   /** Whether {@link #judge} would believe these clocks without the word of a peer. */
@@ -86,14 +93,14 @@ final class ClockJumpGuard {
    * Returns whether to believe what most clocks say now.
    *
    * @param peers the steady times of the peers that have one
-   * @param seenByTwo whether one of them tells of a jump that another node has seen too
+   * @param jumps what they tell of jumps
    * @param heardAll whether every voting group has answered
    * @param waitedEnough whether a node that is starting has waited long enough for running peers
    */
   boolean judge(
       OffsetBounds clocks,
       Collection<OffsetBounds> peers,
-      boolean seenByTwo,
+      Collection<ClockReport.Jump> jumps,
       boolean heardAll,
       boolean waitedEnough) {
     if (isNear(clocks)) {
@@ -102,11 +109,15 @@ final class ClockJumpGuard {
           clocks, offset + Math.max(-step, Math.min(step, clocks.middleMicros() - offset)));
     }
     OptionalLong theirs = nearestSteadyTime(clocks, peers);
+    boolean seenByTwo = jumps.contains(ClockReport.Jump.SEEN_BY_TWO);
+    boolean believedByTwo = jumps.contains(ClockReport.Jump.BELIEVED_BY_TWO);
     boolean twoRemember = peers.size() > 1 || (seenByTwo && !peers.isEmpty());
     // A lone peer may be the one that is wrong, so its word leaves half the limit for real jumps.
-    long reachMicros = started || twoRemember ? limitMicros : limitMicros / 2;
+    long reachMicros = started || twoRemember || believedByTwo ? limitMicros : limitMicros / 2;
     if (theirs.isPresent() && clocks.distanceTo(theirs.getAsLong()) <= reachMicros) {
-      return believe(clocks, theirs.getAsLong());
+      believe(clocks, theirs.getAsLong());
+      jumps.forEach(this::notePeerSees);
+      return true;
     }
     if (!started) {
       if (!twoRemember) {
@@ -121,6 +132,7 @@ final class ClockJumpGuard {
           Collections.min(peers, Comparator.comparingLong(OffsetBounds::widthMicros));
       believe(clocks, surest.middleMicros());
       believedAtMicros -= OffsetBounds.timeToDriftMicros(surest.widthMicros() / 2);
+      peerSawJump = true;
     }
     jumpMicros = clocks.middleMicros() - offset;
     largestJumpMicros = Math.max(largestJumpMicros, Math.abs(jumpMicros));
@@ -147,6 +159,11 @@ final class ClockJumpGuard {
     jumpMicros = 0;
     largestJumpMicros = 0;
     peerSawJump = false;
+    if (Math.abs(clocks.middleMicros() - offset) <= limitMicros / 2) {
+      believed = ClockReport.Jump.NONE;
+    } else if (believed == ClockReport.Jump.NONE) {
+      believed = ClockReport.Jump.BELIEVED_ALONE;
+    }
     return true;
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     its monotonic clock; null while the node is starting and has no idea of the time
  * @param steady the time by its {@link ClockJumpGuard}, which no jump moves, widened by the drift
  *     since it last believed the clocks; null exactly if {@code believed} is
- * @param jump whether it refuses to believe most clocks
+ * @param jump whether it has seen most clocks jump
  */
 public record ClockReport(
     @Nullable Stamp reading, @Nullable Stamp believed, @Nullable Stamp steady, Jump jump) {
@@ -21,6 +21,10 @@ public record ClockReport(
     /** Only this node, so the fault may be in its own monotonic clock. */
     SEEN_ALONE,
     /** A peer too, which may have stopped since. */
-    SEEN_BY_TWO
+    SEEN_BY_TWO,
+    /** This node believes the clocks, but their jumps have used up over half of the limit. */
+    BELIEVED_ALONE,
+    /** A peer has said that too. */
+    BELIEVED_BY_TWO
   }
 }

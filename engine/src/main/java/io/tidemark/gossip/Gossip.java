@@ -129,6 +129,7 @@ public final class Gossip {
   }
 
   private void round() {
+    clock.noteAwake();
     Set<Integer> goneNow = gone.review();
     clock.leaveOut(goneNow);
     failureDetector.leaveOut(goneNow);

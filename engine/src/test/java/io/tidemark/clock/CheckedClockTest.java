@@ -242,6 +242,89 @@ class CheckedClockTest {
         .allMatch(clock -> Math.abs(clock.passedMicros() - world.nowMicros()) < SECOND);
   }
 
+  /** To the node itself that looks like a pause, after which its clocks would be right. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, 900, false",
+    "6, 2000, false",
+    "6, 4500, false",
+    "6, 2000, true",
+    "18, 60000, false"
+  })
+  void aLeapOfBothClocksOfOneNodePassesNoTimeEarly(int nodes, long millis, boolean cutOff) {
+    resize(nodes);
+    boot();
+    world.runFor(10 * SECOND);
+    if (cutOff) {
+      world.network().isolate(0);
+    }
+
+    world.machine(0).monotonic().leap(millis * MILLI);
+    world.machine(0).clock().jump(millis * MILLI);
+
+    for (int step = 0; step < 1500; step++) {
+      assertThat(clocks[0].passedMicros() - world.nowMicros()).isLessThan(500 * MILLI);
+      world.runFor(10 * MILLI);
+    }
+  }
+
+  @Test
+  void afterAPauseTimePassesAgainAsSoonAsAPeerHasAnswered() {
+    resize(6);
+    boot();
+    world.runFor(10 * SECOND);
+    world.machine(0).pause();
+    world.runFor(2 * SECOND);
+    world.machine(0).resume();
+    world.runFor(500 * MILLI);
+
+    for (int step = 0; step < 1000; step++) {
+      assertThat(clocks[0].passedMicros()).isEqualTo(clocks[0].trusted().earliest());
+      world.runFor(10 * MILLI);
+    }
+  }
+
+  /** The node that is left has the jump from the first survivor, and has not asked it since. */
+  @Test
+  void aJumpIsRememberedByANodeThatHasOnlyJustBeenToldOfIt() {
+    for (int teller = 0; teller < 2; teller++) {
+      for (int left = 2; left < 6; left++) {
+        resize(6);
+        boot();
+        world.runFor(2 * SECOND);
+        world.machines().forEach(machine -> machine.clock().jump(HOUR));
+        world.runFor(5 * SECOND);
+        restartAllBut(teller);
+        int told = left;
+        world.runFor(MILLI);
+        world.runUntil(() -> clocks[told].jumpMicros() != 0, 10 * SECOND);
+
+        restartAllBut(told);
+
+        assertNoTimePassesEarly(6, 5 * SECOND);
+      }
+    }
+  }
+
+  @Test
+  void smallJumpsAddUpAcrossARestartOfAllNodesButOne() {
+    resize(6);
+    boot();
+    for (int jumps = 0; jumps < 4; jumps++) {
+      world.runFor(5 * SECOND);
+      world.machines().forEach(machine -> machine.clock().jump(20 * SECOND));
+      world.runFor(5 * SECOND);
+      restartAllBut(0);
+    }
+    world.runFor(10 * SECOND);
+
+    assertThat(clocks).allMatch(clock -> clock.passedMicros() < world.nowMicros() + 32 * SECOND);
+  }
+
+  private void restartAllBut(int survivor) {
+    IntStream.range(0, clocks.length).filter(node -> node != survivor).forEach(this::restart);
+  }
+
   @Test
   void oneNodesSteadyTimeDoesNotUseUpTheOthersAllowanceForJumps() {
     resize(6);

@@ -31,6 +31,11 @@ public final class MonotonicClock {
     slewLeftMicros = amountMicros;
   }
 
+  /** It gains this much at once, as a virtual machine's may. */
+  public void leap(long micros) {
+    readingAtChangeMicros += micros;
+  }
+
   /** From now on its node is told that the time daemon may slew it at any pace. */
   public void allowAnySlew() {
     keepsDrift = false;
