@@ -17,4 +17,4 @@ declared gone. The greeting no longer turns such a peer away, or neither would f
 **Tests.** In `MembersAfterLossTest`: `aChangeInTheLostTailIsTakenByAllNodes` and `nodesWhoseListsDifferGiveNoFinalsAndSaySoUntilOneSideIsEmptied`.
 
 **Cost.** A forced change takes one or two round trips longer. Each gossip message has 4 bytes more, and the message of changes has new fields, so the wire format is now 4. Pooled proposals
-are not on disk: if all nodes stop before any has judged one, it is lost with its entry, for all alike.
+were at first only in memory, which was [another bug](bug-power-cut-drops-pooled-change.md).

@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An accepted loss takes entries out of a lane, and some nodes may have had a proposal from
  * them. So before any is accepted, the members {@linkplain #notSharingProposals pool} their
- * undecided proposals. Should two nodes' lists of changes differ all the same, both stop their
- * frontiers.
+ * undecided proposals, and save them. Should two nodes' lists of changes differ all the same, both
+ * stop their frontiers.
  *
  * <p>Use it on the node's loop.
  */
@@ -105,8 +105,12 @@ public final class ChangeLog {
     saver = new StateSaver<>(host, SavedChanges.FILE, written -> saved = written);
     saved =
         SavedChanges.read(host.disk())
-            .orElse(new SavedChanges(new Layout(host.layout().founding()), Micros.BEGINNING));
+            .orElse(
+                new SavedChanges(
+                    new Layout(host.layout().founding()), Micros.BEGINNING, List.of()));
     learn(saved.layout().history(), saved.knownBeforeMicros());
+    saved.pooled().forEach(this::add);
+    pooling = !undecided.isEmpty();
     host.loop().every(Timing.REFRESH_MICROS, this::saveIfDue);
     host.loop().every(host.layout().settings().paced(Timing.REFRESH_MICROS), this::spread);
   }
@@ -208,12 +212,15 @@ public final class ChangeLog {
 
   /**
    * Those of the nodes that have not shown, within that time, that they have the same changes and
-   * undecided proposals as this one. It swaps them with each, so call it until none is left.
+   * undecided proposals as this one, on their disks. It swaps them with each, so call it until none
+   * is left.
    */
   public List<Integer> notSharingProposals(List<Integer> nodes, long withinMicros) {
     long sinceMicros = host.loop().nowMicros() - withinMicros;
+    pooling = !undecided.isEmpty();
+    saveIfDue();
     List<Integer> left = nodes.stream().filter(node -> !shares(node, sinceMicros)).toList();
-    left.forEach(this::ask);
+    left.stream().filter(node -> node != host.self()).forEach(this::ask);
     return left;
   }
 
@@ -234,10 +241,21 @@ public final class ChangeLog {
   private boolean shares(int node, long sinceMicros) {
     Shown theirs = shown.get(node);
     return node == host.self()
-        || (theirs != null
+        ? isDurable()
+        : (theirs != null
             && theirs.askedAtMicros() >= sinceMicros
             && theirs.version() == host.layout().version()
             && theirs.undecided().containsAll(undecided));
+  }
+
+  /** Whether a restart would find all accepted changes, and all proposals that are pooled. */
+  private boolean isDurable() {
+    return saved.layout().version() == host.layout().version()
+        && (!pooling || saved.pooled().containsAll(undecided));
+  }
+
+  private List<Proposal> pooled() {
+    return pooling ? List.copyOf(undecided) : List.of();
   }
 
   private void ask(int node) {
@@ -313,7 +331,7 @@ public final class ChangeLog {
     WireWriter out = MessageTopic.CHANGES.message().int64(knownBeforeMicros);
     out.list(host.layout().history(), (to, one) -> one.writeTo(to));
     lostHistory.writeTo(out);
-    out.list(pooling ? List.copyOf(undecided) : List.<Proposal>of(), (to, one) -> one.writeTo(to));
+    out.list(pooled(), (to, one) -> one.writeTo(to));
     host.network().send(peer, out.varint(purpose.ordinal()).int64(askersRun).int64(askedAt));
   }
 
@@ -344,12 +362,14 @@ public final class ChangeLog {
       lostHistory.addAll(losses);
       theirUndecided.forEach(this::add);
       pooling |= !undecided.isEmpty() && (purpose == Purpose.QUESTION || !theirUndecided.isEmpty());
+      saveIfDue();
       if (purpose == Purpose.ANSWER && askersRun == run) {
         shown.put(from, new Shown(askedAt, history.size(), theirUndecided));
       }
     }
     if (purpose == Purpose.QUESTION && host.layout().isMember(from)) {
-      send(from, Purpose.ANSWER, askersRun, askedAt);
+      // The question is repeated until the disk has caught up.
+      send(from, isDurable() ? Purpose.ANSWER : Purpose.NEWS, askersRun, askedAt);
     }
   }
 
@@ -402,9 +422,8 @@ public final class ChangeLog {
 
   private void saveIfDue() {
     long periodMicros = Math.min(MAX_UNSAVED_MICROS, host.layout().settings().horizonMicros());
-    if (host.layout().version() > saved.layout().version()
-        || knownBeforeMicros - saved.knownBeforeMicros() >= periodMicros) {
-      saver.save(new SavedChanges(host.layout(), knownBeforeMicros));
+    if (!isDurable() || knownBeforeMicros - saved.knownBeforeMicros() >= periodMicros) {
+      saver.save(new SavedChanges(host.layout(), knownBeforeMicros, pooled()));
     }
   }
 

@@ -17,6 +17,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An accepted loss ends, and leaves all nodes with the same members. */
 @Tag("slow")
@@ -50,6 +52,69 @@ class MembersAfterLossTest {
     for (int node : cluster.running()) {
       assertThat(world.machine(node).host().layout().history()).isEqualTo(world.layout().history());
     }
+  }
+
+  @Test
+  void aChangeInTheLostTailOutlivesAPowerCutBeforeItIsJudged() {
+    var cluster = new BareCluster(0, 1, 2, 3, 4, 5);
+    World world = cluster.world;
+    cluster.on(4, node -> node.hold("producer", node.promisedMicros(), "token"));
+    world.runFor(SECOND / 2);
+    Cancellable cut = world.network().isolate(2);
+    cluster.on(0, node -> node.propose(BareCluster.join(5), outcome -> {}));
+    world.runFor(3 * SECOND / 2);
+    for (int lost : List.of(0, 1)) {
+      world.machine(lost).crash();
+      world.machine(lost).disk().wipe();
+    }
+    cut.cancel();
+    world.runFor(3 * SECOND);
+    List.of(0, 1).forEach(lost -> world.machine(lost).start());
+    for (int round = 0; round < 8; round++) {
+      cluster.tellAll(Set.of(0, 1), Declaration.ACCEPT_LOSS);
+      world.runFor(SECOND);
+    }
+    assertThat(cluster.tellAll(Set.of(0, 1), Declaration.DRY_RUN))
+        .flatMap(DiskLoss::tails)
+        .isEmpty();
+    assertThat(world.layout().history()).isEmpty();
+
+    List<Integer> running = cluster.running();
+    running.forEach(node -> world.machine(node).crash());
+    world.runFor(SECOND);
+    running.forEach(node -> world.machine(node).start());
+    world.runFor(20 * SECOND);
+
+    for (int node : running) {
+      assertThat(world.machine(node).host().layout().history())
+          .singleElement()
+          .matches(accepted -> accepted.change() instanceof MemberChange.Join);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJoinerThatNeverStartedIsAskedForAndMayBeStartedOrNamed(boolean named) {
+    var cluster = new BareCluster(0, 1, 2, 3);
+    cluster.agree(BareCluster.join(5));
+    Set<Integer> lost = Set.of(0, 1);
+    cluster.empty(lost);
+    cluster.world.runFor(5 * SECOND);
+    assertThat(cluster.tellAll(lost, Declaration.ACCEPT_LOSS))
+        .allMatch(loss -> loss.unheard().equals(List.of(4)));
+    cluster.world.runFor(5 * SECOND);
+    assertThat(cluster.running())
+        .flatMap(node -> cluster.node(node).status().notReady())
+        .anyMatch(why -> why.contains("Start new-5, or name"));
+
+    if (!named) {
+      cluster.world.machine(4).start();
+    }
+    acceptLoss(cluster, named ? Set.of(0, 1, 4) : lost);
+    assertThat(cluster.tellAll(named ? Set.of(0, 1, 4) : lost, Declaration.DRY_RUN))
+        .flatMap(DiskLoss::tails)
+        .isEmpty();
+    cluster.awaitWhole();
   }
 
   @Test
