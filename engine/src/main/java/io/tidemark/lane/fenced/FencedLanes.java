@@ -214,6 +214,12 @@ public final class FencedLanes {
     return store.isBackedUp();
   }
 
+  /** Whether this node's disk has never held that lane's whole log. A forced change passes it over. */
+  public boolean isBlank(int lane) {
+    return store.log(lane).votedFor() == LaneReplica.BLANK
+        || find(lane).filter(open -> open.replica.saved().blank()).isPresent();
+  }
+
   /** Frees, when it suits, entries whose reach and frontier are both before {@code timeMicros}. */
   public void removeBefore(long timeMicros) {
     store.removeBefore(timeMicros);
