@@ -318,7 +318,9 @@ paths:
                   type: boolean
                   description: >-
                     The same call was accepted before, so a named node that has been filled again since is not refused.
-                    Keep the names the same until finals resume. A node that answers is never marked as gone.
+                    Keep the names the same until finals resume. A node that has been heard since the first call is never marked as gone.
+                run: {type: integer, format: int32, description: "Any number that is the same in all repeats, and differs from that of an earlier word."}
+                back: {type: array, items: {type: string}, description: The named nodes that have answered the caller meanwhile. They are not marked as gone either.}
                 dry_run: {type: boolean}
       responses:
         "200":

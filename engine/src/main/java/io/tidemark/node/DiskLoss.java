@@ -40,6 +40,16 @@ public record DiskLoss(
     ACCEPT_LOSS
   }
 
+  /**
+   * One of the times that an operator's word is told to a node.
+   *
+   * @param repeated whether the word was accepted before. A named node may have been filled again
+   *     since, and is then not refused: the names decide who forces a lane, so they must not change
+   * @param run tells this word from an earlier one with the same names
+   * @param back the named nodes that have answered since the word was first given
+   */
+  public record Telling(boolean repeated, long run, Set<Integer> back) {}
+
   static DiskLoss of(
       Layout layout,
       Collection<PeerStatus> survey,

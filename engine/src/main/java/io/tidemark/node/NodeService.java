@@ -58,12 +58,17 @@ public interface NodeService {
    * Surveys the nodes to see what the loss of some disks would cost, and then acts on the
    * operator's word if that {@linkplain DiskLoss#allows allows} it. Call it on every node that
    * answers.
-   *
-   * @param repeated whether the word was accepted before. A named node may have been filled again
-   *     since, and is then not refused: the names decide who forces a lane, so they must not change
    */
   void considerGone(
-      Set<Integer> nodes, DiskLoss.Declaration word, boolean repeated, Consumer<DiskLoss> done);
+      Set<Integer> nodes,
+      DiskLoss.Declaration word,
+      DiskLoss.Telling telling,
+      Consumer<DiskLoss> done);
+
+  default void considerGone(
+      Set<Integer> nodes, DiskLoss.Declaration word, boolean repeated, Consumer<DiskLoss> done) {
+    considerGone(nodes, word, new DiskLoss.Telling(repeated, 0, Set.of()), done);
+  }
 
   /** The act alone, with no survey: as {@link io.tidemark.lane.FencedLanes#declareGone}. */
   List<String> declareGone(Set<Integer> nodes, boolean acceptLoss);

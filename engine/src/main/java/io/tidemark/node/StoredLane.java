@@ -9,7 +9,8 @@ import java.util.List;
  * What one node's disk has of a lane, whether or not the node still holds it.
  *
  * @param timesForced how often the lane has gone on after an accepted loss, as far as it knows
- * @param frontierMicros the frontier of the entry {@code committed}, as far as a forced change would keep this copy
+ * @param frontierMicros the frontier of the entry {@code committed}, as far as a forced change
+ *     would keep this copy
  * @param missing the entries up to {@code committed} that it has not copied, or knows to be damaged
  */
 public record StoredLane(

@@ -18,10 +18,10 @@ import io.tidemark.lane.store.Journal;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.DiskLoss.Declaration;
 import io.tidemark.node.Node;
+import io.tidemark.node.StoredLane;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.wire.WireReader;
@@ -91,11 +91,88 @@ class GoneDisksTest {
     world.network().heal();
     world.runFor(10 * SECOND);
 
-    assertThat(halts).allMatch(halt -> halt.startsWith("0: An operator has declared"));
-    KnownBug.expectFailure("gone-silences-a-running-node", () -> assertThat(halts).isEmpty());
-
-    world.machine(0).start();
+    assertThat(halts).isEmpty();
     awaitWhole();
+  }
+
+  /** The holder that is told has restarted, and has never heard the new process. */
+  @Test
+  void aWordSparesANodeThatTheCommandHasSeenComeBack() {
+    empty(0);
+    awaitWhole();
+    List<String> halts = new ArrayList<>();
+    world.onHalt((node, reason, cause) -> halts.add(node + ": " + reason));
+    world.network().isolate(0);
+    world.machine(1).kill();
+    world.machine(1).start();
+    world.runFor(3 * SECOND);
+
+    List<DiskLoss> told = new ArrayList<>();
+    nodes[1].considerGone(
+        Set.of(0), Declaration.GONE, new DiskLoss.Telling(true, 7, Set.of(0)), told::add);
+    world.runFor(3 * SECOND);
+    world.network().heal();
+    world.runFor(10 * SECOND);
+
+    assertThat(told).singleElement().matches(loss -> loss.allows(Declaration.GONE));
+    assertThat(halts).isEmpty();
+    awaitWhole();
+  }
+
+  @Test
+  void onlyANewWordNamesANodeThatCameBackAndWasLostAgain() {
+    world.machine(0).crash();
+    world.runFor(3 * SECOND);
+    tellThatTheFirstIsGone(1);
+    empty(0);
+    awaitWhole();
+    world.machine(0).crash();
+    world.runFor(3 * SECOND);
+
+    tellThatTheFirstIsGone(1);
+    world.machine(2).kill();
+    world.machine(2).start();
+    world.runFor(10 * SECOND);
+    assertThat(nodes[2].status().ready()).isFalse();
+
+    tellThatTheFirstIsGone(2);
+    world.runFor(10 * SECOND);
+    assertThat(nodes[2].status().ready()).isTrue();
+  }
+
+  private void tellThatTheFirstIsGone(int run) {
+    var telling = new DiskLoss.Telling(true, run, Set.of());
+    List.of(1, 2)
+        .forEach(
+            node -> nodes[node].considerGone(Set.of(0), Declaration.GONE, telling, loss -> {}));
+    world.runFor(3 * SECOND);
+  }
+
+  /** The learner has taken entries that no other node has, and its disk has not caught up. */
+  @Test
+  void theRiskBeginsBeforeWhatOnlyABlankLearnerHas() {
+    boot(4);
+    int[] holders = world.layout().holders(0);
+    int learner = 6 - IntStream.of(holders).sum();
+    world.runFor(12 * SECOND);
+    world.network().isolate(holders[2]);
+    assertThat(world.runUntil(() -> !copiesOfFirstLane(learner).isEmpty(), 20 * SECOND)).isTrue();
+    world.machine(learner).disk().setDelay(60 * SECOND);
+    world.runFor(SECOND);
+    world.machine(holders[0]).crash();
+    world.machine(holders[1]).crash();
+    world.network().heal();
+    world.runFor(2 * SECOND);
+    long survivedMicros = copiesOfFirstLane(holders[2]).get(0).frontierMicros();
+
+    DiskLoss loss = consider(holders[2], Set.of(holders[0], holders[1]), Declaration.DRY_RUN);
+
+    assertThat(loss.unheard()).isEmpty();
+    assertThat(loss.tails()).contains(new DiskLoss.Tail(0, survivedMicros));
+  }
+
+  private List<StoredLane> copiesOfFirstLane(int node) {
+    return nodes[node].status().copies().stored().stream().filter(c -> c.lane() == 0).toList();
   }
 
   @Test

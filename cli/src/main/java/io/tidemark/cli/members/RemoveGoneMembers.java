@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Carries out {@code members remove --gone}. It tells every node that answers, again and again
@@ -24,6 +25,9 @@ public final class RemoveGoneMembers {
 
   /** The named nodes that have answered any survey. A removal can't be undone, so they stay. */
   private final Set<String> back = new TreeSet<>();
+
+  /** Tells this word from an earlier one with the same names. */
+  private final int run = ThreadLocalRandom.current().nextInt();
 
   /** The first frontier that was seen once nothing else was awaited, or 0. */
   private long resumedAtMicros;
@@ -123,10 +127,10 @@ public final class RemoveGoneMembers {
   /** Asks all nodes before it tells any, so that a refusal has changed nothing. */
   private EventsAtRisk tellAll(MembersResponse members, boolean lossAccepted) {
     EventsAtRisk risk = assess(members, body(names).put("repeated", true), lossAccepted);
-    client.postToAll(
-        members.answering(),
-        PATH,
-        body(names).put("repeated", true).put("accept_loss", lossAccepted));
+    ObjectNode word =
+        body(names).put("repeated", true).put("run", run).put("accept_loss", lossAccepted);
+    back.forEach(word.putArray("back")::add);
+    client.postToAll(members.answering(), PATH, word);
     return risk;
   }
 
@@ -146,7 +150,10 @@ public final class RemoveGoneMembers {
     } else if (!risk.isEmpty() || stall.isPresent()) {
       return Optional.of(
           "Waiting for finals to resume. "
-              + stall.orElse("The lanes are going on without their lost disks."));
+              + stall.orElse("The lanes are going on without their lost disks.")
+              + (silent(members).isEmpty()
+                  ? ""
+                  : " If a named node has run since this command began, and is lost again, run it again."));
     }
     long frontierMicros = client.frontierMicros();
     resumedAtMicros = resumedAtMicros > 0 ? resumedAtMicros : frontierMicros;

@@ -3,6 +3,7 @@ package io.tidemark.cli.members;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -10,6 +11,7 @@ import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +20,8 @@ class RemoveGoneMembersTest {
   private final AtomicInteger looksAtTheFrontier = new AtomicInteger();
   private final AtomicInteger removals = new AtomicInteger();
 
+  private final List<JsonNode> words = new CopyOnWriteArrayList<>();
+
   @Test
   void aNodeThatCameBackEmptyIsNotRemovedForMissingTheLastSurvey() throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
@@ -25,7 +29,10 @@ class RemoveGoneMembersTest {
     server.createContext(
         "/",
         call -> {
-          call.getRequestBody().readAllBytes();
+          JsonNode request = MembersClient.JSON.readTree(call.getRequestBody().readAllBytes());
+          if (request.has("accept_loss")) {
+            words.add(request);
+          }
           byte[] body = answer(call.getRequestURI().getPath(), url).getBytes(UTF_8);
           call.sendResponseHeaders(200, body.length);
           call.getResponseBody().write(body);
@@ -40,6 +47,9 @@ class RemoveGoneMembersTest {
 
       assertThat(removals).hasValue(0);
       assertThat(MembersResponse.texts(outcome.get("stay_members"))).containsExactly("c");
+      assertThat(words).hasSizeGreaterThan(1).containsOnly(words.get(0));
+      assertThat(words.get(0).has("run")).isTrue();
+      assertThat(MembersResponse.texts(words.get(0).get("back"))).containsExactly("c");
     } finally {
       server.stop(0);
     }

@@ -13,6 +13,7 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,10 @@ public final class FencedLanes {
   private final Map<Integer, FencedLane> byNumber = new TreeMap<>();
   private final List<Consumer<Lane>> openListeners = new ArrayList<>();
   private final Set<Integer> declaredGone = new HashSet<>();
+
+  /** The nodes that have sent a lane's message since the operator's latest word was first given. */
+  private final BitSet heardSinceWord = new BitSet();
+
   private final FencedLane home;
   private int layoutVersion = -1;
   private boolean replicaDiskFull;
@@ -136,6 +141,7 @@ public final class FencedLanes {
     if (from == host.self()) {
       throw new MalformedException("A node sends itself no message about a lane.");
     }
+    heardSinceWord.set(from);
     switch (header.kind()) {
       case REPORT, APPEND ->
           open(lane).onSessionMessage(header.kind(), from, SessionHeader.read(message), message);
@@ -214,7 +220,9 @@ public final class FencedLanes {
     return store.isBackedUp();
   }
 
-  /** Whether this node's disk has never held that lane's whole log. A forced change passes it over. */
+  /**
+   * Whether this node's disk has never held that lane's whole log. A forced change passes it over.
+   */
   public boolean isBlank(int lane) {
     return store.log(lane).votedFor() == LaneReplica.BLANK
         || find(lane).filter(open -> open.replica.saved().blank()).isPresent();
@@ -233,15 +241,28 @@ public final class FencedLanes {
    *     accepted, nothing has changed
    */
   public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
-    return declareGone(nodes, acceptLoss, Set.of());
+    beginWord();
+    return declareGone(nodes, acceptLoss, Set.of(), Set.of());
   }
 
-  /** The same, after a survey has shown which lanes have a voter that runs and has its copy. */
-  public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss, Set<Integer> held) {
+  /** An operator's word is about the processes that are silent from now on, and no later one. */
+  public void beginWord() {
+    heardSinceWord.clear();
+  }
+
+  /**
+   * The same, for the word that was begun last.
+   *
+   * @param held the lanes that a survey has shown to have a voter that runs and has its copy
+   * @param back the named nodes that others have heard since the word was first given
+   */
+  public List<String> declareGone(
+      Set<Integer> nodes, boolean acceptLoss, Set<Integer> held, Set<Integer> back) {
     List<String> atRisk = atRiskWithout(nodes, held);
     if (atRisk.isEmpty() || acceptLoss) {
       declaredGone.addAll(nodes);
-      byNumber.values().forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss));
+      IntPredicate isBack = node -> back.contains(node) || heardSinceWord.get(node);
+      byNumber.values().forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss, isBack));
     }
     return atRisk;
   }

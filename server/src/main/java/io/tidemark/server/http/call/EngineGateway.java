@@ -114,8 +114,8 @@ public final class EngineGateway {
   }
 
   public CompletableFuture<DiskLoss> considerGone(
-      Set<Integer> nodes, DiskLoss.Declaration word, boolean repeated) {
-    return await((service, done) -> service.considerGone(nodes, word, repeated, done));
+      Set<Integer> nodes, DiskLoss.Declaration word, DiskLoss.Telling telling) {
+    return await((service, done) -> service.considerGone(nodes, word, telling, done));
   }
 
   public CompletableFuture<List<PeerStatus>> survey() {

@@ -71,7 +71,7 @@ public final class MemberCalls {
 
   public CompletableFuture<HttpReply> remove(HttpCall call) {
     JsonNode body = bodyOf(call, NAMES_EXAMPLE, "dry_run");
-    Set<Integer> wanted = numbersIn(body);
+    Set<Integer> wanted = numbersIn(body.get("nodes"));
     return change(
         body,
         layout -> {
@@ -85,13 +85,14 @@ public final class MemberCalls {
 
   /** Acts on this node alone, so that it works while nothing can be agreed. */
   public CompletableFuture<HttpReply> declareGone(HttpCall call) {
-    JsonNode body = bodyOf(call, NAMES_EXAMPLE, "dry_run", "accept_loss", "repeated");
-    Set<Integer> gone = numbersIn(body);
+    JsonNode body =
+        bodyOf(call, NAMES_EXAMPLE, "dry_run", "accept_loss", "repeated", "run", "back");
+    Set<Integer> gone = numbersIn(body.get("nodes"));
     DiskLoss.Declaration meant =
         flag(body, "accept_loss") ? DiskLoss.Declaration.ACCEPT_LOSS : DiskLoss.Declaration.GONE;
     DiskLoss.Declaration word = flag(body, "dry_run") ? DiskLoss.Declaration.DRY_RUN : meant;
     return engine
-        .considerGone(gone, word, flag(body, "repeated"))
+        .considerGone(gone, word, tellingOf(body))
         .thenApply(
             loss -> {
               if (!loss.intact().isEmpty()) {
@@ -101,6 +102,16 @@ public final class MemberCalls {
               }
               return HttpReply.json(toJson(loss).put("declared", loss.allows(word)));
             });
+  }
+
+  private DiskLoss.Telling tellingOf(JsonNode body) {
+    if (body.has("run") && !body.get("run").isInt()) {
+      throw Problem.malformed("run", "'run' must be a whole number of 32 bits.");
+    } else if (body.has("back") && !body.get("back").isArray()) {
+      throw Problem.malformed("back", "'back' must be an array of names.");
+    }
+    return new DiskLoss.Telling(
+        flag(body, "repeated"), body.path("run").intValue(), numbersIn(body.path("back")));
   }
 
   private ObjectNode toJson(DiskLoss loss) {
@@ -235,9 +246,9 @@ public final class MemberCalls {
     }
   }
 
-  private Set<Integer> numbersIn(JsonNode body) {
+  private Set<Integer> numbersIn(JsonNode names) {
     Set<Integer> numbers = new TreeSet<>();
-    for (JsonNode name : body.get("nodes")) {
+    for (JsonNode name : names) {
       int number = engine.layout().cluster().numberOf(name.asText());
       if (number < 0) {
         throw Problem.notFound(
