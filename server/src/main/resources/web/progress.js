@@ -1,7 +1,16 @@
 // The first answer: final up to when, how far behind, and waiting for whom.
 import { byId, count, duration, say, some, timeOfDay } from "./dom.js";
 
-export const STALLED_MICROS = 2_000_000;
+const STALLED_MICROS = 2_000_000;
+const AHEAD_MICROS = 1_000_000;
+const UNIT_MICROS = { d: 86_400e6, h: 3_600e6, m: 60e6, s: 1e6, ms: 1e3, us: 1 };
+
+// The lag that the settings ask for, and the lag from which finals count as stalled.
+export function lagLimits({ settings }) {
+  const [, number, unit] = settings.grace.match(/^(\d+)(\w*)$/);
+  const grace = number * (UNIT_MICROS[unit] ?? 0);
+  return { grace, stalled: grace + settings.pace * STALLED_MICROS };
+}
 
 // `nodes` is the last survey of the cluster, or null before the first.
 export function showStatus(status, nodes) {
@@ -9,17 +18,22 @@ export function showStatus(status, nodes) {
   say("node", `as seen from ${status.node}`);
 
   const known = status.frontier !== null;
-  const lag = known && status.now !== null ? Math.max(0, status.now - status.frontier) : null;
-  const stalled = lag === null || lag > STALLED_MICROS;
+  const lag = known && status.now !== null ? status.now - status.frontier : null;
+  const limits = lagLimits(status);
+  // The clocks have gone back, and no window closes until they are where they were.
+  const ahead = lag !== null && lag < limits.grace - AHEAD_MICROS;
+  const stalled = lag === null || ahead || lag > limits.stalled;
   say("frontier", known ? `${timeOfDay(status.frontier)} UTC` : "nothing yet");
   say("frontier-note", "Totals of windows that ended by then will never change.");
-  say("lag", lag === null ? "unknown" : duration(lag));
-  say("lag-note", stalled ? "Finals are waiting. Provisional results go on." : "Finals are flowing.");
+  say("lag", lag === null ? "unknown" : duration(lag) + (lag < 0 ? " ahead" : ""));
+  say("lag-note", lagNote(ahead, stalled, limits.grace));
   byId("lag").className = `big ${stalled ? "bad" : "good"}`;
 
-  const down = (nodes ?? []).filter((node) => !node.answered);
+  const down = (nodes ?? []).filter((node) => !node.answered && node.state !== "joining");
   showTag(...verdict(status, nodes, down, stalled));
-  const [whom, tone, note] = waitingFor(status.held_back_by, nodes, down, stalled);
+  const [whom, tone, note] = ahead
+    ? ["the clocks", "bad", "They have gone back, or were ahead and have been mended."]
+    : waitingFor(status.held_back_by, nodes, down, stalled);
   say("waiting", whom);
   say("waiting-note", note);
   byId("waiting").className = `big ${tone}`;
@@ -39,6 +53,12 @@ export function showNoStatus() {
   }
 }
 
+function lagNote(ahead, stalled, grace) {
+  if (ahead) return "Finals wait until the clocks have caught up.";
+  if (stalled) return "Finals are waiting. Provisional results go on.";
+  return `Finals are flowing${grace > 0 ? `, ${duration(grace)} late by the grace setting` : ""}.`;
+}
+
 function showTag(text, tone) {
   say("ready", text);
   byId("ready").className = `tag ${tone}`;
@@ -47,9 +67,11 @@ function showTag(text, tone) {
 // The header speaks for the whole cluster, not only for the node that serves the page.
 function verdict(status, nodes, down, stalled) {
   const unready = (nodes ?? []).filter((node) => node.answered && !node.ready);
+  const awaited = (nodes ?? []).filter((node) => !node.answered && !down.includes(node));
   const troubles = [
     stalled && "finals are waiting",
     down.length > 0 && `no answer from ${describe(down, nodes)}`,
+    awaited.length > 0 && `joining, with no answer yet: ${some(awaited.map((node) => node.name), 3)}`,
     !status.ready && `this node is not ready: ${status.not_ready.join(" ")}`,
     status.ready && unready.length > 0 && `not ready: ${describe(unready, nodes)}`,
   ].filter(Boolean);
@@ -65,7 +87,7 @@ function waitingFor(names, nodes, down, stalled) {
       : "Its frontier is a little behind the others.";
     return [some(names, 2), stalled ? "bad" : "", note];
   }
-  if (stalled) return ["no one node", "bad", "Look for a grace setting, or owners that are busy."];
+  if (stalled) return ["no one node", "bad", "Look for owners that are busy."];
   if (down.length === 0) return ["nobody", "", "No node is holding finals back."];
   const note = `Others stand in for ${describe(down, nodes)}, so finals go on.`;
   return [`nobody, with ${down.length} down`, "warning", note];

@@ -1,6 +1,6 @@
 // Rates over the whole cluster, from the growth of each node's counts, and time to final.
 import { byId, count, duration, say, svg } from "./dom.js";
-import { STALLED_MICROS } from "./progress.js";
+import { lagLimits } from "./progress.js";
 
 const BARS = 60;
 const OVERDUE_MICROS = 500_000;
@@ -27,7 +27,9 @@ function showTimeToFinal({ time_to_final: samples, window }, status) {
   const times = samples.map((sample) => sample.micros);
   const known = status && status.frontier !== null && status.now !== null;
   const waited = known ? status.now - (status.frontier - (status.frontier % window) + window) : 0;
-  const overdue = waited > (times.at(-1) ?? 0) + OVERDUE_MICROS || waited > STALLED_MICROS;
+  const limits = known ? lagLimits(status) : null;
+  const overdue =
+    known && (waited > (times.at(-1) ?? limits.grace) + OVERDUE_MICROS || waited > limits.stalled);
   const shown = (overdue ? [...times, waited] : times).slice(-BARS);
   if (shown.length === 0) return;
   say("to-final", (overdue ? "over " : "") + duration(shown.at(-1)));

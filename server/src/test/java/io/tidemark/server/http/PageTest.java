@@ -3,16 +3,20 @@ package io.tidemark.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -138,6 +142,64 @@ class PageTest {
       cluster.faults().heal();
       cluster.awaitReady();
     }
+  }
+
+  @Test
+  @Tag("slow")
+  void aGraceIsNoStall(@TempDir Path dir) {
+    try (var cluster = start(dir, Map.of("grace", "3s"))) {
+      browser.get(cluster.address(0));
+      awaitText("#ready", "all 3 nodes ready");
+
+      awaitText("#lag-note", "Finals are flowing, 3.0 s late by the grace setting.");
+      SharedClusters.await(() -> text("#to-final").matches("[\\d.]+ s"));
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void aFrontierThatIsAheadOfTheClocksIsNotCalledFlowing(@TempDir Path dir) {
+    try (var cluster = start(dir, Map.of("window", "1m", "horizon", "1h"))) {
+      var node = new HttpTestClient(cluster.address(0), null);
+      browser.get(node.url);
+      awaitText("#ready", "all 3 nodes ready");
+      cluster.nodes().forEach(one -> cluster.faults().jumpClock(one, 30 * 60_000));
+      long aheadMicros = SharedClusters.now() + 25 * 60_000_000L;
+      SharedClusters.await(
+          () -> node.get("/v1/status").json().get("frontier").asLong() > aheadMicros);
+      cluster.nodes().forEach(cluster.faults()::resetClock);
+
+      awaitText("#lag", "min ahead");
+      awaitText("#lag-note", "Finals wait until the clocks have caught up.");
+      awaitText("#ready", "finals are waiting");
+      awaitText("#waiting", "the clocks");
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void nobodyStandsInForANodeThatWasAddedAndNotStarted(@TempDir Path dir) {
+    try (var cluster = start(dir, Map.of())) {
+      var node = new HttpTestClient(cluster.address(0), null);
+      var addresses = cluster.freeAddresses(1, List.of()).get(0);
+      var body = HttpTestClient.JSON.createObjectNode();
+      body.putArray("nodes")
+          .addObject()
+          .put("name", "newcomer")
+          .put("region", "tokyo")
+          .put("peer", addresses.peer().toString())
+          .put("client", addresses.client().toString());
+      SharedClusters.await(() -> node.post("/v1/members/add", body).status() == 200);
+      browser.get(node.url);
+
+      awaitText("#ready", "joining, with no answer yet: newcomer");
+      awaitText("#waiting-note", "No node is holding finals back.");
+    }
+  }
+
+  private static LocalCluster start(Path dir, Map<String, String> settings) {
+    return LocalCluster.start(new LocalSpec(dir).nodes(3).perProcess(3).settings(settings))
+        .awaitReady();
   }
 
   @Test
