@@ -10,3 +10,7 @@ which has missed a lane's activation in between, while a hold keeps the frontier
 **Test.** `RowFeedsTest.feedsThatStartAfterTheKnownChangesDoNotVouchForAllLanes`.
 
 **Cost.** Until gossip or a scan has closed that gap, a look-up of a recent event that is absent waits, and may end in 503.
+
+**The first fix left a moment.** When a peer's word closed the gap, the feeds vouched at once, and so released the look-ups that waited. But they judge proposals and follow a new lane only at the next mark of a relay.
+They now vouch for nothing while the layout is newer than the one that they follow, or a proposal before their frontier is undecided. That too was found by reading, and is shown by
+`RowFeedsTest.feedsDoNotVouchForAllLanesBeforeTheyHaveFollowedTheChanges`. After a change of members, a 404 can take one heartbeat longer.

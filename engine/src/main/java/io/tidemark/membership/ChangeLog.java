@@ -179,6 +179,10 @@ public final class ChangeLog {
     advance(untilMicros);
   }
 
+  public boolean hasUndecidedBefore(long micros) {
+    return !undecided.isEmpty() && undecided.first().timeMicros() < micros;
+  }
+
   /** Takes the changes that another node has accepted, which are all those before a time. */
   public void learn(List<Proposal> history, long theirKnownBeforeMicros) {
     adopt(host.layout().upTo(history));

@@ -163,7 +163,12 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   @Override
   public long completeAsOfMicros() {
     // With a gap in the log of changes, there may be lanes that these feeds do not follow.
-    return startsAfterKnownChanges() || changes.lanesKnownBeforeMicros() < slowestRow().micros()
+    // So there may once a peer has closed it, until the next mark has made them follow the changes.
+    long reachedMicros = slowestRow().micros();
+    return startsAfterKnownChanges()
+            || changes.lanesKnownBeforeMicros() < reachedMicros
+            || followed != host.layout()
+            || changes.hasUndecidedBefore(reachedMicros)
         ? Micros.BEGINNING
         : rows.stream().mapToLong(row -> row.completeAsOfMicros).min().orElseThrow();
   }

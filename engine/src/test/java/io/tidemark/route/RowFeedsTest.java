@@ -4,7 +4,9 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
@@ -19,8 +21,11 @@ import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowFeedsTest {
   private RowFeeds feeds;
@@ -53,6 +58,37 @@ class RowFeedsTest {
 
     changes[0].learn(List.of(), known + SECOND);
     assertThat(feeds.completeAsOfMicros()).isEqualTo(present);
+  }
+
+  /** A peer's word closes the gap, and no relay has spoken since. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void feedsDoNotVouchForAllLanesBeforeTheyHaveFollowedTheChanges(boolean judgedByThePeer) {
+    long known = World.EPOCH_MICROS;
+    StreamMark held =
+        StreamMark.NOTHING_YET.at(new Frontier(known + 2 * SECOND), known + 20 * SECOND, 0, true);
+    var joiner = new MemberChange.Joiner("new", 0, Map.of());
+    var join = new Proposal(known - SECOND, 1, new MemberChange.Join(List.of(joiner)));
+    long activatedMicros = known + (judgedByThePeer ? SECOND / 2 : 3 * SECOND / 2);
+    var activation = new Proposal(activatedMicros, 2, new MemberChange.Activate(List.of(3)));
+    ChangeLog[] changes = new ChangeLog[1];
+    World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
+    world.boot(
+        host -> {
+          changes[0] = new ChangeLog(host);
+          changes[0].learn(List.of(join), known);
+          return open(host, changes[0], known + SECOND, held);
+        });
+    assertThat(world.runUntil(() -> feeds != null && feeds.frontier().isKnown(), SECOND)).isTrue();
+
+    if (judgedByThePeer) {
+      changes[0].learn(List.of(join, activation), known + SECOND);
+    } else {
+      changes[0].add(activation);
+      changes[0].learn(List.of(join), known + SECOND);
+    }
+
+    assertThat(feeds.completeAsOfMicros()).isEqualTo(Micros.BEGINNING);
   }
 
   private NodeProgram.Receiver open(
