@@ -110,9 +110,13 @@ public final class Gossip {
     int type = in.below(PONG + 1);
     long askersRun = in.int64();
     long askedAt = in.int64();
+    boolean isAnswer = type == PONG && askersRun == run && askedAt <= host.loop().nowMicros();
+    if (isAnswer) {
+      failureDetector.answered(from, askedAt);
+    }
     progress.merge(in);
     changes.mergeSummary(from, in);
-    failureDetector.merge(from, in);
+    failureDetector.merge(from, isAnswer, in);
     start.merge(in);
     activity.merge(in);
     if (type == PING) {
@@ -121,9 +125,8 @@ public final class Gossip {
           .send(
               from,
               ClockReadingCodec.writeReport(message(PONG, askersRun, askedAt), clock.report()));
-    } else if (askersRun == run && askedAt <= host.loop().nowMicros()) {
+    } else if (isAnswer) {
       peers.answered(from);
-      failureDetector.answered(from, askedAt);
       clock.sample(from, ClockReadingCodec.readReport(in), askedAt);
     }
   }
