@@ -68,15 +68,15 @@ class RowFeedsTest {
     StreamMark held =
         StreamMark.NOTHING_YET.at(new Frontier(known + 2 * SECOND), known + 20 * SECOND, 0, true);
     var joiner = new MemberChange.Joiner("new", 0, Map.of());
-    var join = new Proposal(known - SECOND, 1, new MemberChange.Join(List.of(joiner)));
-    long activatedMicros = known + (judgedByThePeer ? SECOND / 2 : 3 * SECOND / 2);
-    var activation = new Proposal(activatedMicros, 2, new MemberChange.Activate(List.of(3)));
+    long timeMicros = known + (judgedByThePeer ? SECOND / 2 : 3 * SECOND / 2);
+    var join = new Proposal(timeMicros, 1, new MemberChange.Join(List.of(joiner)));
+    var activation = new Proposal(timeMicros + 1, 2, new MemberChange.Activate(List.of(3)));
     ChangeLog[] changes = new ChangeLog[1];
     World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
     world.boot(
         host -> {
           changes[0] = new ChangeLog(host);
-          changes[0].learn(List.of(join), known);
+          changes[0].learn(List.of(), known);
           return open(host, changes[0], known + SECOND, held);
         });
     assertThat(world.runUntil(() -> feeds != null && feeds.frontier().isKnown(), SECOND)).isTrue();
@@ -84,8 +84,8 @@ class RowFeedsTest {
     if (judgedByThePeer) {
       changes[0].learn(List.of(join, activation), known + SECOND);
     } else {
-      changes[0].add(activation);
-      changes[0].learn(List.of(join), known + SECOND);
+      changes[0].add(join);
+      changes[0].learn(List.of(), known + SECOND);
     }
 
     assertThat(feeds.completeAsOfMicros()).isEqualTo(Micros.BEGINNING);
