@@ -16,6 +16,14 @@ public record ResultBlock(int partition, long window, Stage stage, boolean hasPa
     return new ResultCursor(this);
   }
 
+  /** On the result that starts at that place in the bytes. */
+  public ResultCursor cursorAt(int start) {
+    ResultCursor cursor = cursor();
+    cursor.skip(start);
+    cursor.next();
+    return cursor;
+  }
+
   public List<Result> toList() {
     List<Result> results = new ArrayList<>();
     for (ResultCursor cursor = cursor(); cursor.next(); ) {

@@ -73,6 +73,10 @@ public final class ResultCursor {
     return in.position();
   }
 
+  void skip(int bytes) {
+    in.skip(bytes);
+  }
+
   void copyTo(WireWriter out) {
     out.raw(block.bytes(), start, in.position() - start);
   }

@@ -4,7 +4,9 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Collects what the audit's threads find. It counts all, and keeps the first few of each kind. */
@@ -14,6 +16,7 @@ final class AuditFindings {
   private final Set<Finding> damage = new LinkedHashSet<>();
   private final List<Finding> differences = new ArrayList<>();
   private final Set<String> notes = new TreeSet<>();
+  private final Map<String, AuditFindings> byFolder = new TreeMap<>();
   private long damageCount;
   private long differenceCount;
 
@@ -30,6 +33,15 @@ final class AuditFindings {
     if (!damage.contains(finding) && damageCount++ < KEPT) {
       damage.add(finding);
     }
+  }
+
+  /** For a file of that folder that is missing or can't be read, as all are while it is deleted. */
+  synchronized void damageInFolder(String name, String detail) {
+    byFolder.computeIfAbsent(name, unused -> new AuditFindings()).damage(name, detail);
+  }
+
+  synchronized void forgetDamageInFolder(String name) {
+    byFolder.remove(name);
   }
 
   void difference(String node, String key, long window, long cents, String detail) {
@@ -56,16 +68,22 @@ final class AuditFindings {
   }
 
   synchronized AuditReport report(long copies, long events, long results, long finalsCompared) {
-    List<Finding> kept = new ArrayList<>(damage);
+    List<Finding> kept = new ArrayList<>();
+    long allDamage = damageCount;
+    for (AuditFindings folder : byFolder.values()) {
+      folder.damage.stream().limit(KEPT - kept.size()).forEach(kept::add);
+      allDamage += folder.damageCount;
+    }
+    kept.addAll(damage);
     kept.addAll(differences);
     return new AuditReport(
-        differenceCount == 0 && damageCount == 0,
+        differenceCount == 0 && allDamage == 0,
         copies,
         events,
         results,
         finalsCompared,
         differenceCount,
-        damageCount,
+        allDamage,
         kept,
         List.copyOf(notes));
   }

@@ -20,7 +20,7 @@ final class AuditReplay {
   /** Windows come in order, each with its copies and then its results, by key. */
   interface Sink {
     /** Each distinct copy comes once, counted or not, in the window of its {@code earliest}. */
-    default void copy(Event copy) {}
+    default void copy(Event copy) throws IOException {}
 
     /** Each copy that counts comes once, before all else, whatever its window. */
     default void counted(Event copy) {}
@@ -30,6 +30,8 @@ final class AuditReplay {
 
   private final Settings settings;
   private final WindowSpan span;
+  private final Path scratch;
+  private final int stampsAtOnce;
   private final ExternalSorter byIdentity;
   private final ExternalSorter byWindow;
   private final ExternalSorter copiesByWindow;
@@ -37,6 +39,8 @@ final class AuditReplay {
   AuditReplay(Settings settings, WindowSpan span, Path scratch, long budgetBytes) {
     this.settings = settings;
     this.span = span;
+    this.scratch = scratch;
+    stampsAtOnce = (int) Math.max(1, budgetBytes / 3 / ResultCalculator.STAMP_BYTES);
     byIdentity = new ExternalSorter(scratch, budgetBytes / 3);
     byWindow = new ExternalSorter(scratch, budgetBytes / 3);
     copiesByWindow = new ExternalSorter(scratch, budgetBytes / 3);
@@ -84,7 +88,7 @@ final class AuditReplay {
     return counted;
   }
 
-  private static Event read(SortKey.Fields fields) {
+  static Event read(SortKey.Fields fields) {
     String key = fields.text();
     Kind kind = fields.flag() ? Kind.SIGNAL : Kind.AUTHORIZATION;
     String id = fields.text();
@@ -137,7 +141,7 @@ final class AuditReplay {
       if (recount == null || !recount.isFor(key, window)) {
         finish(recount, sink);
         copy = giveCopiesUpTo(window, copy, copies, sink);
-        recount = new ResultCalculator(settings, key, window);
+        recount = new ResultCalculator(settings, key, window, scratch, stampsAtOnce);
       }
       String device = fields.text();
       boolean signal = fields.flag();

@@ -109,6 +109,11 @@ public final class CommittedLane {
     return removedReachMicros;
   }
 
+  /** Whether some folder knows that the entry which was given last is committed. */
+  boolean isCommitted() {
+    return copies.stream().anyMatch(copy -> copy.committed() >= number);
+  }
+
   boolean hasNext() {
     return number < last;
   }
@@ -209,14 +214,15 @@ public final class CommittedLane {
 
   /** Reports what the chunks' own checksums have found. */
   void finish() {
-    copies.forEach(copy -> copy.saved.damage().forEach(what -> findings.damage(copy.node, what)));
+    copies.forEach(
+        copy -> copy.saved.damage().forEach(what -> findings.damageInFolder(copy.node, what)));
   }
 
   private void open(DataFolders now, Collection<Integer> nodes) throws IOException {
     copies = new ArrayList<>();
     for (int node : nodes) {
-      JournalReader journal = JournalReader.open(now.disk(node).orElseThrow());
-      if (Arrays.stream(journal.lanes()).anyMatch(held -> held == lane)) {
+      JournalReader journal = now.journal(node, findings).orElse(null);
+      if (journal != null && Arrays.stream(journal.lanes()).anyMatch(held -> held == lane)) {
         copies.add(new FolderCopy(folders.name(node), journal.lane(lane)));
       }
     }

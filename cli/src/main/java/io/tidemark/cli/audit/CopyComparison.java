@@ -1,85 +1,106 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.event.Event;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.security.SecureRandom;
-import java.util.LinkedHashMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one window's saved copies, field by field, against those that its owners stored beside its
- * finals. This shows a change to the logs that no total shows, such as another device or id.
+ * finals. This shows a change to the logs that no total shows, such as another device or id. Both
+ * are sorted alike, on disk if they are many.
  */
 final class CopyComparison {
   private final AuditFindings findings;
-  private final MessageDigest sha256;
-
-  /** Only fingerprints are kept in memory. A forger can't know the salt, so can't match one. */
-  private final byte[] salt = new byte[8];
-
-  private final Map<StoredFinals, LongSet> unmatched = new LinkedHashMap<>();
+  private final Path scratch;
+  private final long budgetBytes;
+  private final List<Unmatched> unmatched = new ArrayList<>();
   private long window;
 
-  CopyComparison(AuditFindings findings) {
+  CopyComparison(AuditFindings findings, Path scratch, long budgetBytes) {
     this.findings = findings;
-    new SecureRandom().nextBytes(salt);
-    try {
-      sha256 = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("Every JDK has SHA-256.", e);
-    }
+    this.scratch = scratch;
+    this.budgetBytes = budgetBytes;
   }
 
-  void begin(long startMicros, List<StoredFinals> owners) {
+  void begin(long startMicros, List<StoredFinals> owners) throws IOException {
     window = startMicros;
     for (StoredFinals owner : owners) {
-      LongSet stored = new LongOpenHashSet();
-      if (owner.copies(window, copy -> stored.add(fingerprint(copy)))) {
-        unmatched.put(owner, stored);
+      ExternalSorter stored = new ExternalSorter(scratch, budgetBytes / owners.size());
+      if (owner.copies(window, copy -> add(stored, copy))) {
+        unmatched.add(new Unmatched(owner.node(), stored.sorted()));
       }
     }
   }
 
-  /** Takes each of the logs' distinct copies whose {@code earliest} is in the window, once. */
-  void expect(Event logged) {
-    long fingerprint = fingerprint(logged);
-    unmatched.forEach(
-        (owner, stored) -> {
-          if (!stored.remove(fingerprint)) {
-            report(owner, logged, "the logs have %s, which this owner did not store");
-          }
-        });
+  /** A full scratch folder must not be taken for damage in the archive that is being read. */
+  private static void add(ExternalSorter stored, Event copy) {
+    try {
+      stored.add(rowOf(copy));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  void finish() {
-    unmatched.forEach(
-        (owner, stored) -> {
-          if (!stored.isEmpty()) {
-            owner.copies(
-                window,
-                copy -> {
-                  if (stored.remove(fingerprint(copy))) {
-                    report(owner, copy, "stored %s, which the logs do not have");
-                  }
-                });
-          }
-        });
+  /** Takes each of the logs' distinct copies whose {@code earliest} is in the window, in order. */
+  void expect(Event logged) throws IOException {
+    byte[] row = rowOf(logged);
+    for (Unmatched owner : unmatched) {
+      owner.reportBefore(row);
+      if (Arrays.equals(owner.first, row)) {
+        owner.advance();
+      } else {
+        report(owner.node, logged, "the logs have %s, which this owner did not store");
+      }
+    }
+  }
+
+  void finish() throws IOException {
+    for (Unmatched owner : unmatched) {
+      owner.reportBefore(null);
+    }
     unmatched.clear();
   }
 
-  private void report(StoredFinals owner, Event copy, String format) {
-    findings.difference(
-        owner.node(), copy.key(), window, 0, format.formatted(Ndjson.record(copy).strip()));
+  private void report(String node, Event copy, String format) {
+    findings.difference(node, copy.key(), window, 0, format.formatted(Ndjson.record(copy).strip()));
   }
 
-  private long fingerprint(Event copy) {
-    sha256.update(salt);
-    return ByteBuffer.wrap(sha256.digest(AuditReplay.write(copy, new SortKey()).toBytes()))
-        .getLong();
+  private static byte[] rowOf(Event copy) {
+    return AuditReplay.write(copy, new SortKey()).toBytes();
+  }
+
+  /** One owner's distinct copies that the logs have not come to yet. */
+  private final class Unmatched {
+    private final String node;
+    private final ExternalSorter.Source rest;
+    private byte @Nullable [] first;
+
+    Unmatched(String node, ExternalSorter.Source rows) throws IOException {
+      this.node = node;
+      rest = rows;
+      first = rows.next();
+    }
+
+    /** Null comes after all rows. */
+    void reportBefore(byte @Nullable [] row) throws IOException {
+      for (; first != null && (row == null || Arrays.compareUnsigned(first, row) < 0); advance()) {
+        report(
+            node,
+            AuditReplay.read(new SortKey.Fields(first)),
+            "stored %s, which the logs do not have");
+      }
+    }
+
+    void advance() throws IOException {
+      byte[] last = first;
+      do {
+        first = rest.next();
+      } while (first != null && Arrays.equals(first, last));
+    }
   }
 }

@@ -28,14 +28,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One cluster's data folders. Each says whose it is, so copies need no cluster file. */
 public final class DataFolders {
   private static final int SEARCH_DEPTH = 3;
+  private static final String NO_CLUSTER_FILE = "lanes/cluster is missing or damaged";
 
   private final List<Path> roots;
+  private final Function<Path, Disk> disks;
   private final Map<Integer, Path> byNode = new TreeMap<>();
   private final Map<Path, String> unreadable = new TreeMap<>();
   private final Map<Integer, Set<Integer>> nodesByPartition = new HashMap<>();
@@ -47,7 +50,8 @@ public final class DataFolders {
   private @Nullable Layout layout;
   private String clusterId = "";
 
-  private DataFolders(List<Path> roots) {
+  private DataFolders(List<Path> roots, Function<Path, Disk> disks) {
+    this.disks = disks;
     this.roots = List.copyOf(roots);
   }
 
@@ -57,7 +61,11 @@ public final class DataFolders {
    * @throws SetupException if there are none, or they are not of one cluster
    */
   public static DataFolders find(List<Path> roots) throws IOException {
-    DataFolders folders = new DataFolders(roots);
+    return find(roots, FolderDisk::forReading);
+  }
+
+  static DataFolders find(List<Path> roots, Function<Path, Disk> disks) throws IOException {
+    DataFolders folders = new DataFolders(roots, disks);
     for (Path root : roots) {
       if (!Files.isDirectory(root)) {
         throw new SetupException(
@@ -82,7 +90,7 @@ public final class DataFolders {
    * added, have taken on other work, or have been removed and their folders deleted.
    */
   DataFolders again() throws IOException {
-    DataFolders now = new DataFolders(roots);
+    DataFolders now = new DataFolders(roots, disks);
     now.layout = layout;
     now.clusterId = clusterId;
     for (Path folder : byNode.values()) {
@@ -119,7 +127,7 @@ public final class DataFolders {
 
   /** Empty if that node's folder is absent, as after a lost disk. */
   Optional<Disk> disk(int node) {
-    return Optional.ofNullable(byNode.get(node)).map(FolderDisk::forReading);
+    return Optional.ofNullable(byNode.get(node)).map(disks);
   }
 
   /**
@@ -133,13 +141,15 @@ public final class DataFolders {
       nodesByLane = new HashMap<>();
       for (int node : now.byNode.keySet()) {
         Disk disk = now.disk(node).orElseThrow();
-        JournalReader journal = JournalReader.open(disk);
-        journal.damage().ifPresent(what -> findings.damage(name(node), what));
+        Optional<JournalReader> journal = now.journal(node, findings);
+        journal
+            .flatMap(JournalReader::damage)
+            .ifPresent(what -> findings.damageInFolder(name(node), what));
         if (QuarantinedSegments.exists(disk)) {
           setAside.put(node, QuarantinedSegments.lastCommittedEntries(disk));
           setAsideEnds.put(node, QuarantinedSegments.lastSyncedEntries(disk));
         }
-        for (int held : journal.lanes()) {
+        for (int held : journal.isPresent() ? journal.get().lanes() : new int[0]) {
           nodesByLane.computeIfAbsent(held, unused -> new ArrayList<>()).add(node);
         }
       }
@@ -148,6 +158,31 @@ public final class DataFolders {
     nodes.retainAll(now.byNode.keySet());
     nodes.addAll(now.nodesByChunks.getOrDefault(lane, Set.of()));
     return nodes;
+  }
+
+  /** Empty if the folder no longer says whose it is. */
+  Optional<JournalReader> journal(int node, AuditFindings findings) throws IOException {
+    try {
+      return Optional.of(JournalReader.open(disk(node).orElseThrow()));
+    } catch (UnusableFolderException e) {
+      findings.damageInFolder(name(node), NO_CLUSTER_FILE);
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * A folder that is gone by the end of the audit is no more of a fault than one that was absent.
+   */
+  void excuseDeleted(AuditFindings findings) throws IOException {
+    for (var folder : byNode.entrySet()) {
+      if (disks.apply(folder.getValue()).list("lanes").isEmpty()) {
+        findings.forgetDamageInFolder(name(folder.getKey()));
+        findings.forgetDamageInFolder(folder.getValue().toString());
+        findings.note(
+            "The data folder of %s was deleted while the audit was reading."
+                .formatted(name(folder.getKey())));
+      }
+    }
   }
 
   /**
@@ -171,7 +206,7 @@ public final class DataFolders {
   /** Takes the newest layout that any folder has, since nodes may have been added or removed. */
   void readChanges() throws IOException {
     for (Path folder : byNode.values()) {
-      SavedChanges.read(FolderDisk.forReading(folder))
+      SavedChanges.read(disks.apply(folder))
           .map(SavedChanges::layout)
           .filter(saved -> saved.version() > layout().version())
           .ifPresent(newer -> layout = newer);
@@ -193,7 +228,7 @@ public final class DataFolders {
       if (layout().isMember(node)
           && layout().partitionsOf(node).length > 0
           && archivedPartitions(disk(node).orElseThrow()).isEmpty()) {
-        findings.damage(
+        findings.damageInFolder(
             name(node), "it has logs, but no stored finals at all. Let it run until it is whole");
       }
     }
@@ -211,7 +246,7 @@ public final class DataFolders {
   }
 
   private void reportUnreadable(AuditFindings findings) {
-    unreadable.forEach((folder, why) -> findings.damage(folder.toString(), why));
+    unreadable.forEach((folder, why) -> findings.damageInFolder(folder.toString(), why));
   }
 
   void reportTo(AuditFindings findings) {
@@ -253,7 +288,7 @@ public final class DataFolders {
   }
 
   private void add(Path folder) throws IOException {
-    Disk disk = FolderDisk.forReading(folder);
+    Disk disk = disks.apply(folder);
     // A node that is just starting on an empty disk writes lanes/cluster before any log.
     boolean hasLogs =
         disk.list("lanes").stream().anyMatch(name -> !name.matches("format-.*|cluster.*"));
@@ -266,7 +301,7 @@ public final class DataFolders {
     }
     if (saved.isEmpty()) {
       if (hasLogs) {
-        unreadable.put(folder, "lanes/cluster is missing or damaged");
+        unreadable.put(folder, NO_CLUSTER_FILE);
       }
       return;
     }

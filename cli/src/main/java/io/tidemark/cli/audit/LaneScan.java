@@ -23,6 +23,7 @@ final class LaneScan {
   private final CommittedLane entries;
   private final AuditFindings findings;
   private long frontier = Micros.BEGINNING;
+  private long committedFrontier = Micros.BEGINNING;
   private long reachMicros = Micros.BEGINNING;
 
   LaneScan(Layout layout, String name, CommittedLane entries, AuditFindings findings) {
@@ -50,6 +51,10 @@ final class LaneScan {
     entries.finish();
   }
 
+  long committedFrontier() {
+    return committedFrontier;
+  }
+
   private void scan(LaneEntry entry, Sink sink) throws IOException {
     for (PartitionSections sections = entry.sections(); sections.next(); ) {
       List<Event> copies = new ArrayList<>();
@@ -69,6 +74,7 @@ final class LaneScan {
               .formatted(entry.reachMicros(), reachMicros));
     }
     frontier = Math.max(frontier, entry.frontier());
+    committedFrontier = entries.isCommitted() ? frontier : committedFrontier;
   }
 
   private Event check(EventCursor event, int partition) {

@@ -32,23 +32,25 @@ final class MissingFinals {
   /** Nodes give up earlier windows that none of them has, whatever their {@code keep} is now. */
   private final long recomputableFromMicros;
 
+  /** The logs that were read have every event before this that will ever count, and no other. */
+  private long decidedBeforeMicros;
+
   private List<StoredFinals> latestLook = List.of();
   private long firstMicros;
   private long lastMicros;
   private long windows;
 
-  /** The times are as in {@link PartitionComparison#begin}. */
   MissingFinals(
       DataFolders folders,
       int partition,
-      long removedReachMicros,
-      long frontier,
+      LaneExtent logs,
       LongSupplier clockMicros,
       List<StoredFinals> owners,
       AuditFindings findings) {
     this.folders = folders;
     this.partition = partition;
-    this.frontier = frontier;
+    frontier = logs.frontier();
+    decidedBeforeMicros = logs.committedFrontier();
     this.clockMicros = clockMicros;
     this.owners = owners;
     this.findings = findings;
@@ -57,10 +59,34 @@ final class MissingFinals {
         settings.maxUncertaintyMicros()
             + settings.withinMicros()
             + settings.paced(USUAL_LAG_MICROS);
+    long removedReachMicros = logs.removedReachMicros();
     recomputableFromMicros =
         removedReachMicros == Micros.BEGINNING
             ? Micros.BEGINNING
             : new InfluenceBounds(settings).recomputableFrom(removedReachMicros);
+  }
+
+  /**
+   * For a window that the archives do not have as they were first opened. Returns them as they are
+   * now, if they may be held against the logs.
+   */
+  List<StoredFinals> lookFor(long window) {
+    if (isExcused(window, owners)) {
+      return List.of();
+    }
+    for (int look = 0; windows == 0 && look < NEW_LOOKS; look++) {
+      if (isInLatestLook(window) || isExcused(window, latestLook)) {
+        break;
+      }
+      lookAgain();
+    }
+    long reachMicros =
+        new WindowSpan(window, window).deciding(folders.layout().settings()).toMicros();
+    return reachMicros <= decidedBeforeMicros ? latestLook : List.of();
+  }
+
+  private boolean isInLatestLook(long window) {
+    return latestLook.stream().anyMatch(owner -> owner.finals(window).isPresent());
   }
 
   /** Takes, in order, each window that has results and that no node could show. */
@@ -80,7 +106,7 @@ final class MissingFinals {
   }
 
   private boolean isAccountedFor(long window) {
-    if (latestLook.stream().anyMatch(owner -> owner.finals(window).isPresent())) {
+    if (isInLatestLook(window)) {
       findings.note(
           "Some results were not compared: their finals were stored or moved while the audit was reading.");
       return true;
@@ -112,7 +138,16 @@ final class MissingFinals {
   private void lookAgain() {
     try {
       closeLatestLook();
-      latestLook = StoredFinals.openAll(folders.again(), partition, findings);
+      DataFolders now = folders.again();
+      latestLook = StoredFinals.openAll(now, partition, findings);
+      now.readChanges();
+      for (int lane = 0; lane < now.layout().cluster().size(); lane++) {
+        if (lane >= folders.layout().cluster().size()
+            || folders.layout().countedFrom(lane) == Micros.NEVER) {
+          // It has not been read, and may have joined since.
+          decidedBeforeMicros = Math.min(decidedBeforeMicros, now.layout().countedFrom(lane));
+        }
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

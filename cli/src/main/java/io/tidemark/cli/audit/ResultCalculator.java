@@ -6,21 +6,34 @@ import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Stamp;
+import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One key's result in one window, straight from the contract's definitions. */
 final class ResultCalculator {
+  /** What a stamp takes while its pairs are counted. */
+  static final int STAMP_BYTES = 64;
+
   private final Settings settings;
   private final String key;
   private final long window;
   private final List<Stamp> authorizations = new ArrayList<>();
   private final List<Stamp> signals = new ArrayList<>();
+  private final Path scratch;
+  private final int stampsAtOnce;
+
+  /** The authorizations that are not in the list, in slices. Each signal is held against all. */
+  private @Nullable SpillFile spilled;
+
   private String device = "";
   private boolean touched;
   private long count;
@@ -32,7 +45,9 @@ final class ResultCalculator {
   private long likely;
   private long possible;
 
-  ResultCalculator(Settings settings, String key, long window) {
+  ResultCalculator(Settings settings, String key, long window, Path scratch, int stampsAtOnce) {
+    this.scratch = scratch;
+    this.stampsAtOnce = stampsAtOnce;
     this.settings = settings;
     this.key = key;
     this.window = window;
@@ -43,11 +58,12 @@ final class ResultCalculator {
   }
 
   /**
-   * Takes a counted event in or near the window. Those that may pair must come one after another.
+   * Takes a counted event in or near the window. Those that may pair must come one after another,
+   * the authorizations first.
    */
-  void add(String pairingDevice, boolean signal, long amount, Stamp stamp) {
+  void add(String pairingDevice, boolean signal, long amount, Stamp stamp) throws IOException {
     if (!pairingDevice.equals(device)) {
-      countPairs();
+      endDevice();
       device = pairingDevice;
     }
     long end = window + settings.windowMicros();
@@ -55,11 +71,17 @@ final class ResultCalculator {
     boolean filed = midpointMicros(stamp) >= window && midpointMicros(stamp) < end;
     touched |= touches;
     if (signal) {
+      if (signals.size() == stampsAtOnce) {
+        countPairs();
+      }
       signals.add(stamp);
       signalsFiled += filed ? 1 : 0;
       return;
     }
     if (filed) {
+      if (authorizations.size() == stampsAtOnce) {
+        spill();
+      }
       authorizations.add(stamp);
       count++;
       sum = sum.add(BigInteger.valueOf(amount));
@@ -72,8 +94,8 @@ final class ResultCalculator {
   }
 
   /** Empty if no event touches the window. The digest is the owners' own, and is left at 0. */
-  Optional<Result> finish() {
-    countPairs();
+  Optional<Result> finish() throws IOException {
+    endDevice();
     return touched
         ? Optional.of(
             new Result(
@@ -85,24 +107,58 @@ final class ResultCalculator {
         : Optional.empty();
   }
 
-  private void countPairs() {
+  private void spill() throws IOException {
+    ByteBuffer slice = ByteBuffer.allocate(2 * Long.BYTES * authorizations.size());
+    authorizations.forEach(stamp -> slice.putLong(stamp.earliest()).putLong(stamp.latest()));
+    authorizations.clear();
+    spilled = spilled == null ? new SpillFile(scratch) : spilled;
+    spilled.write(slice.array(), 0, slice.position());
+  }
+
+  private void endDevice() throws IOException {
+    countPairs();
+    authorizations.clear();
+    if (spilled != null) {
+      spilled.close();
+      spilled = null;
+    }
+  }
+
+  /** Counts the pairs of the signals in the list, and forgets those. */
+  private void countPairs() throws IOException {
     if (!authorizations.isEmpty() && !signals.isEmpty()) {
-      long within = settings.withinMicros();
       long[] earliests = sorted(Stamp::earliest);
       long[] latests = sorted(Stamp::latest);
       long[] midpoints = sorted(ResultCalculator::midpointMicros);
-      for (Stamp a : authorizations) {
-        // All that start early enough, less those that are over too early.
-        possible +=
-            below(earliests, a.latest() + within + 1) - below(latests, a.earliest() - within);
-        likely +=
-            below(midpoints, midpointMicros(a) + within + 1)
-                - below(midpoints, midpointMicros(a) - within);
+      signals.sort(Comparator.comparingLong(Stamp::latest));
+      countPairs(authorizations, earliests, latests, midpoints);
+      if (spilled != null) {
+        // A spill file can be read only once.
+        SpillFile again = new SpillFile(scratch);
+        for (byte[] bytes = spilled.read(); bytes != null; bytes = spilled.read()) {
+          again.write(bytes, 0, bytes.length);
+          List<Stamp> slice = new ArrayList<>();
+          for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
+            slice.add(new Stamp(in.getLong(), in.getLong()));
+          }
+          countPairs(slice, earliests, latests, midpoints);
+        }
+        spilled = again;
       }
-      countCertain(earliests, within);
     }
-    authorizations.clear();
     signals.clear();
+  }
+
+  private void countPairs(List<Stamp> slice, long[] earliests, long[] latests, long[] midpoints) {
+    long within = settings.withinMicros();
+    for (Stamp a : slice) {
+      // All that start early enough, less those that are over too early.
+      possible += below(earliests, a.latest() + within + 1) - below(latests, a.earliest() - within);
+      likely +=
+          below(midpoints, midpointMicros(a) + within + 1)
+              - below(midpoints, midpointMicros(a) - within);
+    }
+    countCertain(slice, earliests, within);
   }
 
   /**
@@ -110,12 +166,11 @@ final class ResultCalculator {
    * withinMicros]}. Signals enter a Fenwick tree as the upper edge passes their end, each at the
    * rank of its start.
    */
-  private void countCertain(long[] earliests, long withinMicros) {
-    authorizations.sort(Comparator.comparingLong(Stamp::earliest));
-    signals.sort(Comparator.comparingLong(Stamp::latest));
+  private void countCertain(List<Stamp> slice, long[] earliests, long withinMicros) {
+    slice.sort(Comparator.comparingLong(Stamp::earliest));
     int[] tree = new int[earliests.length + 1];
     int entered = 0;
-    for (Stamp a : authorizations) {
+    for (Stamp a : slice) {
       for (;
           entered < signals.size() && signals.get(entered).latest() <= a.earliest() + withinMicros;
           entered++) {

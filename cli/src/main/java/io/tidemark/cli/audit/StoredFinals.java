@@ -1,9 +1,8 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.event.Event;
+import io.tidemark.owner.answers.KeyOrder;
 import io.tidemark.owner.archive.ArchiveReader;
-import io.tidemark.result.Result;
-import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.Closeable;
@@ -61,9 +60,9 @@ final class StoredFinals implements Closeable {
   }
 
   /** Empty if the node does not claim to have the window, or can't show it. */
-  Optional<List<Result>> finals(long window) {
+  Optional<KeyOrder> finals(long window) {
     try {
-      return archive.finals(window).map(ResultBlock::toList);
+      return archive.finals(window).map(KeyOrder::new);
     } catch (IOException | MalformedException e) {
       damaged(e);
       return Optional.empty();
@@ -100,7 +99,7 @@ final class StoredFinals implements Closeable {
   }
 
   private void damaged(Exception why) {
-    findings.damage(
+    findings.damageInFolder(
         node,
         "stored finals are damaged. "
             + why.getMessage()

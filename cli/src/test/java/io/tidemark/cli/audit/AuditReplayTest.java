@@ -35,13 +35,13 @@ class AuditReplayTest {
 
   @TempDir Path folder;
 
-  /** The budget is so small that the sorts need more than one pass. */
+  /** The budget is so small that the sorts need more than one pass, and pairs several slices. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void matchesTheReferenceOnAndBesideEveryBoundary(boolean matchDevice) throws Exception {
     AuditReplay replay =
         new AuditReplay(
-            Settings.of(Map.of("match_device", "" + matchDevice)), WindowSpan.ALL, folder, 4_000);
+            Settings.of(Map.of("match_device", "" + matchDevice)), WindowSpan.ALL, folder, 1_000);
     StringBuilder records = new StringBuilder();
     SplittableRandom random = new SplittableRandom(1);
     for (int i = 0; i < 6_000; i++) {

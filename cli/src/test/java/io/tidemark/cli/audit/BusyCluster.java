@@ -8,6 +8,8 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
 import io.tidemark.node.Node;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +71,18 @@ final class BusyCluster {
     EventWriter events = new EventWriter(64);
     events.add(Event.authorization("a" + sent++, "m1", 100).withSent(world.nowMicros()));
     node.submit(events.array(), 0, events.size(), receipts -> {});
+  }
+
+  /** Has the first node save these. */
+  void save(EventWriter events) {
+    List<Receipts> given = new ArrayList<>();
+    world
+        .machine(0)
+        .host()
+        .loop()
+        .execute(() -> nodes.get(0).submit(events.array(), 0, events.size(), given::add));
+    await(() -> !given.isEmpty());
+    assertThat(given.get(0).get(0)).isInstanceOf(Receipt.Saved.class);
   }
 
   /** Does on every node what a {@code keep} would that has passed those times. */

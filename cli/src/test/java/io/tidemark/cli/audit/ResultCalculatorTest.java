@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Stamp;
+import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ResultCalculatorTest {
   @Test
-  void aSumBeyond64BitsIsExact() {
-    ResultCalculator calculator = new ResultCalculator(Settings.DEFAULTS, "m", 0);
+  void aSumBeyond64BitsIsExact(@TempDir Path scratch) throws IOException {
+    ResultCalculator calculator = new ResultCalculator(Settings.DEFAULTS, "m", 0, scratch, 10);
     // Each amount stands for millions of events.
     calculator.add("", false, 1L << 62, new Stamp(1, 1));
     calculator.add("", false, 1L << 62, new Stamp(2, 2));

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.event.Event;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,8 +31,42 @@ class SlowAuditTest {
     AuditReport report = cluster.prepareAudit(folder).beforeLanes(() -> goOn(cluster, 30)).run();
 
     assertThat(report.findings()).isEmpty();
-    assertThat(report.finalsCompared()).isPositive();
-    assertThat(report.notes()).anyMatch(note -> note.contains("while the audit was reading"));
+    assertThat(report.finalsCompared()).isGreaterThan(3 * 20);
+  }
+
+  @Test
+  void finalsThatAreFoundOnlyAtTheSecondLookAreCompared() throws IOException {
+    BusyCluster cluster = start("0", 10);
+    Audit audit = cluster.prepareAudit(folder);
+    audit.beforeLanes(
+        () -> {
+          goOn(cluster, 30);
+          forgeEverywhere("a" + 3 * 5 * 15);
+        });
+    assertThat(audit.run().findings())
+        .anyMatch(finding -> Long.valueOf(-1).equals(finding.cents()));
+  }
+
+  private void forgeEverywhere(String id) {
+    FileTamperer.Change oneCentMore =
+        FileTamperer.replacing(
+            id,
+            event ->
+                List.of(
+                    Event.authorization(id, event.key(), event.amount() + 1)
+                        .withStamp(event.stamp())));
+    try {
+      for (int node = 0; node < 3; node++) {
+        FileTamperer.rewrite(
+            folder.resolve("node-" + node),
+            (term, entry, to) -> {
+              oneCentMore.copy(term, entry, to);
+              to.committed(to.last());
+            });
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test

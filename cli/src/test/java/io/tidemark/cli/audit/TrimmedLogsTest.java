@@ -128,7 +128,12 @@ class TrimmedLogsTest {
         new PartitionComparison(folders, folders.layout().partitionOf("m1"), findings);
 
     become(afterThreeMinutes);
-    comparison.begin(WindowSpan.ALL, Micros.BEGINNING, Micros.NEVER, () -> 0);
+    comparison.begin(
+        WindowSpan.ALL,
+        new LaneExtent(Micros.BEGINNING, Micros.NEVER, Micros.NEVER),
+        () -> 0,
+        folder,
+        1 << 20);
 
     assertThat(comparison.finish(true)).isZero();
     assertThat(findings.report(0, 0, 0, 0).findings()).isEmpty();

@@ -1,0 +1,56 @@
+package io.tidemark.owner.answers;
+
+import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.ResultCursor;
+import io.tidemark.wire.MalformedException;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+
+/**
+ * A block's results in the order of their keys. It sorts their places, and unpacks one at a time.
+ */
+public final class KeyOrder implements Iterator<Result> {
+  private final ResultBlock block;
+  private final int[] starts;
+  private int given;
+
+  /** While it sorts, it takes eight bytes for each result. None has fewer than seven in a block. */
+  public KeyOrder(ResultBlock block) {
+    this.block = block;
+    int count = 0;
+    for (ResultCursor cursor = block.cursor(); cursor.next(); count++) {
+      if (cursor.keyLength() > Byte.MAX_VALUE) {
+        throw new MalformedException("A result has a key that is too long.");
+      }
+    }
+    starts = new int[count];
+    ResultCursor cursor = block.cursor();
+    for (int i = 0; i < count; i++) {
+      starts[i] = cursor.end();
+      cursor.next();
+    }
+    IntArrays.mergeSort(starts, (one, other) -> compare(block.bytes(), one, other));
+  }
+
+  @Override
+  public boolean hasNext() {
+    return given < starts.length;
+  }
+
+  @Override
+  public Result next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    return block.cursorAt(starts[given++]).toResult();
+  }
+
+  /** A result begins with its key's length, in one byte, and then its key. */
+  private static int compare(byte[] bytes, int one, int other) {
+    return Arrays.compareUnsigned(
+        bytes, one + 1, one + 1 + bytes[one], bytes, other + 1, other + 1 + bytes[other]);
+  }
+}
