@@ -12,5 +12,5 @@ A 404 says how far back it looked, in `looked_from`, in its detail, in the binar
 
 **Tests.** `LookUpsTest`, `WarmUpAnswersTest.aLookUpOfTheResendGivesTheFirstCopy` and `ReadTest.aLookUpWithoutSentSaysHowFarBackItLooked`.
 
-**Cost.** A look-up also loads the pages of an id's repeats. One for a late repeat reads the archive back to the first copy, which for an id that is repeated for hours may end in 503.
+**Cost.** A look-up also loads the pages of an id's repeats. One for a late repeat reads the archive back to the first copy, which for an id that is repeated for hours may end in 503 [at first](bug-long-walk-back-never-ends.md).
 The binary protocol's "not found" has eight more bytes at its end.

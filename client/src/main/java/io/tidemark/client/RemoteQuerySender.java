@@ -97,7 +97,9 @@ final class RemoteQuerySender implements QuerySender {
     public void onLost(boolean mayHaveArrived, String why) {
       // Any other read ends by itself, but a subscription would wait in silence for ever.
       Optional<String> lockedOut =
-          query instanceof Query.Finals && !mayHaveArrived ? whyLockedOut() : Optional.empty();
+          (query instanceof Query.Finals || query instanceof Query.Page) && !mayHaveArrived
+              ? whyLockedOut()
+              : Optional.empty();
       reply.accept(
           lockedOut.isPresent()
               ? new Answer.Invalid(lockedOut.get())

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,7 @@ public final class HistoryWriter implements Appender {
   private static final int WRITE_BYTES = 1 << 20;
 
   /** Spare buffers in which blocks are gathered, as many as were ever in use at once. */
-  private static final Deque<WireWriter> BUFFERS = new ConcurrentLinkedDeque<>();
+  private static final Deque<WireWriter> BUFFERS = new LinkedBlockingDeque<>(32);
 
   private final Disk disk;
   private final SeriesId series;
@@ -255,7 +255,7 @@ public final class HistoryWriter implements Appender {
       }
     }
     if (buffer.array().length <= 4 * WRITE_BYTES) {
-      BUFFERS.addFirst(buffer);
+      BUFFERS.offerFirst(buffer);
     }
     index = index.with(added);
     attachments = added.stream().filter(one -> one.endOffset() > index.bytes()).toList();

@@ -9,6 +9,8 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.time.Cancellable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,32 @@ class LookUpsTest {
     }
     fixture.settle(ms(400_000));
     assertFinal(find(fixture, ms(170_000)), FIRST);
+  }
+
+  @Test
+  void aWalkThatIsTooLongForOneLookUpIsFinishedByLaterOnes() {
+    OwnerFixture fixture =
+        new OwnerFixture(
+            LongStream.range(0, 40)
+                .mapToObj(n -> authorization("a", 100, 1000 + n * 50_000, 1000 + n * 50_000))
+                .toList());
+    fixture.settle(ms(2_100_000));
+    fixture.settle(ms(2_101_000));
+    fixture.machine.disk().setDelay(100_000);
+    Query query =
+        new Query.FindEvent(fixture.partitionOf(KEY), KEY, Kind.AUTHORIZATION, "a", ms(1_951_000));
+
+    List<Answer> answers = new ArrayList<>();
+    int tries = 0;
+    for (; tries < 20 && answers.isEmpty(); tries++) {
+      Cancellable asking = fixture.owner.ask(query, "reader", 0, answers::add);
+      fixture.world.runFor(1_000_000);
+      asking.cancel();
+    }
+
+    assertThat(tries).isGreaterThan(1);
+    assertThat(answers).hasSize(1);
+    assertFinal(answers.get(0), FIRST);
   }
 
   @Test

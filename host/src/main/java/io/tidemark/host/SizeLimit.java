@@ -59,6 +59,12 @@ public enum SizeLimit {
   MIN_STREAM_CREDIT_BYTES(512 << 10),
   /** While this much waits on a link, messages that can do without it are not added. */
   LINK_BACKLOG_BYTES(16 << 20),
+  /**
+   * While the journal's next segment can't be created, the present one grows no further than this.
+   */
+  JOURNAL_OVERRUN_BYTES(128 << 20),
+  /** A window with more results than this, in one partition, is read in pages of this size. */
+  RESULT_PAGE_BYTES(16 << 20),
   /** While a lane is stuck the frontier stands still, and an owner's queue shows only in bytes. */
   LONG_OWNER_QUEUE_BYTES(12 << 20),
   /** Recent entries do not wait for the node's throttle, but no lane's come faster than this. */

@@ -15,6 +15,12 @@ public sealed interface Answer {
   /** In order of window. Windows before {@code nextMicros} that have no block had no results. */
   record Blocks(int owner, List<ResultBlock> blocks, long nextMicros) implements Answer {}
 
+  /** That window has too many results for one answer. Read it with {@link Query.Page}. */
+  record Large(long window) implements Answer {}
+
+  /** Finals in the order of their keys. {@code next} is the last key, or null on the last page. */
+  record Page(int owner, ResultBlock block, @Nullable String next) implements Answer {}
+
   record Changes(int owner, List<ResultBlock> blocks, long token) implements Answer {}
 
   record OneResult(int owner, Result result) implements Answer {}

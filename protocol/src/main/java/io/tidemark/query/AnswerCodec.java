@@ -31,6 +31,8 @@ public final class AnswerCodec {
   private static final int BEFORE_START = 11;
   private static final int MISSING = 12;
   private static final int OWNERS = 13;
+  private static final int LARGE = 14;
+  private static final int PAGE = 15;
 
   private AnswerCodec() {}
 
@@ -46,6 +48,8 @@ public final class AnswerCodec {
       blocks = finals.blocks();
     } else if (answer instanceof Answer.Changes changes) {
       blocks = changes.blocks();
+    } else if (answer instanceof Answer.Page page) {
+      blocks = List.of(page.block());
     }
     return 128 + blocks.stream().mapToInt(block -> 24 + block.bytes().length).sum();
   }
@@ -61,6 +65,11 @@ public final class AnswerCodec {
           .varint(changes.owner())
           .list(changes.blocks(), AnswerCodec::writeBlock)
           .int64(changes.token());
+    } else if (answer instanceof Answer.Large large) {
+      out.int8(LARGE).int64(large.window());
+    } else if (answer instanceof Answer.Page page) {
+      writeBlock(out.int8(PAGE).varint(page.owner()), page.block());
+      out.optional(page.next());
     } else if (answer instanceof Answer.OneResult one) {
       writeResult(out.int8(ONE_RESULT).varint(one.owner()), one.result());
     } else if (answer instanceof Answer.PairPage page) {
@@ -105,6 +114,8 @@ public final class AnswerCodec {
     return switch (type) {
       case BLOCKS -> new Answer.Blocks(in.natural(), in.list(AnswerCodec::readBlock), in.int64());
       case CHANGES -> new Answer.Changes(in.natural(), in.list(AnswerCodec::readBlock), in.int64());
+      case LARGE -> new Answer.Large(in.int64());
+      case PAGE -> new Answer.Page(in.natural(), readBlock(in), in.optional());
       case ONE_RESULT -> new Answer.OneResult(in.natural(), readResult(in));
       case PAIR_PAGE ->
           new Answer.PairPage(in.bool(), in.list(AnswerCodec::readPair), in.optional());

@@ -4,8 +4,11 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's finals, for a {@link Subscription}: each answer says what to ask for next. */
@@ -68,6 +71,11 @@ final class FinalsPoller {
 
   private void onAnswer(Answer answer) {
     asking = null;
+    if (answer instanceof Answer.Large large) {
+      subscription.listener().onLarge(large.window());
+      askForPage(large.window(), "", new ArrayList<>());
+      return;
+    }
     if (!(answer instanceof Answer.Blocks blocks)) {
       subscription.end(answer);
       return;
@@ -82,6 +90,40 @@ final class FinalsPoller {
     query = new Query.Finals(query.partition(), blocks.nextMicros(), query.stage(), query.keys());
     deliver();
     subscription.onAnswer();
+  }
+
+  /** Pages go by keys, so each may come from another owner. */
+  private void askForPage(long start, String after, List<ResultBlock> earlier) {
+    if (subscription.isCancelled()) {
+      return;
+    }
+    asking =
+        reads.ask(
+            new Query.Page(query.partition(), start, query.keys(), after),
+            Micros.NEVER,
+            HedgedRead.SLICE_MICROS,
+            answer -> {
+              if (!(answer instanceof Answer.Page page)) {
+                subscription.end(answer);
+                return;
+              }
+              earlier.add(page.block());
+              if (page.next() != null) {
+                askForPage(start, page.next(), earlier);
+              } else {
+                onAnswer(new Answer.Blocks(page.owner(), List.of(join(earlier)), start + window));
+              }
+            });
+  }
+
+  private static ResultBlock join(List<ResultBlock> pages) {
+    ByteBuffer all =
+        ByteBuffer.allocate(
+            Math.toIntExact(pages.stream().mapToLong(page -> page.bytes().length).sum()));
+    pages.forEach(page -> all.put(page.bytes()));
+    ResultBlock first = pages.get(0);
+    return new ResultBlock(
+        first.partition(), first.window(), first.stage(), first.hasPairs(), all.array());
   }
 
   void wake() {

@@ -42,6 +42,12 @@ public sealed interface Query {
   /** One window as it stands, with pairs. Answered by {@link Answer.Blocks} with exactly one. */
   record Window(int partition, long window) implements OfWindow {}
 
+  /**
+   * A window's finals whose keys come after {@code after}, which is empty at first. Answered by
+   * {@link Answer.Page}, or by {@link Answer.Blocks} with none if the window is not final yet.
+   */
+  record Page(int partition, long window, KeyFilter keys, String after) implements Query {}
+
   /** Answered by {@link Answer.OneResult}. */
   record KeyResult(int partition, String key, long window) implements OfWindow, OfKey {}
 

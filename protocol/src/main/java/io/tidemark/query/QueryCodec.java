@@ -29,6 +29,7 @@ public final class QueryCodec {
   private static final int BUSIEST = 7;
   private static final int DIGEST = 8;
   private static final int LOCATE = 9;
+  private static final int PAGE = 10;
 
   private QueryCodec() {}
 
@@ -43,6 +44,9 @@ public final class QueryCodec {
       out.bool(changes.withPairs());
     } else if (query instanceof Query.Window window) {
       out.int8(WINDOW).int64(window.window());
+    } else if (query instanceof Query.Page page) {
+      writeFilter(out.int8(PAGE).int64(page.window()), page.keys());
+      out.string(page.after());
     } else if (query instanceof Query.KeyResult result) {
       out.int8(KEY_RESULT).string(result.key()).int64(result.window());
     } else if (query instanceof Query.Pairs pairs) {
@@ -74,6 +78,7 @@ public final class QueryCodec {
           new Query.Finals(partition, in.int64(), in.oneOf(Stage.values()), readFilter(in));
       case CHANGES -> new Query.Changes(partition, in.int64(), readFilter(in), in.bool());
       case WINDOW -> new Query.Window(partition, in.int64());
+      case PAGE -> new Query.Page(partition, in.int64(), readFilter(in), in.string());
       case KEY_RESULT -> new Query.KeyResult(partition, in.string(), in.int64());
       case PAIRS ->
           new Query.Pairs(
@@ -125,6 +130,8 @@ public final class QueryCodec {
       return bytesOf(finals.keys());
     } else if (query instanceof Query.Changes changes) {
       return bytesOf(changes.keys());
+    } else if (query instanceof Query.Page page) {
+      return bytesOf(page.keys()) + bytesOf(page.after());
     } else if (query instanceof Query.Pairs pairs) {
       return bytesOf(pairs.key()) + bytesOf(pairs.authorization()) + bytesOf(pairs.cursor());
     } else if (query instanceof Query.FindEvent find) {

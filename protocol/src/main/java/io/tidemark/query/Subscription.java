@@ -30,6 +30,9 @@ public final class Subscription implements Cancellable {
     /** An owner has answered, even if it is paused, so {@link #undeliveredBytes} may have grown. */
     default void onAnswer() {}
 
+    /** That window's finals are about to be read in pages, and put together in one block. */
+    default void onLarge(long window) {}
+
     /** The subscription can't go on: {@link Answer.Removed} or {@link Answer.Invalid}. */
     void onEnd(Answer why);
   }
@@ -119,6 +122,10 @@ public final class Subscription implements Cancellable {
     return !paused && !cancelled;
   }
 
+  boolean isCancelled() {
+    return cancelled;
+  }
+
   boolean mayAskFor(long nextMicros) {
     return isFlowing() && nextMicros <= completeBeforeMicros + LEAD_WINDOWS * window;
   }
@@ -156,7 +163,7 @@ public final class Subscription implements Cancellable {
   }
 
   /** The partitions that can have wanted keys, each told only its own names. */
-  private static Map<Integer, KeyFilter> filtersByPartition(Layout layout, KeyFilter keys) {
+  public static Map<Integer, KeyFilter> filtersByPartition(Layout layout, KeyFilter keys) {
     Map<Integer, List<String>> named =
         keys.keys().stream().collect(Collectors.groupingBy(layout::partitionOf));
     Map<Integer, KeyFilter> filters = new TreeMap<>();

@@ -217,7 +217,7 @@ final class JournalAppender {
   }
 
   private void flush() {
-    if (holds > 0 || abandoned) {
+    if (holds > 0 || abandoned || isOverrun()) {
       flushing = false;
       return;
     }
@@ -247,6 +247,13 @@ final class JournalAppender {
           }
           release();
         });
+  }
+
+  /** Whether the segment must wait for the next one. A start reads all of it into memory. */
+  private boolean isOverrun() {
+    return !nextExists
+        && syncedUpTo.segment() == segment
+        && syncedUpTo.offset() > host.tuning().get(SizeLimit.JOURNAL_OVERRUN_BYTES);
   }
 
   private void release() {
@@ -282,6 +289,7 @@ final class JournalAppender {
         nothing -> {
           nextExists |= next == segment + 1;
           onCheckpointNeeded.run();
+          flushSoon();
         },
         error -> host.loop().schedule(Worker.RETRY_MICROS, this::createNext));
   }

@@ -49,7 +49,7 @@ public final class KeyOrder implements Iterator<Result> {
   }
 
   /** A result begins with its key's length, in one byte, and then its key. */
-  private static int compare(byte[] bytes, int one, int other) {
+  static int compare(byte[] bytes, int one, int other) {
     return Arrays.compareUnsigned(
         bytes, one + 1, one + 1 + bytes[one], bytes, other + 1, other + 1 + bytes[other]);
   }

@@ -329,6 +329,8 @@ public final class PendingQueries {
       changes.answer(pending, since);
     } else if (query instanceof Query.Window window) {
       windows.window(pending, window);
+    } else if (query instanceof Query.Page page) {
+      windows.page(pending, page);
     } else if (query instanceof Query.Busiest busiest) {
       windows.busiest(pending, busiest);
     } else if (query instanceof Query.Digest digest) {

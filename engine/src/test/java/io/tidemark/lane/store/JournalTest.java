@@ -296,6 +296,29 @@ class JournalTest {
   }
 
   @Test
+  void aSegmentStopsGrowingWhileTheNextCannotBeCreated() {
+    world
+        .machine(0)
+        .setTuning(size -> size == SizeLimit.JOURNAL_OVERRUN_BYTES ? 16 << 10 : size.usual());
+    world.runFor(SECOND);
+    disk().failToOpen(path -> path.endsWith(".log") && !disk().paths().contains(path));
+    fill(300);
+    boolean[] synced = {false};
+    journals[0].sync(() -> synced[0] = true);
+    world.runFor(SECOND);
+
+    assertThat(disk().paths())
+        .allMatch(path -> !path.endsWith(".log") || disk().size(path) < 20 << 10);
+    assertThat(synced[0]).isFalse();
+
+    disk().failToOpen(path -> false);
+    world.runFor(5 * SECOND);
+    assertThat(synced[0]).isTrue();
+    restartWithOnlyWhatIsSynced();
+    assertThat(readAll()).hasSize(300);
+  }
+
+  @Test
   void noSyncIsReportedOfASegmentThatHasBeenDeleted() {
     startWithOneLongSegment();
     fill(10);

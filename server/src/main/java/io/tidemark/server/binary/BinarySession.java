@@ -22,6 +22,8 @@ import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +41,10 @@ final class BinarySession extends ByteToMessageDecoder {
   private final NodeContext node;
   private final ClientChannel client;
   private final CallScheduler scheduler;
+
+  /** The calls that wait for their turn on the node's loop, with their frames. */
+  private final Queue<Runnable> unserved = new ConcurrentLinkedQueue<>();
+
   private boolean magicRead;
   private boolean closing;
   private @Nullable BinaryCalls calls;
@@ -136,11 +142,19 @@ final class BinarySession extends ByteToMessageDecoder {
     BinaryCalls greeted = calls;
     if (greeted != null) {
       client.begin(whole.array());
-      scheduler.submit(greeted.caller(), () -> greeted.serve(type, call, whole, held));
+      unserved.add(() -> greeted.serve(type, call, whole, held));
+      scheduler.submit(greeted.caller(), this::serveNext);
     } else if (type == Frame.HELLO) {
       greet(whole);
     } else {
       throw new MalformedException("The first frame must be HELLO, not " + type + ".");
+    }
+  }
+
+  private void serveNext() {
+    Runnable call = unserved.poll();
+    if (call != null) {
+      call.run();
     }
   }
 
@@ -225,6 +239,10 @@ final class BinarySession extends ByteToMessageDecoder {
     if (lease != null) {
       lease.close();
     }
+    if (client.wasEvicted()) {
+      // Their room has been given to others.
+      unserved.clear();
+    }
     if (calls != null) {
       scheduler.submit(calls.caller(), calls::withdrawAll);
     }
@@ -232,7 +250,8 @@ final class BinarySession extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    // TLS wraps what it finds wrong with a client's bytes, and any stranger can cause that.
+    if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
       LOG.warn(
           "Closing the connection of client {}: {}",
           context.channel().remoteAddress(),

@@ -58,6 +58,10 @@ final class ClientChannel {
     return channel.isOpen();
   }
 
+  boolean wasEvicted() {
+    return connection.wasEvicted();
+  }
+
   Lease newLease() {
     return connection.newLease();
   }

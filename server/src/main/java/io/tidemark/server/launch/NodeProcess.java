@@ -118,7 +118,6 @@ public final class NodeProcess {
 
   private CompletableFuture<?> start(ProcessContext shared, String name, NodeIdentity identity) {
     if (identity.isRemoved()) {
-      identity.entry().data().toFile().mkdirs();
       removed(shared.file(), name);
       return CompletableFuture.completedFuture(null);
     }

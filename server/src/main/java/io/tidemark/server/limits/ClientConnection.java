@@ -47,6 +47,13 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     return channel.attr(KEY).get();
   }
 
+  /** Whether the limits have closed it, so that what it held counts as free. */
+  public boolean wasEvicted() {
+    synchronized (limits) {
+      return evicted;
+    }
+  }
+
   public Lease newLease() {
     return new Lease(limits, this);
   }

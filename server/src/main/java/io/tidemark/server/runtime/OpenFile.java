@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** A file of a {@link FolderDisk}. */
@@ -29,10 +30,15 @@ final class OpenFile implements Disk.File {
   private static final int DIRECT_BUFFER_BYTES = 1 << 20;
 
   /**
-   * As many as were ever in use at once. Left to itself, the JDK makes an aligned buffer for each
-   * write, whose fresh pages cost as much as the cache's.
+   * Those that are free, of at most {@link #MAX_DIRECT_WRITES}. Left to itself, the JDK makes an
+   * aligned buffer for each write, whose fresh pages cost as much as the cache's.
    */
   private static final Deque<ByteBuffer> ALIGNED = new ConcurrentLinkedDeque<>();
+
+  /** A slow disk may hold up a write of every partition. Further ones go through the cache. */
+  private static final int MAX_DIRECT_WRITES = 32;
+
+  private static final Semaphore DIRECT_WRITES = new Semaphore(MAX_DIRECT_WRITES);
 
   private final Path path;
   private final FileChannel channel;
@@ -77,15 +83,19 @@ final class OpenFile implements Disk.File {
   /** Whole blocks go straight to the disk, and the ragged ends through the cache. */
   @Override
   public void writeOnce(long position, byte[] from, int offset, int length) throws IOException {
-    if (length < MIN_DIRECT_BYTES) {
+    if (length < MIN_DIRECT_BYTES || !DIRECT_WRITES.tryAcquire()) {
       write(position, from, offset, length);
       return;
     }
-    int head = (int) (-position & BLOCK_BYTES - 1);
-    int tail = length - (length - head) % BLOCK_BYTES;
-    write(position, from, offset, head);
-    calls.run(() -> writeBlocks(position + head, from, offset + head, tail - head));
-    write(position + tail, from, offset + tail, length - tail);
+    try {
+      int head = (int) (-position & BLOCK_BYTES - 1);
+      int tail = length - (length - head) % BLOCK_BYTES;
+      write(position, from, offset, head);
+      calls.run(() -> writeBlocks(position + head, from, offset + head, tail - head));
+      write(position + tail, from, offset + tail, length - tail);
+    } finally {
+      DIRECT_WRITES.release();
+    }
   }
 
   private synchronized FileChannel direct() {

@@ -11,7 +11,8 @@ public final class RemovalMark {
   private RemovalMark() {}
 
   public static void write(Path folder) throws IOException {
-    AtomicFile.write(
+    FolderDisk.createFolder(folder.toAbsolutePath());
+    AtomicFile.writePrivate(
         folder.resolve(NAME),
         "This node has been removed from its cluster. The folder can be deleted.\n");
   }

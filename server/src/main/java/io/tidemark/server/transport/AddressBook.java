@@ -127,7 +127,7 @@ public final class AddressBook {
                 "%s %s %s %s\n"
                     .formatted(name, move.listedPeer, move.now.peer(), move.now.client())));
     try {
-      AtomicFile.write(path, text.toString());
+      AtomicFile.writePrivate(path, text.toString());
     } catch (IOException e) {
       LOG.warn(
           "Can't save {}, so update the cluster file before a restart: {}", path, e.toString());

@@ -147,6 +147,17 @@ class IngestTest {
   }
 
   @Test
+  void aDeeplyNestedElementSpoilsOnlyItself() {
+    String deep = "[{'a\\'[':".repeat(100_000) + "']\\\\'" + "}]".repeat(100_000);
+    String good =
+        "{'id':'[d','key':'ingest','kind':'signal','sent':" + System.currentTimeMillis() + "000}";
+    String body = "[%s,%s,{'id':'x','device':%2$s},%1$s]".formatted(good, deep).replace('\'', '"');
+
+    assertThat(node.post("/v1/events", body).json().findValuesAsText("status"))
+        .containsExactly("saved", "refused", "refused", "saved");
+  }
+
+  @Test
   void noMemberOfAnOperatorsBodyIsPassedOver() {
     assertThat(node.post("/v1/clock/accept", "{\"dry_run\": true}").problem())
         .isEqualTo("400 malformed");

@@ -2,12 +2,14 @@ package io.tidemark.server.limits;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.tidemark.binary.Frame;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
@@ -30,14 +32,20 @@ import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -60,7 +68,10 @@ class ProtocolLimitsTest {
   private final List<Consumer<Answer>> asked = new ArrayList<>();
   private final NodeContext node = node();
   private int ownReceipts;
+  private final NavigableMap<Long, Runnable> timers = new TreeMap<>();
   private long lastCall;
+  private Consumer<Runnable> onLoop = Runnable::run;
+  private RuntimeException engineFailure;
 
   @AfterEach
   void allIsGivenBack() {
@@ -238,6 +249,72 @@ class ProtocolLimitsTest {
     assertThat(output(first)).contains("event: problem", "memory for unread replies");
   }
 
+  @Test
+  void framesThatWaitForTheLoopGoWithAConnectionThatHasToGiveWay() {
+    EmbeddedChannel stalled = binary("t");
+    EmbeddedChannel next = binary("t");
+    List<Runnable> tasks = new ArrayList<>();
+    onLoop = tasks::add;
+    send(stalled, Frame.SUBMIT, new WireWriter().raw(new byte[2 * MEBIBYTE]));
+    stalled.writeInbound(Unpooled.wrappedBuffer(Frame.SUBMIT.header(9, 1_000), new byte[500]));
+    pass(2);
+
+    send(next, Frame.SUBMIT, new WireWriter().raw(new byte[2 * MEBIBYTE]));
+    pass(1);
+    assertThat(stalled.isOpen()).isFalse();
+    onLoop = Runnable::run;
+    tasks.forEach(Runnable::run);
+
+    assertThat(submitted).hasSize(1);
+  }
+
+  @Test
+  void whatTheEngineThrowsForABatchOverHttpReachesTheLoopWhichStopsTheNode() {
+    List<Runnable> tasks = new ArrayList<>();
+    onLoop = tasks::add;
+    engineFailure = new IllegalStateException("half done");
+    String body = "[{\"id\":\"s\",\"key\":\"k\",\"kind\":\"signal\",\"sent\":1}]";
+    http(POST + "Content-Length: " + body.length() + "\r\n\r\n" + body);
+
+    assertThatThrownBy(() -> tasks.forEach(Runnable::run)).isSameAs(engineFailure);
+  }
+
+  @Test
+  void anAskWithAShortWaitStaysOpenForAsLongAsItsReaderMayWaitForTheWork() {
+    EmbeddedChannel client = binary("t");
+    ask(client, 1);
+
+    List.copyOf(timers.headMap(64 * Micros.SECOND).values()).forEach(Runnable::run);
+    assertThat(asked).hasSize(1);
+    List.copyOf(timers.values()).forEach(Runnable::run);
+    assertThat(asked).isEmpty();
+    assertThat(output(client)).contains("did not answer");
+  }
+
+  @Test
+  void noHeaderButALengthGivesAGetABody() {
+    String keys = "Sec-WebSocket-Key1: a\r\nSec-WebSocket-Key2: b\r\n\r\n";
+
+    assertThat(output(http(HEALTH + keys + HEALTH + "\r\n")).split("HTTP/1.1 200")).hasSize(3);
+  }
+
+  @Test
+  void aStrangersBrokenTlsRecordWritesNoLineInTheLog() {
+    EmbeddedChannel stranger = accept();
+    BinaryApi.install(stranger.pipeline(), node);
+    var log = new ByteArrayOutputStream();
+    PrintStream usual = System.err;
+    System.setErr(new PrintStream(log, true, ISO_8859_1));
+    try {
+      stranger.pipeline().fireExceptionCaught(new DecoderException(new SSLException("bad record")));
+    } finally {
+      System.setErr(usual);
+    }
+
+    assertThat(stranger.isOpen()).isFalse();
+    assertThat(log.toString(ISO_8859_1)).doesNotContain("bad record");
+  }
+
   private void pass(int seconds) {
     for (int i = 0; i < seconds * ClientLimits.TICKS_PER_SECOND; i++) {
       limits.tick();
@@ -326,7 +403,7 @@ class ProtocolLimitsTest {
             Map.of(
                 "execute",
                 args -> {
-                  ((Runnable) args[0]).run();
+                  onLoop.accept((Runnable) args[0]);
                   return null;
                 },
                 "nowMicros",
@@ -334,7 +411,10 @@ class ProtocolLimitsTest {
                 "every",
                 args -> Cancellable.NOTHING,
                 "schedule",
-                args -> Cancellable.NOTHING));
+                args -> {
+                  timers.put((Long) args[0], (Runnable) args[1]);
+                  return Cancellable.NOTHING;
+                }));
     NodeService service =
         fake(
             NodeService.class,
@@ -343,6 +423,9 @@ class ProtocolLimitsTest {
                 args -> querySender,
                 "submit",
                 args -> {
+                  if (engineFailure != null) {
+                    throw engineFailure;
+                  }
                   submitted.add((Consumer<Receipts>) args[3]);
                   return ownReceipts;
                 }));

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -34,6 +35,56 @@ class FolderDiskTest {
     assertThat(linked.list("lanes")).containsExactly("cluster");
     linked.delete("lanes/cluster");
     assertThat(data.resolve("lanes")).isSymbolicLink();
+  }
+
+  @Test
+  void aRemovedNodesFolderAndMarkArePrivate() throws IOException {
+    Path data = folder.resolve("data");
+    RemovalMark.write(data);
+
+    assertThat(Files.getPosixFilePermissions(data))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    assertThat(Files.getPosixFilePermissions(data.resolve("REMOVED")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void onlySoManyWritesThatAreHeldUpHaveADirectBuffer() throws Exception {
+    int writers = 100;
+    byte[] bytes = new byte[64 << 10];
+    Arrays.fill(bytes, (byte) 7);
+    try (var file = new FolderDisk(folder).open("segment")) {
+      List<Thread> threads = new ArrayList<>();
+      for (int i = 0; i < writers; i++) {
+        long position = (long) i * bytes.length;
+        threads.add(
+            new Thread(
+                new FutureTask<>(
+                    () -> {
+                      file.writeOnce(position, bytes, 0, bytes.length);
+                      return true;
+                    })));
+      }
+      // A write that has its buffer waits here, as it would for a disk that hangs.
+      synchronized (file) {
+        for (Thread thread : threads) {
+          thread.start();
+          while (thread.isAlive() && thread.getState() != Thread.State.BLOCKED) {
+            Thread.yield();
+          }
+        }
+        for (Thread thread : threads.subList(writers / 2, writers)) {
+          thread.join(60_000);
+          assertThat(thread.isAlive()).isFalse();
+        }
+      }
+      for (Thread thread : threads) {
+        thread.join();
+      }
+    }
+    assertThat(Files.readAllBytes(folder.resolve("segment")))
+        .hasSize(writers * bytes.length)
+        .doesNotContain(0);
   }
 
   @Test

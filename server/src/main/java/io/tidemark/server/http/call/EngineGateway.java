@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -101,8 +102,14 @@ public final class EngineGateway {
     return node.service().whyBehind(window, waitedMicros);
   }
 
+  /** For a task that changes nothing in the engine. If it throws, only its own call fails. */
   public <T> CompletableFuture<T> call(Function<NodeService, T> task) {
     return CompletableFuture.supplyAsync(() -> task.apply(node.service()), loop()::execute);
+  }
+
+  /** If the task throws, it may have done half of its work, so the loop stops the node. */
+  public <T> CompletableFuture<T> change(Function<NodeService, T> task) {
+    return await((service, done) -> done.accept(task.apply(service)));
   }
 
   public CompletableFuture<Receipts> submit(EventWriter run) {
@@ -132,12 +139,21 @@ public final class EngineGateway {
     call.lease().take(Resource.QUERIES, 1);
 
     return this.<Answer>await(
-            (service, done) ->
-                cancelWith(
-                    call,
-                    local
-                        ? askSelf(call, query, waitMicros, done)
-                        : reads(call.caller()).ask(query, waitMicros, done)))
+            (service, done) -> {
+              // Dropped once it is answered, or the call would keep every answer until its end.
+              AtomicReference<Cancellable> asking = new AtomicReference<>(Cancellable.NOTHING);
+              Cancellable stop = () -> asking.getAndSet(Cancellable.NOTHING).cancel();
+              Consumer<Answer> reply =
+                  answer -> {
+                    stop.cancel();
+                    done.accept(answer);
+                  };
+              asking.set(
+                  local
+                      ? askSelf(call, query, waitMicros, reply)
+                      : reads(call.caller()).ask(query, waitMicros, reply));
+              cancelWith(call, stop);
+            })
         .thenApply(
             answer -> {
               Problem problem =
@@ -156,6 +172,8 @@ public final class EngineGateway {
       return 256L * page.pairs().size();
     } else if (answer instanceof Answer.Events list) {
       return 512L * list.events().size();
+    } else if (answer instanceof Answer.Page page) {
+      return page.block().memoryBytes();
     }
     return answer instanceof Answer.Blocks blocks ? ResultBlock.bytesOf(blocks.blocks()) : 0;
   }
@@ -204,12 +222,10 @@ public final class EngineGateway {
     };
   }
 
+  /** As {@link #change}, for a task that answers later. */
   private <T> CompletableFuture<T> await(BiConsumer<NodeService, Consumer<T>> task) {
-    return call(service -> {
-          CompletableFuture<T> result = new CompletableFuture<>();
-          task.accept(service, result::complete);
-          return result;
-        })
-        .thenCompose(result -> result);
+    CompletableFuture<T> result = new CompletableFuture<>();
+    loop().execute(() -> task.accept(node.service(), result::complete));
+    return result;
   }
 }

@@ -71,6 +71,13 @@ public final class Problem extends RuntimeException {
     return new Problem(500, "internal", "This node failed; its log says why. Try another.");
   }
 
+  /** Whether the call as it was made could never fit. */
+  public static boolean isTooLarge(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return (cause instanceof Problem problem && problem.status == 413)
+        || (cause instanceof LimitException limit && limit.kind() == LimitException.Kind.TOO_LARGE);
+  }
+
   public Problem header(String name, String value) {
     headers.put(name, value);
     return this;

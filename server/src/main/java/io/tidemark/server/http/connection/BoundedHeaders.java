@@ -1,6 +1,7 @@
 package io.tidemark.server.http.connection;
 
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 
@@ -27,6 +28,10 @@ public final class BoundedHeaders extends DefaultHttpHeaders {
   public HttpHeaders add(CharSequence name, Object value) {
     if (size() >= MAX) {
       throw new IllegalArgumentException("It has more than " + MAX + " headers.");
+    }
+    // By a rule for WebSockets of 2010, Netty would take the next request's first bytes for a body.
+    if (HttpHeaderNames.SEC_WEBSOCKET_KEY1.contentEqualsIgnoreCase(name)) {
+      return this;
     }
     return super.add(name, value);
   }

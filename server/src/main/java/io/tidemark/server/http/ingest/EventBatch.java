@@ -2,6 +2,7 @@ package io.tidemark.server.http.ingest;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
@@ -35,6 +36,8 @@ final class EventBatch {
    */
   private static final int EVENT_BYTES = 256;
 
+  private static final int READ_DEPTH = 100;
+
   private static final int CHARGED_AT_ONCE_BYTES = 64 << 10;
 
   /** A receipt repeats even an id that is too long, but not one that would make the reply huge. */
@@ -53,6 +56,42 @@ final class EventBatch {
   }
 
   static EventBatch parse(byte[] body, int length, Settings settings, Lease lease) {
+    try {
+      try {
+        return read(body, length, settings, lease);
+      } catch (StreamConstraintsException tooDeep) {
+        blankOutDeepValues(body, length);
+        return read(body, length, settings, lease);
+      }
+    } catch (IOException e) {
+      throw Json.broken(e);
+    }
+  }
+
+  /**
+   * Each level of nesting takes the parser memory, so it has a limit. An element with any is
+   * refused in any case, and what is deep inside it need not be read.
+   */
+  private static void blankOutDeepValues(byte[] body, int length) {
+    if (body[0] == 0 || body[1] == 0 || body[2] == 0 || body[3] == 0) {
+      // It is not UTF-8.
+      return;
+    }
+    int depth = 0;
+    boolean inString = false;
+    boolean escaped = false;
+    for (int i = 0; i < length; i++) {
+      byte next = body[i];
+      depth -= !inString && (next == ']' || next == '}') ? 1 : 0;
+      body[i] = depth >= READ_DEPTH ? (byte) ' ' : next;
+      depth += !inString && (next == '[' || next == '{') ? 1 : 0;
+      inString ^= next == '"' && !escaped;
+      escaped = inString && next == '\\' && !escaped;
+    }
+  }
+
+  private static EventBatch read(byte[] body, int length, Settings settings, Lease lease)
+      throws IOException {
     EventBatch batch = new EventBatch(settings, lease);
     try (JsonParser in = Json.FACTORY.createParser(body, 0, length)) {
       if (in.nextToken() != JsonToken.START_ARRAY) {
@@ -65,8 +104,6 @@ final class EventBatch {
       if (in.nextToken() != null) {
         throw Problem.malformed(null, "The body goes on after its array. Nothing was saved.");
       }
-    } catch (IOException e) {
-      throw Json.broken(e);
     }
     return batch;
   }

@@ -76,7 +76,7 @@ public final class IngestCalls {
     JsonNode body = call.object("{\"from\": 1799070000000000}");
     long from = HttpCall.wholeNumber(body, "from", Micros.BEGINNING, Micros.NEVER);
     return engine
-        .call(service -> service.hold(name, from, call.caller().name()))
+        .change(service -> service.hold(name, from, call.caller().name()))
         .thenApply(
             refused -> {
               if (refused != null) {
@@ -90,7 +90,7 @@ public final class IngestCalls {
   public CompletableFuture<HttpReply> liftHold(HttpCall call) {
     String name = call.name("name");
     return engine
-        .call(service -> service.liftHold(name, call.caller().name()))
+        .change(service -> service.liftHold(name, call.caller().name()))
         .thenApply(lifted -> HttpReply.NO_CONTENT);
   }
 }

@@ -61,7 +61,7 @@ public final class StatusCalls {
       // This can't be undone, so a member such as "dry_run" must not be passed over.
       call.object("{}");
     }
-    return engine.call(
+    return engine.change(
         service -> HttpReply.json(Json.object().put("accepted_jump", service.acceptClockJump())));
   }
 

@@ -76,8 +76,7 @@ public final class ReadCalls {
         (partition, waitMicros) ->
             engine
                 .ask(call, new Query.Window(partition, window), waitMicros)
-                .thenApply(Answer.Blocks.class::cast)
-                .thenApply(one -> new ComputedBlock(one.blocks().get(0), engine.name(one.owner())));
+                .thenApply(this::onlyBlock);
     return engine
         .call(service -> isOverdue(window, service.status().nowMicros(), wait))
         .thenCompose(
@@ -87,7 +86,23 @@ public final class ReadCalls {
               call.lease().take(Resource.REPLY_BYTES, ResultChunks.workingBytes(blocks));
               return HttpReply.stream(NDJSON, new ResultChunks(blocks, ResultJson::writeLine))
                   .withHeaders(WindowCollector.statusHeaders(blocks));
-            });
+            })
+        .exceptionallyCompose(
+            failure ->
+                Problem.isTooLarge(failure)
+                    ? PagedWindow.open(engine, call, window).thenApply(ReadCalls::finalListing)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private ComputedBlock onlyBlock(Answer answer) {
+    if (answer instanceof Answer.Blocks one) {
+      return new ComputedBlock(one.blocks().get(0), engine.name(one.owner()));
+    }
+    throw Problem.tooLarge("The window has to be read in pages.");
+  }
+
+  private static HttpReply finalListing(PagedWindow pages) {
+    return HttpReply.stream(NDJSON, pages).withHeaders(WindowCollector.statusHeaders(List.of()));
   }
 
   /** Whether the window should be final once the wait is over. Without a clock, any may be. */

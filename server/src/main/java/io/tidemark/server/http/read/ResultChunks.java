@@ -1,13 +1,13 @@
 package io.tidemark.server.http.read;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.tidemark.owner.answers.KeyOrder;
 import io.tidemark.result.Result;
 import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
 import io.tidemark.server.http.call.JsonExecutor;
 import java.io.IOException;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -16,9 +16,6 @@ import java.util.concurrent.CompletableFuture;
 /** Blocks as text, a little at a time. Within a block, results go in the order of their keys. */
 final class ResultChunks implements HttpReply.Chunks {
   private static final int RESULTS_PER_CHUNK = 256;
-
-  /** How many times larger results are as objects than in a block. */
-  private static final int UNPACKED_TIMES = 10;
 
   interface Format {
     void write(JsonGenerator out, Result result, String computedBy) throws IOException;
@@ -36,10 +33,14 @@ final class ResultChunks implements HttpReply.Chunks {
     this.format = format;
   }
 
-  /** What it takes on the heap, beyond the blocks themselves: one of them at a time is unpacked. */
+  /** What it takes on the heap, beyond the blocks themselves: one of them at a time is sorted. */
   static long workingBytes(List<ComputedBlock> blocks) {
-    return UNPACKED_TIMES
-        * blocks.stream().mapToLong(each -> each.block().bytes().length).max().orElse(0);
+    return workingBytes(
+        blocks.stream().mapToLong(each -> each.block().bytes().length).max().orElse(0));
+  }
+
+  static long workingBytes(long blockBytes) {
+    return blockBytes + blockBytes / 4;
   }
 
   boolean isDone() {
@@ -66,9 +67,7 @@ final class ResultChunks implements HttpReply.Chunks {
         written++;
       } else {
         ComputedBlock next = blocks.next();
-        List<Result> sorted = next.block().toList();
-        sorted.sort(Comparator.comparing(Result::key));
-        results = sorted.iterator();
+        results = new KeyOrder(next.block());
         computedBy = next.by();
       }
     }

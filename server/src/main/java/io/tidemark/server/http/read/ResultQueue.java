@@ -1,5 +1,6 @@
 package io.tidemark.server.http.read;
 
+import io.tidemark.host.SizeLimit;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
@@ -31,11 +32,16 @@ import org.jspecify.annotations.Nullable;
  * The blocks that one subscriber is yet to be sent. Finals join it in the order of window and
  * partition, which is the same on every node; earlier stages join as they come, but never after a
  * later stage. When it is full its subscriptions pause. Use it only on the node's loop.
+ *
+ * <p>Subscriptions hold whole windows of all partitions. A window for which that is too much is
+ * read a page at a time instead, and new subscriptions go on after it.
  */
 final class ResultQueue implements Cancellable {
   private static final int FULL_BYTES = 1 << 20;
   private static final int FULL_BLOCKS = 1_024;
   private static final long WATCH_PERIOD_MICROS = 500 * Micros.MILLI;
+
+  private static final long PAGE_BYTES = SizeLimit.RESULT_PAGE_BYTES.usual();
 
   /** With these blocks, all finals of the windows before {@code completeBeforeMicros} are taken. */
   record Taken(List<ComputedBlock> blocks, long completeBeforeMicros) {}
@@ -43,6 +49,7 @@ final class ResultQueue implements Cancellable {
   private final EngineGateway engine;
   private final Caller caller;
   private final Lease lease;
+  private final Interest interest;
   private final KeyFilter keys;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final Queue<ComputedBlock> incomplete =
@@ -64,6 +71,12 @@ final class ResultQueue implements Cancellable {
   private @Nullable Problem failure;
   private final Cancellable watchdog;
 
+  /** The place in the first window that is not complete, while there are no subscriptions. */
+  private @Nullable PageCursor pages;
+
+  private long pagedUntilMicros;
+  private @Nullable Cancellable askingForPage;
+
   /** When finals last came, or the subscriber was last the one to hold them up. */
   private long waitingSinceMicros;
 
@@ -74,14 +87,61 @@ final class ResultQueue implements Cancellable {
     this.keys = interest.keys();
     this.completeBeforeMicros = engine.settings().windowOf(fromMicros);
     this.takenBeforeMicros = completeBeforeMicros;
+    this.interest = interest;
+    subscribe();
+    waitingSinceMicros = engine.loop().nowMicros();
+    watchdog = engine.loop().every(WATCH_PERIOD_MICROS, this::endIfBehind);
+  }
+
+  private void subscribe() {
     Position start = Position.at(completeBeforeMicros);
     subscriptions.add(new Subscription(engine.reads(caller), interest, start, new Finals()));
     if (interest.provisional()) {
       Interest totals = new Interest(Stage.TOTALS_FINAL, keys, false);
       subscriptions.add(new Subscription(engine.reads(caller), totals, start, new FinalTotals()));
     }
+  }
+
+  private void unsubscribe() {
+    subscriptions.forEach(Subscription::cancel);
+    subscriptions.clear();
+    countingPairs.values().forEach(Cancellable::cancel);
+    incomplete.clear();
+    incompleteBytes = 0;
+  }
+
+  /** From the first window that is not complete, up to and including that one. */
+  private void readInPages(long lastWindow) {
+    unsubscribe();
+    pagedUntilMicros = lastWindow + 1;
+    pages = new PageCursor(engine.layout(), keys, completeBeforeMicros);
+  }
+
+  private void onPage(PageCursor cursor, Answer answer) {
+    askingForPage = null;
     waitingSinceMicros = engine.loop().nowMicros();
-    watchdog = engine.loop().every(WATCH_PERIOD_MICROS, this::endIfBehind);
+    if (answer instanceof Answer.Page page) {
+      add(new ComputedBlock(page.block(), engine.name(page.owner())));
+      cursor.pass(page);
+    } else {
+      failure = EngineGateway.problemOf(answer);
+    }
+    if (cursor.isDone()) {
+      completeBeforeMicros += engine.settings().windowMicros();
+      pages = new PageCursor(engine.layout(), keys, completeBeforeMicros);
+    }
+    handOver();
+  }
+
+  /** Only once the subscriber has been sent all that there is. */
+  private void goOnFrom(PageCursor cursor) {
+    if (completeBeforeMicros < pagedUntilMicros) {
+      askingForPage =
+          engine.reads(caller).ask(cursor.query(), Micros.NEVER, answer -> onPage(cursor, answer));
+    } else {
+      pages = null;
+      subscribe();
+    }
   }
 
   /** All that is ready, as soon as anything is, or another window is complete. */
@@ -96,8 +156,11 @@ final class ResultQueue implements Cancellable {
   @Override
   public void cancel() {
     watchdog.cancel();
-    subscriptions.forEach(Subscription::cancel);
-    countingPairs.values().forEach(Cancellable::cancel);
+    unsubscribe();
+    pages = null;
+    if (askingForPage != null) {
+      askingForPage.cancel();
+    }
   }
 
   private void endIfBehind() {
@@ -128,12 +191,17 @@ final class ResultQueue implements Cancellable {
       taker = null;
     } else if (taker != null && failure != null) {
       taker.completeExceptionally(failure);
+    } else if (taker != null && pages != null && askingForPage == null) {
+      goOnFrom(pages);
     } else if (readyBytes >= FULL_BYTES || ready.size() >= FULL_BLOCKS) {
       subscriptions.forEach(Subscription::pause);
     }
   }
 
-  /** If there is no room, the stream ends. Its reader misses nothing, since it can resume. */
+  /**
+   * If there is no room even for a page, the stream ends. Its reader misses nothing, since it can
+   * resume.
+   */
   private void chargeForMemory() {
     long bytes = incompleteBytes + readyBytes + takenBytes;
     bytes += taker == null ? 0 : ResultChunks.workingBytes(ready);
@@ -143,13 +211,16 @@ final class ResultQueue implements Cancellable {
     try {
       lease.resize(Resource.REPLY_BYTES, bytes);
     } catch (LimitException full) {
-      cancel();
-      subscriptions.clear();
-      incomplete.clear();
       ready.clear();
-      incompleteBytes = readyBytes = 0;
+      readyBytes = 0;
       lease.resize(Resource.REPLY_BYTES, takenBytes);
-      failure = Problem.of(full);
+      if (!subscriptions.isEmpty() && bytes > PAGE_BYTES + ResultChunks.workingBytes(PAGE_BYTES)) {
+        completeBeforeMicros = takenBeforeMicros;
+        readInPages(completeBeforeMicros);
+      } else {
+        cancel();
+        failure = Problem.of(full);
+      }
     }
   }
 
@@ -184,6 +255,12 @@ final class ResultQueue implements Cancellable {
 
     @Override
     public void onAnswer() {
+      handOver();
+    }
+
+    @Override
+    public void onLarge(long window) {
+      readInPages(window);
       handOver();
     }
 
@@ -229,6 +306,12 @@ final class ResultQueue implements Cancellable {
     @Override
     public void onAnswer() {
       handOver();
+    }
+
+    /** The subscription to finals comes to that window too, and both begin anew after it. */
+    @Override
+    public void onLarge(long window) {
+      subscriptions.remove(1).cancel();
     }
 
     private void onCounted(Answer answer) {

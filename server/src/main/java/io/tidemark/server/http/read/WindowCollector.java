@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  */
 final class WindowCollector {
   /** Partitions become final moments apart, and that should not fail a call. */
-  private static final long SECOND_CHANCE_MICROS = Micros.SECOND;
+  static final long SECOND_CHANCE_MICROS = Micros.SECOND;
 
   interface Source {
     CompletableFuture<ComputedBlock> ask(int partition, long waitMicros);

@@ -1,0 +1,53 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The script {@code tidemark}, with a build that is there and a Java that only says its flags. */
+class LauncherTest {
+  @TempDir Path root;
+
+  @Test
+  void aWarningIsNotTakenForANodesFlags() throws Exception {
+    assertThat(startNode("echo '[warning] no large pages'; echo -Dtidemark.processes=1 -Xmx1g"))
+        .startsWith("0 started -Dtidemark.processes=1 -Xmx1g -cp");
+  }
+
+  @Test
+  void aNodeDoesNotStartWithoutItsFlags() throws Exception {
+    assertThat(startNode("echo 'no memory'; exit 1")).startsWith("75 ").contains("no memory");
+  }
+
+  private String startNode(String flagsProgram) throws IOException, InterruptedException {
+    Path bin = Files.createDirectories(root.resolve("jdk/bin"));
+    Files.writeString(root.resolve("jdk/release"), "JAVA_VERSION=\"21\"");
+    script(
+        bin.resolve("java"),
+        "case $* in *JvmFlags) " + flagsProgram + " ;; *) echo started \"$@\" ;; esac");
+    script(bin.resolve("sha1sum"), "[ $# -gt 0 ] || cat >/dev/null; echo built");
+    Files.createDirectories(root.resolve("target/dist/built"));
+    Files.createDirectories(root.resolve("module/src/main"));
+    Files.createFile(root.resolve("module/pom.xml"));
+    Files.createFile(root.resolve("pom.xml"));
+    Path launcher = Files.copy(Path.of("../tidemark"), root.resolve("tidemark"));
+
+    var command = new ProcessBuilder("bash", launcher.toString(), "node").redirectErrorStream(true);
+    command.environment().put("TIDEMARK_JAVA", bin.resolve("java").toString());
+    command.environment().put("PATH", bin + File.pathSeparator + System.getenv("PATH"));
+    Process process = command.start();
+    String said = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    return process.waitFor() + " " + said;
+  }
+
+  private static void script(Path path, String text) throws IOException {
+    Files.writeString(path, "#!/bin/sh\n" + text + "\n");
+    assertThat(path.toFile().setExecutable(true)).isTrue();
+  }
+}

@@ -1,0 +1,11 @@
+# Two files in a data folder could be read by other users
+
+**How it showed.** `addresses` and `REMOVED` got their modes from the umask, and so did the folder of a removed node that had none.
+
+**Cause.** They are not written through the node's `Disk`.
+
+**Fix.** They get 600, and the folder 700.
+
+**Test.** `FolderDiskTest.aRemovedNodesFolderAndMarkArePrivate`.
+
+**Cost.** Nothing.

@@ -1,0 +1,11 @@
+# The look-up of an id that was repeated for hours gave 503 every time
+
+**How it showed.** If reading the archive back to the copy that counts took longer than a reader may wait, no look-up of that repeat ever got an answer.
+
+**Cause.** Each look-up began the walk anew.
+
+**Fix.** A partition remembers, for its latest 256 walks, which windows had only repeats. The next look-up of that copy passes over them.
+
+**Test.** `LookUpsTest.aWalkThatIsTooLongForOneLookUpIsFinishedByLaterOnes`.
+
+**Cost.** Up to about 100 KB for a partition that has had such look-ups.
