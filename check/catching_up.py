@@ -3,6 +3,7 @@ import re
 import shutil
 import time
 
+import files
 import gone
 import web
 from cluster import Trouble
@@ -109,7 +110,8 @@ def restart_under_a_hold(faults):
 def wait_for_entries(faults):
     """A lane's holders die in turn, with the only copies of its past. The others lose all that they have computed, and must replay that past.
 
-    The cluster has a short horizon, so that stand-ins copy little more than the last 30 s.
+    The cluster has a short horizon, so that stand-ins copy little more than the last 30 s. One that is also a relay may copy it all,
+    so each chunk that could have the event is taken from the others too.
     """
     home, dead = faults.random.choice(list(gone.dispensable_holders(faults).items()))
     cluster, rest = faults.cluster, faults.others(dead)
@@ -121,6 +123,10 @@ def wait_for_entries(faults):
     for node in rest:
         for folder in (*cluster.data(node).glob("history/archive-*"), cluster.data(node) / "progress"):
             shutil.rmtree(folder)
+        for chunk in files.closed(cluster, node, f"lane-{cluster.names.index(home)}"):
+            if int(chunk.stem.split("_")[2]) < saved[1] + 2 * faults.rules.window:
+                faults.client.note("taken", node=node, chunk=chunk.name)
+                chunk.unlink()
     cluster.start(rest)
     web.eventually(lambda: all(map(cluster.status, rest)), 3 * PATIENCE)
 

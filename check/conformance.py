@@ -6,6 +6,8 @@ import traceback
 import contract_attacks as attacks
 import contract_changes as changes
 import contract_cli as cli
+import contract_clients as clients
+import contract_extremes as extremes
 import contract_http as http
 import contract_limits as limits
 import contract_refusals as refusals
@@ -75,6 +77,15 @@ LONG = [
     (116, "No token goes to an impostor, or in clear", security.impostors, (1, (), ("--secure",))),
     (117, "Without [security] only loopback, and no fault controls unless simulated", security.unsecured, (1,)),
     (118, "Neither strangers nor one token fill a small heap", security.heap_stays_bounded, (3, (), ("--secure",), security.SMALL_HEAP)),
+    (119, "One token's asks and reads fill no owner's heap", security.reads_stay_bounded, (4, ("horizon=300s",), ("--secure",), security.SMALL_HEAP)),
+    (120, "The Java client's subscription outlives failures, changes of members and its own process", clients.subscription_outlives_changes, (4,)),
+    (121, "An unknown outcome gives its sent, and the repeat counts once", clients.unknown_gives_its_sent, (3, ("horizon=120s",))),
+    (122, "A client takes no receipt from another cluster", clients.another_cluster, (3, (), ("--per-process", 3))),
+    (123, "A row that is cut off is malformed, and lost output fails a command", clients.broken_inputs_and_outputs, (1,)),
+    (124, "A sum beyond 64 bits is exact", extremes.huge_sum, (1, *extremes.ONE_LONG_HOLD)),
+    (125, "One running node's clock outvotes nobody, and moves no frontier", extremes.lone_clock, (4,)),
+    (126, "Starting nodes wait until most regions' clocks agree", extremes.half_of_the_clocks, (4,)),
+    (127, "Nodes whose lists of members differ give no finals, and say so", extremes.lists_differ, (3,)),
 ]
 
 

@@ -1,11 +1,13 @@
 """What deployment.md promises under Security, and that neither strangers nor one token can fill a node's heap."""
 import contextlib
 import http.client
+import itertools
 import json
 import re
 import shutil
 import socket
 import ssl
+import struct
 import subprocess
 import threading
 import time
@@ -18,21 +20,24 @@ from contract_attacks import all_alive, dial, peer_urls
 from contract_cli import exits
 from contract_refusals import on_own_ports, run_node
 from faults import PATIENCE, STALL
+from polls import ASK, HELLO, MAGIC, frame, number
 from visitor import same
+from web import SECOND, now
 
 SMALL_HEAP = {"TIDEMARK_JAVA_OPTS": "-Xmx384m"}
+CROWD = 400_000  # events of one key, all within 5 ms, so that each authorization pairs with each signal
 
 
 def token(v, right):
     return (v.cluster.folder / f"tokens/{right}.token").read_text().strip()
 
 
-def call(v, node, method, target, body=None):
+def call(v, node, method, target, body=None, right="administer"):
     """(status, body), or (None, the error)"""
     trusting = ssl.create_default_context(cafile=v.cluster.folder / "tls/ca.pem")
     try:
         with contextlib.closing(http.client.HTTPSConnection(urlsplit(v.cluster.urls[node]).netloc, timeout=PATIENCE, context=trusting)) as connection:
-            connection.request(method, target, body, {"Authorization": f"Bearer {token(v, 'administer')}"})
+            connection.request(method, target, body, {"Authorization": f"Bearer {token(v, right)}"})
             response = connection.getresponse()
             return response.status, response.read()
     except web.BROKEN as error:
@@ -184,3 +189,61 @@ def heap_stays_bounded(v):
             time.sleep(STALL)
             done.set()
         yield from survived(f"bytes behind hellos at {target}")
+
+
+def reads_stay_bounded(v):
+    """One token asks one owner through every node, and then reads a crowded window, open and final. Each attack asks for more than a heap."""
+    cluster, trusting = v.cluster, ssl.create_default_context(cafile=v.cluster.folder / "tls/ca.pem")
+    later = struct.pack("<q", v.rules.start(now()) + 3600 * SECOND)
+
+    def text(data):
+        return number(len(data)) + data
+
+    def finals_of(keys):
+        return b"\0" + later + b"\2\0\0" + number(len(keys)) + b"".join(map(text, keys))
+
+    def ask(node, query, done):
+        """Node 0 is asked for every partition, so it owns some. No answer is read."""
+        while not done.is_set():
+            with contextlib.suppress(OSError), trusting.wrap_socket(dial(cluster.urls[node]), server_hostname="127.0.0.1") as line:
+                line.settimeout(STALL)
+                line.sendall(MAGIC + frame(HELLO, 0, number(1) + b"\1" + text(token(v, "read").encode())))
+                for call_number in itertools.takewhile(lambda _: not done.wait(0.01), itertools.count(1)):
+                    line.sendall(frame(ASK, call_number, number(0) + number(60 * SECOND) + number(call_number % 8) + query))
+
+    def read(node, target, done):
+        while not done.wait(0.01):
+            statuses.add(call(v, node, "GET", target, right="read")[0])
+
+    def flood(what, attack, requests):
+        done = threading.Event()
+        with ThreadPoolExecutor(len(requests) * len(cluster.names)) as pool:
+            attacks = [pool.submit(attack, node, request, done) for request in requests for node in cluster.names]
+            try:
+                time.sleep(2 * STALL)
+                served = [web.eventually(lambda: call(v, node, "POST", "/v1/events", json.dumps([v.event()]))[0] == 200, PATIENCE) for node in cluster.names]
+                served += [web.eventually(lambda: call(v, node, "GET", web.path("windows", old, "keys", "k"))[0] == 200, PATIENCE) for node in cluster.names]
+            finally:
+                done.set()
+            for each in attacks:
+                each.result()
+        yield all(served), f"Another token saves and reads during {what}: {served}"
+        yield all_alive(v, f"after {what}")
+
+    statuses, old = set(), v.rules.start(now())
+    yield from flood("asks with long keys", ask, [b"\3" + text(b"\xff" * 2**18) + later])
+    yield from flood("asks with many keys", ask, [finals_of([b"%064d" % n for n in range(16_000)]), finals_of([b"%c" % (32 + n % 95) for n in range(500_000)])])
+    window = v.rules.start(now()) + 2 * v.rules.window
+    yield same("a hold", call(v, v.node, "PUT", "/v1/holds/crowd", json.dumps({"from": window}))[0], 200)
+    web.sleep_until(window + v.rules.window)
+    for batch in range(CROWD // 10_000):
+        events = [make("crowd", id=f"{batch}-{n}", earliest=window + n, latest=window + n) for make in (v.event, v.signal) for n in range(5000)]
+        yield same("the crowd is saved", web.eventually(lambda: call(v, v.node, "POST", "/v1/events", json.dumps(events))[0] == 200), True)
+    crowd = "windows", window, "keys", "crowd"
+    reads = [web.path(*crowd), web.path(*crowd, "pairs", limit=10_000), web.path(*crowd, "pairs", grade="certain"), web.path(*crowd, "events", limit=10_000)] * 8
+    yield from flood("reads of an open window", read, reads)
+    call(v, v.node, "DELETE", "/v1/holds/crowd")
+    yield from flood("reads of a final window", read, reads)
+    yield 200 in statuses and statuses <= {200, 429, 503, None}, f"The reads got {statuses}."
+    result = json.loads(call(v, v.node, "GET", web.path(*crowd, wait="25s"))[1])
+    yield same("the crowd's final", [result["totals"]["count"], result["pairs"]["status"], result["pairs"]["certain"]], [CROWD // 2, "final", (CROWD // 2) ** 2])

@@ -4,7 +4,8 @@ info:
   version: "1"
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
-    Any node answers any call, and retrying is always safe. Times are integer microseconds since
+    Any node answers any call, and retrying is always safe: an event must have `sent` or its own
+    stamp, which a retry leaves as they were. Times are integer microseconds since
     the Unix epoch, and money is integer cents. A call that fails as a whole answers with an
     RFC 9457 problem. On a cluster with tokens, `x-right` names what a call's token must allow.
     Nothing is ignored: an unknown query parameter is a 400, and so is an unknown member of a
@@ -167,7 +168,7 @@ paths:
         the owner has of the last two horizons. If that is a repeat, the answer is the copy that counts in its place,
         however old. 404 means that no such copy had been saved when the call began, and its
         `looked_from` says how far back the search went. 503 if no owner can know, and 410 if `keep`
-        has removed the time around `sent`, or the copy that counts.
+        has removed the time around `sent`, or the copy that counts. A 404 depends on clocks, as docs/guarantees.md says.
       parameters:
         - $ref: "#/components/parameters/key"
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
@@ -573,7 +574,7 @@ components:
         certain: {$ref: "#/components/schemas/Count"}
         likely: {$ref: "#/components/schemas/Count"}
         possible: {$ref: "#/components/schemas/Count"}
-        digest: {type: string, pattern: "^[0-9a-f]{16}$", description: In every result. Equal digests mean equal lists.}
+        digest: {type: string, pattern: "^[0-9a-f]{16}$", description: "In every result. Equal digests mean equal lists, unless a producer chose ids to collide."}
 
     Clock:
       type: object
@@ -596,7 +597,7 @@ components:
         region: {type: string}
         ready: {type: boolean}
         not_ready: {type: array, items: {type: string}, description: Why not.}
-        whole: {type: boolean, description: "It is ready, and also has all the history that it should hold."}
+        whole: {type: boolean, description: "It is ready, has all the history that it should hold, and has learnt since it started who holds every running lane."}
         missing: {type: array, items: {type: string}, description: The history that it still lacks.}
         history_scrub:
           description: How far the reading of all history files has come, for `lanes` and for `archives`.
