@@ -180,7 +180,7 @@ final class Shard {
   private void open(
       PartitionState state, Optional<Storage> storage, long fromMicros, Counters counters) {
     fedBeforeMicros = fromMicros;
-    state.ids.onDamage(this::idsDamaged);
+    state.onDamage(this::idsDamaged);
     Deduplicator deduplicator =
         new Deduplicator(
             state,

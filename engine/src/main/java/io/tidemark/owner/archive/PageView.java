@@ -49,6 +49,37 @@ public record PageView(
     out.int32(requireNonNull(location).checksum());
   }
 
+  /** For a scratch file, where neither its window nor its place follows from anything else. */
+  public void writeWithPlace(WireWriter out) {
+    out.int64(window).bool(count > 0);
+    if (count > 0) {
+      if (location instanceof PageLocation.Spilled spilled) {
+        out.bool(true)
+            .string(spilled.path())
+            .varint(spilled.offset())
+            .varint(spilled.lengthBytes());
+      } else {
+        out.bool(false).varint(((PageLocation.Archived) requireNonNull(location)).index());
+      }
+      write(out);
+    }
+  }
+
+  public static PageView readWithPlace(WireReader in) {
+    long window = in.int64();
+    if (!in.bool()) {
+      return new PageView(window, 0, window, window, window, 0, new CopyFlags(0), null, null);
+    } else if (!in.bool()) {
+      return read(window, in.natural(), in);
+    }
+    String path = in.string();
+    long offset = in.varint();
+    int lengthBytes = in.natural();
+    PageView view = read(window, 0, in);
+    int checksum = requireNonNull(view.location).checksum();
+    return view.at(new PageLocation.Spilled(path, offset, lengthBytes, checksum));
+  }
+
   static PageView read(long window, int index, WireReader in) {
     int count = in.below(EventPage.MAX_EVENTS + 1);
     return new PageView(

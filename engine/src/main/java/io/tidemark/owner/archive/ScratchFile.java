@@ -59,11 +59,11 @@ public final class ScratchFile {
     this.path = path;
   }
 
-  /** Null if the disk would not take them. */
-  public @Nullable Piece write(byte[] bytes) {
+  /** Writes the first {@code length} bytes. Null if the disk would not take them. */
+  public @Nullable Piece write(byte[] bytes, int length) {
     long offset = endBytes;
     for (Map.Entry<Long, Long> hole : holes.entrySet()) {
-      if (hole.getValue() >= bytes.length) {
+      if (hole.getValue() >= length) {
         offset = hole.getKey();
         break;
       }
@@ -74,17 +74,17 @@ public final class ScratchFile {
         exists = true;
         file = disk.open(path);
       }
-      file.write(offset, bytes, 0, bytes.length);
+      file.write(offset, bytes, 0, length);
     } catch (IOException | DiskUnavailableException full) {
       return null;
     }
     Long hole = holes.remove(offset);
     if (hole == null) {
-      endBytes += bytes.length;
-    } else if (hole > bytes.length) {
-      holes.put(offset + bytes.length, hole - bytes.length);
+      endBytes += length;
+    } else if (hole > length) {
+      holes.put(offset + length, hole - length);
     }
-    return new Piece(file, path, offset, bytes.length);
+    return new Piece(file, path, offset, length);
   }
 
   /** Nothing may read the piece any more. */

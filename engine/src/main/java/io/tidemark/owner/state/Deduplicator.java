@@ -11,11 +11,9 @@ import io.tidemark.owner.archive.DecodedBatch;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -45,6 +43,9 @@ public final class Deduplicator {
   private record PendingCheck(
       SavedCopy copy, PageSlot slot, int index, long identity, boolean thins) {}
 
+  /** Where a copy is kept. */
+  private record Place(PageSlot slot, int index) {}
+
   /** Reads copies from the disk, away from the loop. */
   public interface CopyReader {
     void fetch(ShardJobs.Reading<Event[]> reading, Consumer<Event[]> done);
@@ -56,7 +57,7 @@ public final class Deduplicator {
   private final Runnable onSettled;
   private final Prefetcher prefetcher;
   private final DecodedBatch batch;
-  private final IntArrayList matches = new IntArrayList();
+  private final LongArrayList matches = new LongArrayList();
 
   /** The identities that have checks which thin them out. */
   private final LongSet thinning = new LongOpenHashSet();
@@ -123,9 +124,10 @@ public final class Deduplicator {
   /** Whether this very copy is in memory. While a feed is doubled, half of all events are. */
   private boolean isDeliveredTwice(int arrival) {
     for (int i = 0; i < matches.size(); i++) {
-      PageSlot there = state.pages.find(matches.getInt(i));
-      int index = PageSlot.indexOf(matches.getInt(i));
-      if (there.page != null
+      PageSlot there = state.pages.findOnHeap(matches.getLong(i));
+      int index = PageSlot.indexOf(matches.getLong(i));
+      if (there != null
+          && there.page != null
           && index < there.count
           && there.page.earliest[index] == batch.events.earliest[arrival]
           && there.page.latest[index] == batch.events.latest[arrival]
@@ -142,9 +144,10 @@ public final class Deduplicator {
    */
   private boolean isPlainResend(int arrival) {
     for (int i = 0; i < matches.size(); i++) {
-      PageSlot there = state.pages.find(matches.getInt(i));
-      int index = PageSlot.indexOf(matches.getInt(i));
-      if (there.page == null
+      PageSlot there = state.pages.findOnHeap(matches.getLong(i));
+      int index = PageSlot.indexOf(matches.getLong(i));
+      if (there == null
+          || there.page == null
           || index >= there.count
           || !there.page.hasContent(index, batch, arrival)) {
         return false;
@@ -163,12 +166,13 @@ public final class Deduplicator {
     state.add(slot, batch, arrival, arrival + 1);
     others.forEach(other -> settle(copy, other));
     long identity = batch.tableIdentities[arrival];
-    IntArrayList near = nearOnDisk(copy);
+    List<Place> near = nearOnDisk(copy);
     boolean thins = near.size() > MANY_COPIES && thinning.add(identity);
-    for (int locator : near) {
-      PageSlot there = state.pages.find(locator);
-      int index = PageSlot.indexOf(locator);
-      boolean mayBeDropped = there.marks.counts(index) || state.withheld.contains(locator);
+    for (Place place : near) {
+      PageSlot there = place.slot();
+      int index = place.index();
+      boolean mayBeDropped =
+          there.marks.counts(index) || state.withheld.contains(there.locator(index));
       if (thins
           || mayCount(copy)
           || (mayBeDropped && there.startsAny(copy.earliest(), Micros.NEVER))) {
@@ -198,28 +202,30 @@ public final class Deduplicator {
    * The matches that are only on the disk, and may bear on the copy or it on them. A window may be
    * many horizons long, so pages that are far from the copy are left out too.
    */
-  private IntArrayList nearOnDisk(SavedCopy copy) {
+  private List<Place> nearOnDisk(SavedCopy copy) {
     long repeats = state.influence.repeatsMicros();
-    IntArrayList near = new IntArrayList();
+    List<Place> near = new ArrayList<>();
     for (int i = 0; i < matches.size(); i++) {
-      PageSlot there = state.pages.find(matches.getInt(i));
-      if (there.page == null
+      PageSlot there = state.pages.find(matches.getLong(i));
+      int index = PageSlot.indexOf(matches.getLong(i));
+      if (there != null
+          && there.page == null
           && there.window >= state.expiredBeforeMicros
-          && PageSlot.indexOf(matches.getInt(i)) < there.count
+          && index < there.count
           && !isTooOld(there, copy)
           && there.startsAny(copy.earliest() - 2 * repeats, copy.earliest() + repeats)) {
-        near.add(matches.getInt(i));
+        near.add(new Place(there, index));
       }
     }
     return near;
   }
 
-  private List<SavedCopy> inMemory(Event event, IntArrayList locators) {
+  private List<SavedCopy> inMemory(Event event, LongArrayList locators) {
     List<SavedCopy> copies = new ArrayList<>();
-    for (int locator : locators) {
-      PageSlot slot = state.pages.find(locator);
+    for (long locator : locators) {
+      PageSlot slot = state.pages.findOnHeap(locator);
       int index = PageSlot.indexOf(locator);
-      if (slot.page != null && index < slot.count) {
+      if (slot != null && slot.page != null && index < slot.count) {
         copies.add(new SavedCopy(slot.page.event(index), slot, index));
       }
     }
@@ -289,7 +295,7 @@ public final class Deduplicator {
       return;
     }
     List<PendingCheck> pendingChecks = waiting;
-    pendingChecks.sort(Comparator.comparingInt(check -> check.slot().number));
+    pendingChecks.sort(Comparator.comparingLong(check -> check.slot().number));
     List<PageView> views = pendingChecks.stream().map(check -> check.slot().view()).toList();
     readingFromMicros = waitingFromMicros;
     checksBeingRead = pendingChecks.size();
@@ -305,7 +311,8 @@ public final class Deduplicator {
     Event[] events = new Event[pendingChecks.size()];
     EventPage page = null;
     for (int i = 0; i < events.length; i++) {
-      if (page == null || pendingChecks.get(i).slot() != pendingChecks.get(i - 1).slot()) {
+      if (page == null
+          || pendingChecks.get(i).slot().number != pendingChecks.get(i - 1).slot().number) {
         page = archive.load(views.get(i));
       }
       events[i] = page.event(pendingChecks.get(i).index());
@@ -345,7 +352,7 @@ public final class Deduplicator {
   private void thin(long identity, List<SavedCopy> copies) {
     thinning.remove(identity);
     // Only a copy that is still remembered can stand in for another.
-    IntSet remembered = new IntOpenHashSet(state.ids.find(identity));
+    LongSet remembered = new LongOpenHashSet(state.ids.find(identity));
     copies.removeIf(copy -> !remembered.contains(copy.locator()));
     if (!copies.isEmpty()) {
       forgetMiddles(state, copies, identity);

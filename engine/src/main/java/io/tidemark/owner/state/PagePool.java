@@ -1,22 +1,43 @@
 package io.tidemark.owner.state;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.ScratchFile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers a shard's pages, finds them by locator, and uses their memory again. */
+/**
+ * Numbers a shard's pages, finds them by locator, and uses their memory again.
+ *
+ * <p>Numbers only rise. The lowest have expired, the next may have {@link SpilledSlots}, and the
+ * rest have their slots on the heap.
+ */
 public final class PagePool {
-  private static final int MAX_LIVE = 1 << (31 - EventPage.INDEX_BITS);
   private static final int SMALLEST = 16;
+  private static final int SLOT_BYTES = 400;
+  private static final int MAX_SPILLED_AT_ONCE = 32 * SpilledSlots.MAX_SLOTS;
 
-  private final List<PageSlot> live = new ArrayList<>();
+  /** By their first numbers. */
+  private final TreeMap<Long, SpilledSlots> spilled = new TreeMap<>();
+
+  private final List<PageSlot> onHeap = new ArrayList<>();
   private final ArrayDeque<EventPage> spare = new ArrayDeque<>();
-  private int firstNumber;
+  private final List<ScratchFile.Piece> unused = new ArrayList<>();
+  private final Consumer<DamagedException> onDamage;
+  private long firstNumber;
+  private long firstNumberOnHeap;
   private long memoryBytes;
+
+  PagePool(Consumer<DamagedException> onDamage) {
+    this.onDamage = onDamage;
+  }
 
   /** A window's pages start small, and grow with each one that it fills. */
   PageSlot open(long window, int filled) {
@@ -27,48 +48,96 @@ public final class PagePool {
               Math.min(EventPage.MAX_EVENTS, SMALLEST << (2 * Math.min(filled, 4))));
     }
     memoryBytes += page.memoryBytes();
-    return register(new PageSlot(firstNumber + live.size(), window, page));
+    return register(new PageSlot(nextNumber(), window, page));
   }
 
   PageSlot adopt(PageView stored) {
-    return register(new PageSlot(firstNumber + live.size(), stored));
+    return register(new PageSlot(nextNumber(), stored));
   }
 
   private PageSlot register(PageSlot slot) {
-    if (live.size() == MAX_LIVE) {
-      throw new IllegalStateException(
-          "Two horizons of one partition need over "
-              + MAX_LIVE
-              + " pages. Use a shorter horizon, a longer window or more nodes.");
-    }
-    live.add(slot);
+    onHeap.add(slot);
     return slot;
   }
 
-  /** The page of a locator that has not expired. */
-  public PageSlot find(int locator) {
-    return live.get((locator - firstLocator()) >>> EventPage.INDEX_BITS);
+  private long nextNumber() {
+    return firstNumberOnHeap + onHeap.size();
   }
 
-  int firstLocator() {
+  /**
+   * The page of a locator that has not expired. A slot that has spilled is read on the caller's
+   * thread, and changes to it are lost. Null if that failed, which has then been reported.
+   */
+  public @Nullable PageSlot find(long locator) {
+    long number = locator >>> EventPage.INDEX_BITS;
+    if (number >= firstNumberOnHeap) {
+      return onHeap.get(Math.toIntExact(number - firstNumberOnHeap));
+    }
+    try {
+      List<PageView> pages = requireNonNull(spilled.floorEntry(number)).getValue().read(number + 1);
+      return new PageSlot(number, pages.get(pages.size() - 1));
+    } catch (DamagedException damage) {
+      onDamage.accept(damage);
+      return null;
+    }
+  }
+
+  /** The same without the disk. Null if the slot has spilled, and so the page has too. */
+  @Nullable PageSlot findOnHeap(long locator) {
+    return locator >>> EventPage.INDEX_BITS < firstNumberOnHeap ? null : find(locator);
+  }
+
+  /** All lower locators have expired. */
+  long firstLocator() {
     return firstNumber << EventPage.INDEX_BITS;
   }
 
-  /** 1 if a locator is of a page that has not expired, else 0. */
-  int liveBit(int locator) {
-    return (((locator - firstLocator()) >>> EventPage.INDEX_BITS) - live.size()) >>> 31;
+  /** It may lack the pages of windows before that one. */
+  PageListing listing(long window) {
+    int skipped = countBefore(window, Integer.MAX_VALUE);
+    return new PageListing(
+        spilled.values().stream().filter(slots -> slots.lastWindow() >= window).toList(),
+        firstNumberOnHeap + skipped,
+        onHeap.subList(skipped, onHeap.size()).stream().map(PageSlot::view).toList());
   }
 
-  /** Which locators have not expired by now, for a job to ask. */
-  IntPredicate liveNow() {
-    int first = firstLocator();
-    int pages = live.size();
-    return locator -> (locator - first) >>> EventPage.INDEX_BITS < pages;
+  /**
+   * Chooses the oldest slots, up to the first that is not of an earlier window than that. Null if
+   * they are too few: the more have spilled, the more must go together, so that the heap keeps
+   * little of them. The spill before it must have ended.
+   */
+  @Nullable SlotSpill beginSpill(long window) {
+    int fewest = Math.min(SpilledSlots.MAX_SLOTS, 2 + spilled.size());
+    if (onHeap.size() < fewest || onHeap.get(fewest - 1).window >= window) {
+      return null;
+    }
+    int count = countBefore(window, MAX_SPILLED_AT_ONCE);
+    if (count > SpilledSlots.MAX_SLOTS) {
+      count -= count % SpilledSlots.MAX_SLOTS;
+    }
+    return count < fewest
+        ? null
+        : new SlotSpill(
+            firstNumberOnHeap, onHeap.subList(0, count).stream().map(PageSlot::view).toList());
   }
 
-  /** A locator that expires no sooner than any other so far. */
-  int lastLocator() {
-    return ((firstNumber + live.size()) << EventPage.INDEX_BITS) - 1;
+  /** Takes what has been written off the heap. Some of it may have expired meanwhile. */
+  void endSpill(SlotSpill spill) {
+    for (SpilledSlots slots : spill.written) {
+      if (slots.endNumber() <= firstNumberOnHeap) {
+        unused.add(slots.piece());
+      } else {
+        spilled.put(slots.firstNumber(), slots);
+        takeOffHeap((int) (slots.endNumber() - firstNumberOnHeap));
+      }
+    }
+  }
+
+  /** The pieces that no look-up reads any more, though a job may. Each is given out once. */
+  List<ScratchFile.Piece> takeUnused() {
+    List<ScratchFile.Piece> pieces = List.copyOf(unused);
+    unused.clear();
+    return pieces;
   }
 
   /** Takes a page out of memory. Jobs may still be reading it, so it can't be used again yet. */
@@ -94,22 +163,48 @@ public final class PagePool {
   }
 
   void expireBefore(long window) {
-    int expired = 0;
-    while (expired < live.size() && live.get(expired).window < window) {
-      expired++;
+    while (!spilled.isEmpty() && spilled.firstEntry().getValue().lastWindow() < window) {
+      SpilledSlots expired = spilled.pollFirstEntry().getValue();
+      unused.add(expired.piece());
+      firstNumber = expired.endNumber();
     }
-    live.subList(0, expired).clear();
-    firstNumber += expired;
+    if (spilled.isEmpty()) {
+      takeOffHeap(countBefore(window, Integer.MAX_VALUE));
+      firstNumber = firstNumberOnHeap;
+    }
+  }
+
+  private int countBefore(long window, int most) {
+    int count = 0;
+    while (count < Math.min(most, onHeap.size()) && onHeap.get(count).window < window) {
+      count++;
+    }
+    return count;
+  }
+
+  private void takeOffHeap(int count) {
+    onHeap.subList(0, count).clear();
+    firstNumberOnHeap += count;
   }
 
   /** How much time lies between the first and the last of the pages that have not expired. */
   long spanMicros() {
-    return live.isEmpty() ? 0 : live.get(live.size() - 1).window - live.get(0).window;
+    if (onHeap.isEmpty()) {
+      return 0;
+    }
+    long first =
+        spilled.isEmpty() ? onHeap.get(0).window : spilled.firstEntry().getValue().firstWindow();
+    return onHeap.get(onHeap.size() - 1).window - first;
   }
 
   /** At least the number of copies that have not expired. */
   long mostCopies() {
-    return (long) live.size() * EventPage.MAX_EVENTS;
+    return (nextNumber() - firstNumber) * EventPage.MAX_EVENTS;
+  }
+
+  /** What the slots take on the heap, without their pages. */
+  long slotBytes() {
+    return (long) SLOT_BYTES * onHeap.size() + (long) SpilledSlots.HEAP_BYTES * spilled.size();
   }
 
   long memoryBytes() {

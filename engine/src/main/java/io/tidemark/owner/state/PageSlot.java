@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A numbered page in a shard's care: in memory, on the disk, or both. Used on the shard's loop. */
 public final class PageSlot {
-  final int number;
+  final long number;
   public final long window;
   public final CopyFlags marks;
   @Nullable EventPage page;
@@ -27,7 +27,7 @@ public final class PageSlot {
   private long lastEarliest = Micros.BEGINNING;
   private long narrowestMicros = Micros.NEVER;
 
-  PageSlot(int number, long window, EventPage page) {
+  PageSlot(long number, long window, EventPage page) {
     this.number = number;
     this.window = window;
     this.marks = new CopyFlags(page.capacity());
@@ -35,7 +35,7 @@ public final class PageSlot {
     this.memoryBytes = page.memoryBytes();
   }
 
-  PageSlot(int number, PageView stored) {
+  PageSlot(long number, PageView stored) {
     this.number = number;
     this.window = stored.window();
     this.marks = stored.marks();
@@ -56,13 +56,13 @@ public final class PageSlot {
     return requireNonNull(page).room();
   }
 
-  /** Names one copy in 32 bits. Locators wrap around, long after they have expired. */
-  int locator(int index) {
+  /** Names one copy. No other is ever given the same locator. */
+  long locator(int index) {
     return number << EventPage.INDEX_BITS | index;
   }
 
-  public static int indexOf(int locator) {
-    return locator & EventPage.MAX_EVENTS - 1;
+  public static int indexOf(long locator) {
+    return (int) locator & EventPage.MAX_EVENTS - 1;
   }
 
   /** Appends a stretch, or a part of one. */

@@ -5,6 +5,7 @@ import io.tidemark.event.Event;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.TableHash;
+import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.DecodedBatch;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.InfluenceBounds;
@@ -13,8 +14,8 @@ import io.tidemark.owner.archive.PageView;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
 import io.tidemark.window.WindowTotals;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,14 +38,19 @@ public final class PartitionState {
   /** However small the budget, totals may take this much. */
   private static final long MIN_TOTALS_BYTES = 64 << 10;
 
+  /** However large the budget, no more is kept of old windows, since a snapshot copies it. */
+  private static final long MAX_LISTING_BYTES = 16 << 20;
+
+  private static final int WINDOW_BYTES = 200;
+
   public final Settings settings;
   public final InfluenceBounds influence;
   public final int partition;
-  public final PagePool pages = new PagePool();
+  public final PagePool pages = new PagePool(this::damaged);
   public final TableHash hash;
   public final IdTable ids;
 
-  /** Only those that some event touches. */
+  /** Only those that some event touches, from {@link #listedFromMicros} on. */
   public final TreeMap<Long, WindowState> windows = new TreeMap<>();
 
   /** Every copy with a lower {@code earliest} is here, and it is settled whether it counts. */
@@ -64,6 +71,9 @@ public final class PartitionState {
   /** The pages of earlier windows are known only to the archive. */
   long expiredBeforeMicros = Micros.BEGINNING;
 
+  /** Earlier windows have left {@link #windows} for lack of memory, though their ids are known. */
+  private long unlistedBeforeMicros = Micros.BEGINNING;
+
   /** This node's {@code keep} has passed the earlier windows, though their files may remain. */
   private long keptFromMicros = Micros.BEGINNING;
 
@@ -81,7 +91,7 @@ public final class PartitionState {
    * The locators of copies that may be repeats of ones on the disk. They are marked as dropped
    * until those have been read, or provisional results would double.
    */
-  final IntSet withheld = new IntOpenHashSet();
+  final LongSet withheld = new LongOpenHashSet();
 
   /** Rises with every delivery of events. */
   long version = 1;
@@ -98,12 +108,29 @@ public final class PartitionState {
   /** The ends of the open windows that lack keys. */
   private final TreeSet<Long> incompleteEnds = new TreeSet<>();
 
+  private Consumer<DamagedException> onDamage =
+      damage -> {
+        throw new IllegalStateException("Spilled ids were read with nobody to tell.", damage);
+      };
+
   public PartitionState(Settings settings, int partition, TableHash hash) {
     this.hash = hash;
     this.settings = settings;
     this.influence = new InfluenceBounds(settings);
     this.partition = partition;
-    this.ids = new IdTable(pages, influence);
+    this.ids = new IdTable(pages, influence, this::damaged);
+  }
+
+  /**
+   * {@code listener} is called in the midst of a look-up that can't read spilled ids or slots. That
+   * look-up then misses copies, so the listener must see to it that nothing more is believed.
+   */
+  public void onDamage(Consumer<DamagedException> listener) {
+    onDamage = listener;
+  }
+
+  private void damaged(DamagedException damage) {
+    onDamage.accept(damage);
   }
 
   public long finalBeforeMicros() {
@@ -138,9 +165,37 @@ public final class PartitionState {
     return expiredBeforeMicros;
   }
 
+  /** Queries learn the pages and digests of earlier windows from the archive. */
+  public long listedFromMicros() {
+    return Math.max(expiredBeforeMicros, unlistedBeforeMicros);
+  }
+
+  /** What the windows and their pages' slots take on the heap, without events or results. */
+  long listingBytes() {
+    return pages.slotBytes() + (long) WINDOW_BYTES * windows.size();
+  }
+
+  /**
+   * If the listing takes too much, gives up the stored windows that no open one needs. Returns the
+   * slots of such windows that can go to the disk, if any.
+   *
+   * @param untilMicros later windows stay
+   */
+  @Nullable SlotSpill shortenListing(long limitBytes, long untilMicros) {
+    long until =
+        Math.min(
+            untilMicros,
+            Math.min(releasedBeforeMicros, storedBeforeMicros - influence.marginMicros()));
+    if (listingBytes() > Math.min(limitBytes, MAX_LISTING_BYTES) && until > listedFromMicros()) {
+      windows.headMap(until).clear();
+      unlistedBeforeMicros = until;
+    }
+    return pages.beginSpill(unlistedBeforeMicros);
+  }
+
   /** Whether a copy that may have this identity is marked as dropped, but may yet count. */
   public boolean withholdsCopyOf(long tableIdentity) {
-    for (int locator : ids.find(tableIdentity)) {
+    for (long locator : ids.find(tableIdentity)) {
       if (withheld.contains(locator)) {
         return true;
       }
@@ -391,7 +446,7 @@ public final class PartitionState {
   public PageScope scope(long fromMicros, long toMicros) {
     long first = settings.windowOf(fromMicros - settings.maxUncertaintyMicros());
     // A partition state that stores nothing has nothing to look for in the archive.
-    long knownFrom = Math.min(expiredBeforeMicros, storedBeforeMicros);
+    long knownFrom = Math.min(listedFromMicros(), storedBeforeMicros);
     if (fromMicros - settings.maxUncertaintyMicros()
         < exactFromMicros - influence.neighboursMicros()) {
       knownFrom = Math.max(knownFrom, exactFromMicros);

@@ -33,7 +33,7 @@ public record SavedCopy(Event event, PageSlot slot, int index) {
     return event.savedStamp().earliest();
   }
 
-  int locator() {
+  long locator() {
     return slot.locator(index);
   }
 

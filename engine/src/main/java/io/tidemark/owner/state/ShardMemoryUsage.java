@@ -3,6 +3,7 @@ package io.tidemark.owner.state;
 /**
  * What a shard holds on the heap, in bytes.
  *
+ * @param idBytes its table of ids, and its listing of windows and pages
  * @param windowBytes all its pages, totals and finals
  * @param unfinishedBytes the part of that which is not stored yet
  */

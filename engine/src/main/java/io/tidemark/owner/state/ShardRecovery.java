@@ -10,9 +10,9 @@ import io.tidemark.owner.archive.SpillFiles;
 import io.tidemark.owner.archive.StoredWindow;
 import io.tidemark.owner.archive.StoredWindow.Author;
 import io.tidemark.time.Micros;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,10 +43,12 @@ public final class ShardRecovery {
   private final SpillFiles spill;
   private final Author newAuthor;
   private final long idBudgetBytes;
-  private final IntArrayList matches = new IntArrayList();
+  private final LongArrayList matches = new LongArrayList();
 
   /** For each id with many copies, those of its further ones that are remembered. */
   private final Long2ObjectMap<List<SavedCopy>> crowds = new Long2ObjectOpenHashMap<>();
+
+  private boolean diskTakesSlots = true;
 
   public ShardRecovery(
       ShardContext context, SpillFiles spill, Author newAuthor, long idBudgetBytes) {
@@ -121,6 +123,9 @@ public final class ShardRecovery {
         spillIds(state.ids);
       }
       next = stored.endMicros();
+      if (diskTakesSlots) {
+        spillSlots(state, next);
+      }
     }
   }
 
@@ -146,6 +151,16 @@ public final class ShardRecovery {
     if (crowd.isEmpty() || SavedCopy.sameIdentity(crowd.get(0).event(), copy.event())) {
       crowd.add(copy);
       crowds.put(identity, Deduplicator.forgetMiddles(state, crowd, identity));
+    }
+  }
+
+  private void spillSlots(PartitionState state, long readBeforeMicros) {
+    boolean isShort = state.ids.heapBytes() + state.listingBytes() > idBudgetBytes;
+    SlotSpill some =
+        state.shortenListing(isShort ? idBudgetBytes / 4 : Long.MAX_VALUE, readBeforeMicros);
+    if (some != null) {
+      diskTakesSlots = some.write(spill.ids());
+      state.pages.endSpill(some);
     }
   }
 

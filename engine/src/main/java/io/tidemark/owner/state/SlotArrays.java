@@ -3,31 +3,42 @@ package io.tidemark.owner.state;
 import java.util.Arrays;
 
 /**
- * Numbered arrays of 64-bit slots. There is no object for each, because reaching a slot through one
- * would cost another cache miss.
+ * Numbered arrays of slots, each a fingerprint of 32 bits and a locator of 64. There is no object
+ * for each, because reaching a slot through one would cost another cache miss.
  */
 final class SlotArrays {
-  private static final long[] NONE = new long[1];
+  private static final int INTS = 3;
+  static final int SLOT_BYTES = INTS * Integer.BYTES;
 
-  private final long[][] arrays;
+  private static final int[] NONE = new int[INTS];
+
+  private final int[][] arrays;
   private final int[] sizes;
   private long total;
 
-  /** Each starts as one empty slot, which must not be set. */
+  /** Each starts as one slot of zeros, which must not be set. */
   SlotArrays(int count) {
-    arrays = new long[count][];
+    arrays = new int[count][];
     sizes = new int[count];
     Arrays.fill(arrays, NONE);
     Arrays.fill(sizes, 1);
     total = count;
   }
 
-  long get(int array, int at) {
-    return arrays[array][at];
+  int fingerprint(int array, int at) {
+    return arrays[array][INTS * at];
   }
 
-  void set(int array, int at, long slot) {
-    arrays[array][at] = slot;
+  long locator(int array, int at) {
+    int[] ints = arrays[array];
+    return (long) ints[INTS * at + 1] << 32 | Integer.toUnsignedLong(ints[INTS * at + 2]);
+  }
+
+  void set(int array, int at, int fingerprint, long locator) {
+    int[] ints = arrays[array];
+    ints[INTS * at] = fingerprint;
+    ints[INTS * at + 1] = (int) (locator >>> 32);
+    ints[INTS * at + 2] = (int) locator;
   }
 
   int size(int array) {
@@ -40,8 +51,15 @@ final class SlotArrays {
 
   void renew(int array, int size) {
     total += size - sizes[array];
-    arrays[array] = new long[size];
+    arrays[array] = new int[Math.multiplyExact(INTS, size)];
     sizes[array] = size;
+  }
+
+  /** Makes it as it was at the start. */
+  void release(int array) {
+    total += 1 - sizes[array];
+    arrays[array] = NONE;
+    sizes[array] = 1;
   }
 
   long total() {

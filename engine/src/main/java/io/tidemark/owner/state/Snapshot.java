@@ -24,11 +24,14 @@ import org.jspecify.annotations.Nullable;
  * not stored yet. Results are a function of these copies, so they are all the state that another
  * node needs in order to go on from here.
  *
- * <p>Making one on the shard's loop copies no event. It is then read by a job.
+ * <p>Making one on the shard's loop copies no event. It is then read by a job, once.
  */
 public final class Snapshot {
   /** A chunk or a digest ends after this many stored windows, however small they are. */
   private static final int MAX_STORED_WINDOWS = 256;
+
+  /** A chunk has copies of at most this many windows. Each costs its receiver about 2 KB. */
+  private static final int MAX_WINDOWS = 2_048;
 
   /** A digest ends with the window in which it passes this many copies. */
   private static final int MAX_DIGESTED_COPIES = 1 << 20;
@@ -48,7 +51,8 @@ public final class Snapshot {
   private final long frontierMicros;
   private final long archivedBeforeMicros;
   private final long fedFromMicros;
-  private final TreeMap<Long, WindowPages> recent = new TreeMap<>();
+  private final long incarnation;
+  private final PageListing recent;
 
   /**
    * @param incarnation a random number that stands for this partition state's order of copies
@@ -60,10 +64,8 @@ public final class Snapshot {
     this.frontierMicros = frontierMicros;
     this.archivedBeforeMicros = state.expiredBeforeMicros;
     this.fedFromMicros = state.fedFromMicros();
-    for (WindowState window : state.windows.tailMap(state.settings.windowOf(fromMicros)).values()) {
-      List<PageView> pages = window.pages.stream().map(PageSlot::view).toList();
-      recent.put(window.startMicros, new WindowPages(window.startMicros, incarnation, pages));
-    }
+    this.incarnation = incarnation;
+    this.recent = state.pages.listing(state.settings.windowOf(fromMicros));
   }
 
   /**
@@ -75,16 +77,18 @@ public final class Snapshot {
     TreeMap<Long, SnapshotCursor.Copied> copied = new TreeMap<>(cursor.windows());
     EventWriter events = new EventWriter(0);
     long next = startOfWindow(cursor.completeBeforeMicros());
-    for (int stored = 0; stored < MAX_STORED_WINDOWS; ) {
+    for (int stored = 0, sent = 0; stored < MAX_STORED_WINDOWS && sent < MAX_WINDOWS; ) {
       WindowPages window = firstFrom(archive, next);
       if (window == null) {
         return Optional.empty();
       }
       next = window.startMicros;
+      int sizeBefore = events.size();
       if (next == Micros.NEVER || !copy(archive, window, copied, events, maxBytes)) {
         break;
       }
       stored += next < archivedBeforeMicros ? 1 : 0;
+      sent += events.size() > sizeBefore ? 1 : 0;
       next += influence.window();
     }
     long completeBefore = Math.max(cursor.completeBeforeMicros(), Math.min(next, frontierMicros));
@@ -228,8 +232,9 @@ public final class Snapshot {
     if (next < fedFromMicros) {
       return null;
     }
-    Map.Entry<Long, WindowPages> found = recent.ceilingEntry(next);
-    return found == null ? new WindowPages(Micros.NEVER, 0, List.of()) : found.getValue();
+    List<PageView> found = recent.firstFrom(next);
+    return new WindowPages(
+        found.isEmpty() ? Micros.NEVER : found.get(0).window(), incarnation, found);
   }
 
   private long startOfWindow(long timeMicros) {

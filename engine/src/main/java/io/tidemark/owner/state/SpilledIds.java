@@ -1,69 +1,142 @@
 package io.tidemark.owner.state;
 
+import static io.tidemark.owner.state.SlotArrays.SLOT_BYTES;
+
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.wire.Checksums;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Slots of one of an {@link IdTable}'s tables, sorted, on the disk. They never change. The heap has
- * the first fingerprint and the checksum of each block, so neither damage nor a lost write can make
- * an id look new. It also has a Bloom filter, which spares most new ids the read.
+ * A run of slots of one of an {@link IdTable}'s tables on the disk, sorted by fingerprint. It never
+ * changes once it is written. The heap has the first fingerprint and the checksum of each block, so
+ * neither damage nor a lost write can make an id look new. It also has a Bloom filter, which spares
+ * most new ids the read.
  */
 final class SpilledIds {
-  private static final int BLOCK_SLOTS = 128;
-  static final int BLOCK_BYTES = BLOCK_SLOTS * Long.BYTES;
-  private static final int OBJECT_BYTES = 128;
+  private static final int MIN_BLOCK_SLOTS = 128;
+  private static final int MIN_BLOCKS = 64;
+  private static final int PIECE_BYTES = 256 << 10;
+  private static final int OBJECT_BYTES = 160;
+  private static final int PIECE_OBJECT_BYTES = 40;
 
-  final ScratchFile.Piece piece;
-  final int count;
+  /** What the heap may keep for each slot. With less, a look-up reads more often, and more. */
+  record Allowance(double bitsPerSlot) {
+    int filterWords(long slots) {
+      return 1 + (int) (slots * Math.min(10, bitsPerSlot) / Long.SIZE);
+    }
 
-  /** Once this has expired, so have all the locators here. */
-  final int lastLocator;
+    int blockSlots(long slots) {
+      long blocks = Math.max(MIN_BLOCKS, (long) (slots * bitsPerSlot / 2 / Long.SIZE));
+      return Math.toIntExact(Math.max(MIN_BLOCK_SLOTS, slots / blocks + 1));
+    }
+  }
 
+  /** Each but the last has {@code pieceBlocks} blocks. */
+  final List<ScratchFile.Piece> pieces = new ArrayList<>(1);
+
+  private final int blockSlots;
+  private final int pieceBlocks;
   private final int[] firsts;
   private final int[] checksums;
   private final long[] filter;
+  private long count;
+  private int blocks;
+  private long lastLocator;
 
-  private SpilledIds(
-      ScratchFile.Piece piece, long[] sorted, byte[] bytes, int lastLocator, int filterBits) {
-    this.piece = piece;
-    this.count = sorted.length;
-    this.lastLocator = lastLocator;
-    firsts = new int[(count + BLOCK_SLOTS - 1) / BLOCK_SLOTS];
+  private SpilledIds(long mostSlots, Allowance allowance) {
+    blockSlots = allowance.blockSlots(mostSlots);
+    pieceBlocks = Math.max(1, PIECE_BYTES / SLOT_BYTES / blockSlots);
+    firsts = new int[Math.toIntExact((mostSlots + blockSlots - 1) / blockSlots)];
     checksums = new int[firsts.length];
-    for (int block = 0; block < firsts.length; block++) {
-      firsts[block] = fingerprintOf(sorted[block * BLOCK_SLOTS]);
-      checksums[block] = Checksums.of(bytes, block * BLOCK_BYTES, lengthBytes(block));
+    filter = new long[allowance.filterWords(mostSlots)];
+  }
+
+  /** Writes a run a piece at a time, so that none is ever on the heap as a whole. */
+  static final class Writer {
+    final SpilledIds run;
+    private final ScratchFile file;
+    private final ByteBuffer piece;
+
+    Writer(ScratchFile file, long mostSlots, Allowance allowance) {
+      this.file = file;
+      run = new SpilledIds(mostSlots, allowance);
+      piece =
+          ByteBuffer.allocate(
+              (int) Math.min(mostSlots, (long) run.pieceBlocks * run.blockSlots) * SLOT_BYTES);
     }
-    filter = new long[1 + (int) ((long) count * filterBits / Long.SIZE)];
-    for (long slot : sorted) {
-      filter[wordOf(fingerprintOf(slot))] |= bitsOf(fingerprintOf(slot));
+
+    /** Slots must come in order. Returns false if the disk would not take them. */
+    boolean add(int fingerprint, long locator) {
+      piece.putInt(fingerprint).putLong(locator);
+      run.filter[run.wordOf(fingerprint)] |= bitsOf(fingerprint);
+      run.lastLocator = Math.max(run.lastLocator, locator);
+      run.count++;
+      return piece.hasRemaining() || flush();
+    }
+
+    /** To be called once, after the last slot. */
+    boolean flush() {
+      int end = piece.position();
+      for (int at = 0; at < end; at += run.blockSlots * SLOT_BYTES, run.blocks++) {
+        run.firsts[run.blocks] = piece.getInt(at);
+        run.checksums[run.blocks] = Checksums.of(piece.array(), at, run.lengthBytes(run.blocks));
+      }
+      piece.clear();
+      if (end == 0) {
+        return true;
+      }
+      ScratchFile.Piece written = file.write(piece.array(), end);
+      return written != null && run.pieces.add(written);
     }
   }
 
-  /** Null if the disk would not take them. {@code filterBits} are for each slot. */
-  static @Nullable SpilledIds write(
-      ScratchFile file, long[] sorted, int lastLocator, int filterBits) {
-    byte[] bytes = new byte[sorted.length * Long.BYTES];
-    ByteBuffer.wrap(bytes).asLongBuffer().put(sorted);
-    ScratchFile.Piece piece = file.write(bytes);
-    return piece == null ? null : new SpilledIds(piece, sorted, bytes, lastLocator, filterBits);
+  /** Goes through the slots in order. */
+  final class Cursor implements IdSpill.Source {
+    private ByteBuffer slots = ByteBuffer.allocate(0);
+    private int nextBlock;
+
+    @Override
+    public boolean hasNext() throws DamagedException {
+      if (!slots.hasRemaining() && nextBlock < blocks) {
+        slots = read(nextBlock++);
+      }
+      return slots.hasRemaining();
+    }
+
+    @Override
+    public int fingerprint() {
+      return slots.getInt(slots.position());
+    }
+
+    @Override
+    public long takeLocator() {
+      slots.position(slots.position() + Integer.BYTES);
+      return slots.getLong();
+    }
   }
 
-  boolean mayHave(int fingerprint) {
+  long count() {
+    return count;
+  }
+
+  /** Once this has expired, so have all the locators here. */
+  long lastLocator() {
+    return lastLocator;
+  }
+
+  /** Visits the locators of the slots with this fingerprint. */
+  void find(int fingerprint, LongConsumer found) throws DamagedException {
     long bits = bitsOf(fingerprint);
-    return (filter[wordOf(fingerprint)] & bits) == bits;
-  }
-
-  /** Visits the slots with this fingerprint. {@code buffer} has room for a block. */
-  void find(int fingerprint, byte[] buffer, LongConsumer found) throws DamagedException {
-    ByteBuffer slots = ByteBuffer.wrap(buffer);
+    if ((filter[wordOf(fingerprint)] & bits) != bits) {
+      return;
+    }
     int block = 0;
-    for (int last = firsts.length - 1; block < last; ) {
+    for (int last = blocks - 1; block < last; ) {
       int middle = (block + last + 1) >>> 1;
       if (firsts[middle] < fingerprint) {
         block = middle;
@@ -71,41 +144,32 @@ final class SpilledIds {
         last = middle - 1;
       }
     }
-    for (; block < firsts.length && firsts[block] <= fingerprint; block++) {
-      for (int at = 0, end = read(block, buffer); at < end; at += Long.BYTES) {
+    for (; block < blocks && firsts[block] <= fingerprint; block++) {
+      ByteBuffer slots = read(block);
+      for (int at = 0; at < slots.limit(); at += SLOT_BYTES) {
         if (slots.getInt(at) == fingerprint) {
-          found.accept(slots.getLong(at));
+          found.accept(slots.getLong(at + Integer.BYTES));
         }
       }
     }
   }
 
-  /** Visits all slots, in order. */
-  void forEach(LongConsumer visitor) throws DamagedException {
-    byte[] buffer = new byte[BLOCK_BYTES];
-    ByteBuffer slots = ByteBuffer.wrap(buffer);
-    for (int block = 0; block < firsts.length; block++) {
-      for (int at = 0, end = read(block, buffer); at < end; at += Long.BYTES) {
-        visitor.accept(slots.getLong(at));
-      }
-    }
-  }
-
-  private int read(int block, byte[] into) throws DamagedException {
-    piece.read(block * BLOCK_BYTES, into, lengthBytes(block), checksums[block]);
-    return lengthBytes(block);
+  private ByteBuffer read(int block) throws DamagedException {
+    byte[] bytes = new byte[lengthBytes(block)];
+    int fromBytes = block % pieceBlocks * blockSlots * SLOT_BYTES;
+    pieces.get(block / pieceBlocks).read(fromBytes, bytes, bytes.length, checksums[block]);
+    return ByteBuffer.wrap(bytes);
   }
 
   private int lengthBytes(int block) {
-    return Math.min(BLOCK_SLOTS, count - block * BLOCK_SLOTS) * Long.BYTES;
+    return (int) Math.min(blockSlots, count - (long) block * blockSlots) * SLOT_BYTES;
   }
 
   long heapBytes() {
-    return OBJECT_BYTES + 8L * (firsts.length + filter.length);
-  }
-
-  private static int fingerprintOf(long slot) {
-    return (int) (slot >> 32);
+    return OBJECT_BYTES
+        + (long) PIECE_OBJECT_BYTES * pieces.size()
+        + 8L * firsts.length
+        + 8L * filter.length;
   }
 
   private int wordOf(int fingerprint) {

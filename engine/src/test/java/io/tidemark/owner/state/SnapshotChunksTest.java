@@ -88,6 +88,22 @@ class SnapshotChunksTest {
     assertThat(other.digest(0, 2 * SECOND)).isEqualTo(source.digest(0, 2 * SECOND));
   }
 
+  @Test
+  void aChunkOpensOnlySoManyWindowsHoweverFewBytesTheyHave() throws DamagedException {
+    source.take(
+        IntStream.range(0, 3_000)
+            .mapToObj(i -> Event.signal("e" + i, "m").withStamp(new Stamp(i * SECOND, i * SECOND)))
+            .toList());
+
+    SnapshotChunk first = source.largeChunk(SnapshotCursor.at(0));
+    SnapshotChunk second = source.largeChunk(first.next());
+
+    assertThat(first.next().windows()).hasSize(2_048);
+    assertThat(first.isLast()).isFalse();
+    assertThat(second.next().windows()).hasSize(3_000);
+    assertThat(second.isLast()).isTrue();
+  }
+
   /** They take turns in three windows. */
   private static List<Event> events(int count) {
     return IntStream.range(0, count)
@@ -125,6 +141,10 @@ class SnapshotChunksTest {
         copied.add(event.toEvent());
       }
       return chunk;
+    }
+
+    SnapshotChunk largeChunk(SnapshotCursor cursor) throws DamagedException {
+      return new Snapshot(state, incarnation, 0, 0).chunk(UNREAD, cursor, 1 << 20).orElseThrow();
     }
 
     Optional<Snapshot.Digest> digest(long from, long until) throws DamagedException {

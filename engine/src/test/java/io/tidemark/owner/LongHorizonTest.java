@@ -1,0 +1,97 @@
+package io.tidemark.owner;
+
+import static io.tidemark.owner.EventFixtures.KEY;
+import static io.tidemark.owner.EventFixtures.authorization;
+import static io.tidemark.owner.EventFixtures.ms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.owner.state.PageSlot;
+import io.tidemark.owner.state.WindowState;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Result;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Many short windows have an event each, and all of those come again within the horizon. */
+class LongHorizonTest {
+  private static final int WINDOWS = 1_500;
+  private static final long AGAIN = 20_000;
+  private static final Settings SETTINGS =
+      Settings.of(
+          Map.of("window", "10ms", "horizon", "1d", "max_uncertainty", "10ms", "partitions", "1"));
+
+  private final OwnerFixture fixture = new OwnerFixture(1, SETTINGS, 128 << 10, twice());
+
+  private static List<Event> twice() {
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < WINDOWS; i++) {
+      events.add(authorization("a" + i, 1, 10L * i, 10L * i));
+      events.add(authorization("a" + i, 2, AGAIN + i / 10, AGAIN + i / 10));
+    }
+    return events;
+  }
+
+  @Test
+  void whatIsKeptOfOldWindowsSpills() {
+    takeFirstCopies();
+
+    assertThat(windowsAndSlots()).isLessThan(WINDOWS / 5);
+    assertEachCountsOnce();
+  }
+
+  @Test
+  void itAlsoSpillsDuringAStart() {
+    takeFirstCopies();
+    fixture.machine.kill();
+    fixture.machine.start();
+    fixture.feed();
+
+    assertThat(windowsAndSlots()).isLessThan(WINDOWS / 5);
+    assertEachCountsOnce();
+  }
+
+  @Test
+  void aLostWriteOfItMakesNoResendCountTwice() throws IOException {
+    takeFirstCopies();
+    for (String path : fixture.machine.disk().paths()) {
+      if (path.endsWith("-ids")) {
+        int length = (int) fixture.machine.disk().size(path);
+        fixture.machine.disk().open(path).write(0, new byte[length], 0, length);
+      }
+    }
+
+    assertEachCountsOnce();
+  }
+
+  private void takeFirstCopies() {
+    for (long time = 0; time < AGAIN; time += 2_000) {
+      fixture.settle(ms(time));
+    }
+  }
+
+  private long windowsAndSlots() {
+    return ReachableBytes.sum(
+        ((ShardGroup) fixture.feed().sink).shard(0),
+        each -> each instanceof PageSlot || each instanceof WindowState ? 1 : 0);
+  }
+
+  private void assertEachCountsOnce() {
+    // A partition that has started again has a new feed.
+    fixture.settle(ms(AGAIN + 1_000));
+    fixture.settle(ms(AGAIN + 1_000));
+    List<Result> finals = fixture.finals(ms(AGAIN + 1_000));
+    assertThat(finals).hasSize(WINDOWS).allMatch(result -> result.totals().sum() == 1);
+
+    Query find = new Query.FindEvent(0, KEY, Kind.AUTHORIZATION, "a700", ms(AGAIN));
+    Answer.Found found = (Answer.Found) fixture.ask(find, Micros.SECOND);
+    assertThat(found.event().savedStamp().earliest()).isEqualTo(ms(7_000));
+  }
+}
