@@ -12,4 +12,5 @@ Feeds now also wait while spilling is far behind, and the pages that many open w
 
 **Cost.** Nothing for a window that fits. Another reads its pages several times, and if all its stamps overlap, the time grows with the square of its size.
 A read of one key's open window passes over the pages three times, not once.
-With 40 million events, one node stayed up and finished counting, but a polling reader got no answer in 400 s: it waited behind its own earlier reads of the open window.
+
+**Ten times the input.** One node with the same heap took 40 million events, with `horizon=10m` to give the producer time. It stayed up, and a polling reader had the final, with the right totals, 110 s after the hold was lifted.

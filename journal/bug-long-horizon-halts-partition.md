@@ -16,6 +16,7 @@ and the windows that one chunk of a snapshot opened on its receiver.
 - A chunk of a snapshot has at most 2,048 windows.
 
 **Tests.** `PagePoolTest` (13 hours of such windows), `LongHorizonTest`, `IdTableTest.theHeapDoesNotGrowWithTheIdsOnTheDisk` and `SnapshotChunksTest.aChunkOpensOnlySoManyWindowsHoweverFewBytesTheyHave`.
+Once, a whole owner on the simulated host took 2.4 million windows of 10 ms with `horizon=4h`, and held under 18 MB with a budget of 16. It counted none of 4,800 resends, before or after a restart.
 Billions of events were not run: the test of ids puts a million into one of the 512 tables, under locators of 40 bits.
 
 **Cost.** An id's slot takes 12 bytes and not 8, so ids spill a third sooner. SPEED

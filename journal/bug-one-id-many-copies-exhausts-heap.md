@@ -11,3 +11,5 @@ A shard with many checks outstanding leaves further events waiting as bytes, and
 **Test.** `ManyCopiesTest`, and `OwnerMemoryTest.resendsWaitAsBytesWhileTheDiskIsBehindWithChecks`.
 
 **Cost.** While a shard waits so, its queries wait too.
+
+**Ten times the input.** Three nodes with the same heap took 5.1 million copies of the id, and all stayed up.

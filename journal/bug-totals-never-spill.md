@@ -9,6 +9,8 @@ The frontier that answers go by stays before the end of such a window until it i
 
 **Test.** `OwnerMemoryTest.wideStampsOfManyKeysInShortWindowsStayWithinTheBudget` and `SlicedCountTest`.
 
-**Cost.** Only where totals outgrow their share: the window is slower, its totals are final no sooner than its pairs, and its provisional stream lacks the later keys. On a full disk, that node's finals of such windows wait.
+**Cost.** Only where totals outgrow their share: the window is slower, and its totals are final no sooner than its pairs. Its provisional lists [at first lacked the later keys](bug-provisional-list-lacks-keys.md). On a full disk, that node's finals of such windows wait.
 
-**What is left.** One window's finals are still one array on the heap, of about 30 bytes and the name for each key. A partition still can't have more than 2,097,152 pages in two horizons.
+**Ten times the input.** One node with the same heap took 655,360 such keys, with `grace=30s`. It stayed up, and the window was final and right 72 s after its stamps.
+
+**What is left.** One window's finals are [still one array on the heap](bug-finals-of-one-window-exhaust-heap.md).

@@ -116,7 +116,7 @@ final class Shard {
     this.context = context;
     this.handle = handle;
     this.incarnation = incarnation;
-    this.jobs = new ShardJobs(context, this::damaged);
+    this.jobs = new ShardJobs(context, this::jobFailed);
     this.spill =
         new SpillFiles(context.host.disk(), new InfluenceBounds(context.settings), incarnation);
     this.memoryBudgetBytes = context.host::memoryBudget;
@@ -369,6 +369,13 @@ final class Shard {
    */
   private void damaged(DamagedException damage) {
     if (stage instanceof Open open && damage.window() >= open.state().expiredBeforeMicros()) {
+      handle.damaged(damage);
+    }
+  }
+
+  /** The job will never report back, even if a preview has since given up the damaged window. */
+  private void jobFailed(DamagedException damage) {
+    if (stage instanceof Open) {
       handle.damaged(damage);
     }
   }

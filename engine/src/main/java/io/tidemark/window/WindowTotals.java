@@ -125,6 +125,10 @@ public final class WindowTotals {
     return keys.find((int) hash.of(name, 0, name.length), name, 0, name.length);
   }
 
+  public boolean has(String key) {
+    return find(key) >= 0;
+  }
+
   public Totals of(String key) {
     int at = find(key) * WIDTH;
     return at < 0 ? Totals.ZERO : totalsAt(at);

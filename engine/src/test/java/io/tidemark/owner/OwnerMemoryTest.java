@@ -9,16 +9,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,7 @@ import org.junit.jupiter.api.Test;
 /** What was saved is finalized within the budget, whatever its shape. */
 class OwnerMemoryTest {
   private static final long BUDGET = 512 << 10;
+  private static final Settings ONE_PARTITION = Settings.of(Map.of("partitions", "1"));
 
   @Test
   void wideStampsOfManyKeysInShortWindowsStayWithinTheBudget() {
@@ -126,6 +130,142 @@ class OwnerMemoryTest {
     fixture.machine.disk().respond();
     fixture.world.runFor(Micros.SECOND);
     assertThat(fixture.finals(ms(11_000))).extracting(Result::window).containsExactly(ms(0));
+  }
+
+  @Test
+  void queriesThatAreWithdrawnDoNotWaitBehindAShardThatHasPaused() {
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < 15_000; i++) {
+      events.add(authorization("a" + i, 1, 0, 0));
+      events.add(authorization("a" + i, 1, 9_000, 9_000));
+    }
+    OwnerFixture fixture = new OwnerFixture(events);
+    fixture.settle(ms(8_000));
+    fixture.settle(ms(8_000));
+    fixture.machine.disk().hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    fixture.settle(ms(11_000));
+
+    Query query = new Query.KeyResult(fixture.partitionOf(KEY), KEY, ms(0));
+    List<Answer> unwanted = new ArrayList<>();
+    fixture.owner.ask(query, "reader", 0, unwanted::add).cancel();
+    List<Answer> wanted = fixture.askLater(query, 0);
+    fixture.owner.ask(query, "reader", 0, unwanted::add).cancel();
+    fixture.world.runFor(Micros.SECOND);
+    ShardHandle shard = ((ShardGroup) fixture.feed().sink).shard(query.partition());
+    assertThat(ReachableBytes.sum(shard, each -> each instanceof PendingQuery ? 1 : 0)).isOne();
+
+    fixture.machine.disk().respond();
+    fixture.world.runFor(Micros.SECOND);
+    assertThat(wanted).singleElement().isInstanceOf(Answer.OneResult.class);
+    assertThat(unwanted).isEmpty();
+  }
+
+  @Test
+  void aPreviewDoesNotWaitForEverForADamagedPageOfAWindowThatItHasGivenUp() throws IOException {
+    Settings settings = Settings.of(Map.of("window", "20s", "partitions", "1"));
+    long window = settings.windowOf(ms(0)) + 3 * settings.windowMicros();
+    long next = window + settings.windowMicros();
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < 5_000; i++) {
+      events.add(Event.authorization("a" + i, KEY, 1).withStamp(new Stamp(window, window)));
+    }
+    events.addAll(steady(30, 100));
+    OwnerFixture fixture = new OwnerFixture(1, settings, BUDGET / 2, events);
+    fixture.settle(ms(0), ms(30_000));
+    fixture.passed = window + 10 * Micros.SECOND;
+    fixture.world.runFor(3 * Micros.SECOND);
+    OwnerFixture.Feed preview = fixture.feeds.get(1);
+    for (int round = 0; round < 3; round++) {
+      preview.deliver(window, window + 1, 1);
+      fixture.world.runFor(Micros.SECOND);
+    }
+
+    SimulatedDisk disk = fixture.machine.disk();
+    for (String path : disk.paths()) {
+      if (path.startsWith("spill/") && !path.endsWith("-ids")) {
+        disk.open(path).truncate(0);
+      }
+    }
+    disk.hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    EventWriter resends = new EventWriter(1 << 10);
+    events.subList(0, 20).forEach(event -> resends.add(event.withStamp(new Stamp(next, next))));
+    preview.sink.events(0, resends.array(), 0, resends.size());
+    fixture.passed = next + 10 * Micros.SECOND;
+    preview.deliver(window, window, 1);
+    fixture.world.runFor(Micros.SECOND);
+    disk.respond();
+    fixture.world.runFor(3 * Micros.SECOND);
+
+    assertThat(fixture.feeds.get(1).sink.backlogBytes()).isZero();
+  }
+
+  @Test
+  void listsOfAnOpenWindowHaveTheKeysForWhichItsTotalsHadNoRoom() {
+    List<Event> events = oneForEachKey(5_000);
+    OwnerFixture fixture = new OwnerFixture(1, ONE_PARTITION, BUDGET / 4, events);
+    fixture.settle(ms(0), ms(1_000));
+    Oracle oracle = new Oracle(ONE_PARTITION, events);
+    List<String> some = IntStream.range(0, 50).mapToObj(i -> events.get(100 * i).key()).toList();
+
+    Answer.Blocks window = fixture.ask(new Query.Window(0, ms(0)), Answer.Blocks.class);
+    assertThat(window.blocks().get(0).toList())
+        .hasSize(5_000)
+        .allMatch(result -> result.stage() == Stage.PROVISIONAL && result.totals().count() == 1);
+    for (boolean withPairs : new boolean[] {false, true}) {
+      Query all = new Query.Changes(0, 0, KeyFilter.ALL, withPairs);
+      assertThat(fixture.ask(all, Answer.Changes.class).blocks().get(0).toList()).hasSize(5_000);
+      Query named = new Query.Changes(0, 0, KeyFilter.only(some), withPairs);
+      assertThat(fixture.ask(named, Answer.Changes.class).blocks().get(0).toList())
+          .hasSize(50)
+          .allMatch(result -> result.totals().equals(oracle.totals(result.key(), ms(0))));
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void aListOfAnOpenWindowThatWouldNotFitIsRefused() {
+    OwnerFixture fixture = new OwnerFixture(1, ONE_PARTITION, 8 << 20, oneForEachKey(70_000));
+    fixture.settle(ms(0), ms(1_000));
+
+    Answer answer = fixture.ask(new Query.Window(0, ms(0)), 0);
+
+    assertThat(answer)
+        .isInstanceOfSatisfying(
+            Answer.Unavailable.class, no -> assertThat(no.detail()).contains("memory_mb"));
+  }
+
+  @Test
+  void theFinalsOfOneWindowAreNeverOnTheHeapAllAtOnce() {
+    OwnerFixture fixture = new OwnerFixture(1, ONE_PARTITION, BUDGET / 4, oneForEachKey(5_000));
+    fixture.settle(ms(2_000));
+
+    Query first = new Query.Finals(0, ms(0), Stage.FINAL, KeyFilter.ALL);
+    byte[] block = fixture.ask(first, Answer.Blocks.class).blocks().get(0).bytes();
+
+    KnownBug.expectFailure(
+        "finals-of-one-window-exhaust-heap",
+        () -> assertThat((long) block.length).isLessThan(BUDGET / 4));
+  }
+
+  @Test
+  void manyOpenWindowsStayWithinTheBudget() {
+    Settings settings =
+        Settings.of(Map.of("window", "10ms", "horizon", "1h", "grace", "1h", "partitions", "1"));
+    OwnerFixture fixture = new OwnerFixture(1, settings, BUDGET, steady(30, 100));
+    for (int round = 0; round < 3; round++) {
+      fixture.settle(ms(0), ms(30_000));
+    }
+    long heldBytes = heldBy(fixture.feed());
+
+    KnownBug.expectFailure(
+        "many-open-windows-exhaust-heap", () -> assertThat(heldBytes).isLessThan(4 * BUDGET));
+  }
+
+  private static List<Event> oneForEachKey(int keys) {
+    return IntStream.range(0, keys)
+        .mapToObj(i -> Event.authorization("a", "%064d".formatted(i), i))
+        .map(event -> event.withStamp(new Stamp(ms(0), ms(0))))
+        .toList();
   }
 
   @Test

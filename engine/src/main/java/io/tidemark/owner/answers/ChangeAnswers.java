@@ -28,6 +28,8 @@ final class ChangeAnswers {
   /** Pairs are counted afresh for each answer, so busy windows are told less often. */
   private static final long PAUSE_MICROS_PER_PAGE = 500;
 
+  private static final long RECOUNT_PAUSE_MICROS = Timing.REFRESH_MICROS / 4;
+
   private static final long ENOUGH_BYTES = 32 << 20;
   private static final int TICK_SHIFT = 11;
   private static final int TICK_MASK = 0xFFF;
@@ -59,11 +61,31 @@ final class ChangeAnswers {
       pending.answer(PendingQueries.CATCHING_UP);
     } else if (pause > 0 && !pending.waitIsOver) {
       pendingQueries.sleepFor(pending, pause);
+    } else if (state.lacksKeys()
+        && changed(since).stream().anyMatch(window -> window.mayLack(query.keys()))) {
+      recounted(pending, query, since);
     } else if (query.withPairs()) {
       withPairs(pending, query.keys(), since);
     } else {
       totalsOnly(pending, query.keys(), since);
     }
+  }
+
+  /** Nothing says which keys have changed, so it gives all that are wanted of those windows. */
+  private void recounted(PendingQuery pending, Query.Changes query, long since) {
+    long token = token();
+    RecountedWindows.list(
+        pendingQueries,
+        pending,
+        state,
+        changed(since),
+        new WindowRecount.Wanted(query.keys(), query.withPairs(), true),
+        all -> {
+          List<ResultBlock> blocks =
+              all.stream().filter(block -> block.bytes().length > 0).toList();
+          // Even if there are none, or it would count again whenever an event comes.
+          pending.answer(new Answer.Changes(self, blocks, token));
+        });
   }
 
   private void totalsOnly(PendingQuery pending, KeyFilter keys, long since) {
@@ -158,6 +180,9 @@ final class ChangeAnswers {
   }
 
   private long pauseMicros(Query.Changes query) {
+    if (state.lacksKeys()) {
+      return RECOUNT_PAUSE_MICROS;
+    }
     Map.Entry<Long, WindowState> lastFull =
         state.windows.lowerEntry(state.totalsFinalBeforeMicros());
     int pages = query.withPairs() && lastFull != null ? lastFull.getValue().pages.size() : 0;

@@ -248,7 +248,7 @@ public final class PendingQueries {
         context.readMemory.claim(
             pending.token,
             turn.bytes + longJoinBytes() + longEvictedBytes(),
-            context.host.memoryBudget() / 4,
+            longReadBytes(),
             () -> context.loop.execute(begin));
   }
 
@@ -273,6 +273,11 @@ public final class PendingQueries {
 
   private static boolean isInLongTurn(PendingQuery pending, LongTurn.Stage stage) {
     return pending.turn != null && pending.turn.stage == stage;
+  }
+
+  /** For all of the node's long reads. */
+  long longReadBytes() {
+    return context.host.memoryBudget() / 4;
   }
 
   private long longJoinBytes() {

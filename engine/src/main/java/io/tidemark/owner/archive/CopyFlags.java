@@ -46,8 +46,13 @@ public final class CopyFlags {
     return !has(copy, DROPPED);
   }
 
-  public boolean dropsAny() {
-    return Arrays.stream(words).anyMatch(word -> (word & 0x5555555555555555L << DROPPED) != 0);
+  /** How many copies do not count. */
+  public int dropped() {
+    int copies = 0;
+    for (long word : words) {
+      copies += Long.bitCount(word & 0x5555555555555555L << DROPPED);
+    }
+    return copies;
   }
 
   /**

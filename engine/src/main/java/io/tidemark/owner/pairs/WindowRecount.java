@@ -15,6 +15,7 @@ import io.tidemark.window.WindowTotals;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Counts a window's totals and pairs from its pages alone, within a limit of memory, in a job. */
 public final class WindowRecount {
@@ -29,6 +30,13 @@ public final class WindowRecount {
    * @param lastLatest the highest {@code latest} of its authorizations; {@code BEGINNING} if none
    */
   public record OfKey(Totals totals, PairCounts pairs, long lastLatest) {}
+
+  /**
+   * What a block is to hold.
+   *
+   * @param zeros whether it also has the keys of which no copy counts, or none does any more
+   */
+  public record Wanted(KeyFilter keys, boolean pairs, boolean zeros) {}
 
   private interface KeyChoice {
     boolean takes(EventPage page, int i);
@@ -54,16 +62,23 @@ public final class WindowRecount {
     int keyHash = (int) archive.hash().of(key);
     WindowTotals totals = new WindowTotals(startMicros, endMicros, archive.hash());
     totals.row(keyHash, name, 0, name.length);
-    tally(totals, (page, i) -> page.hasKey(i, keyHash, name), Long.MAX_VALUE);
+    tally(totals, (page, i) -> page.hasKey(i, keyHash, name), false, Long.MAX_VALUE);
     join.countApart(totals, views, archive, limitBytes);
     return new OfKey(totals.of(key), join.pairsOf(0), join.lastLatest());
   }
 
-  /**
-   * The bytes of a block with all keys. Each round takes the keys in one range of hashes, and a
-   * range whose totals don't fit is halved.
-   */
+  /** The bytes of a final block with all keys. */
   public byte[] ofAll(long limitBytes) throws DamagedException {
+    return ofMany(new Wanted(KeyFilter.ALL, true, false), limitBytes, Long.MAX_VALUE).orElseThrow();
+  }
+
+  /**
+   * The bytes of a block, or none if they would be over {@code mostBytes}. Each round takes the
+   * keys in one range of hashes, and a range whose totals don't fit is halved.
+   */
+  public Optional<byte[]> ofMany(Wanted wanted, long limitBytes, long mostBytes)
+      throws DamagedException {
+    long bytes = 0;
     List<byte[]> parts = new ArrayList<>();
     long width = ALL_HASHES;
     for (long next = 0; next < ALL_HASHES; ) {
@@ -74,18 +89,32 @@ public final class WindowRecount {
       KeyChoice inRange =
           (page, i) -> {
             long hash = Integer.toUnsignedLong(page.keyHashes[i]);
-            return hash >= from && hash < until;
+            return hash >= from
+                && hash < until
+                && (wanted.keys.isAll()
+                    || wanted.keys.accepts(page.bytes(), page.keyOffset(i), page.keyLength(i)));
           };
       long totalsBytes = width == 1 ? Long.MAX_VALUE : Math.max(MIN_TOTALS_BYTES, limitBytes / 2);
-      if (tally(totals, inRange, totalsBytes)) {
-        parts.add(
-            totals.encode(KeyFilter.ALL, join.countApart(totals, views, archive, limitBytes / 2)));
+      if (tally(totals, inRange, wanted.zeros, totalsBytes)) {
+        WindowTotals.PairWriter pairs =
+            wanted.pairs
+                ? join.countApart(totals, views, archive, limitBytes / 2)
+                : WindowTotals.PairWriter.NONE;
+        byte[] part =
+            wanted.zeros
+                ? totals.encodeChanges(0, KeyFilter.ALL, pairs)
+                : totals.encode(KeyFilter.ALL, pairs);
+        bytes += part.length;
+        if (bytes > mostBytes) {
+          return Optional.empty();
+        }
+        parts.add(part);
         next = until;
       } else {
         width /= 2;
       }
     }
-    return joined(parts);
+    return Optional.of(joined(parts));
   }
 
   /**
@@ -114,7 +143,7 @@ public final class WindowRecount {
   }
 
   /** Returns false, and gives up, once the totals take more than {@code limitBytes}. */
-  private boolean tally(WindowTotals totals, KeyChoice keys, long limitBytes)
+  private boolean tally(WindowTotals totals, KeyChoice keys, boolean zeros, long limitBytes)
       throws DamagedException {
     for (PageView view : views) {
       if (!view.overlaps(startMicros, endMicros - 1)) {
@@ -125,10 +154,12 @@ public final class WindowRecount {
         if (keys.takes(page, i)
             && page.earliest[i] < endMicros
             && page.latest[i] >= startMicros
-            && view.marks().counts(i)) {
+            && (zeros || view.marks().counts(i))) {
           int row =
               totals.row(page.keyHashes[i], page.bytes(), page.keyOffset(i), page.keyLength(i));
-          totals.add(row, page.earliest[i], page.latest[i], page.signal(i), page.amount(i), 1, 1);
+          int weight = view.marks().counts(i) ? 1 : 0;
+          totals.add(
+              row, page.earliest[i], page.latest[i], page.signal(i), page.amount(i), weight, 1);
         }
       }
       if (totals.memoryBytes() > limitBytes) {

@@ -203,6 +203,11 @@ public final class PartitionState {
     return false;
   }
 
+  /** Whether any open window {@linkplain WindowState#lacksKeys does}. */
+  public boolean lacksKeys() {
+    return !incompleteEnds.isEmpty();
+  }
+
   public void settleBefore(long timeMicros) {
     settledBeforeMicros = timeMicros;
     frontier =

@@ -36,6 +36,9 @@ public final class Snapshot {
   /** A digest ends with the window in which it passes this many copies. */
   private static final int MAX_DIGESTED_COPIES = 1 << 20;
 
+  /** A set of so many hashes takes 16 MB. */
+  private static final int MAX_IN_SET = 1 << 20;
+
   /** A checksum of the distinct copies whose {@code earliest} is in a range that ends here. */
   public record Digest(long untilMicros, long checksum) {}
 
@@ -165,7 +168,7 @@ public final class Snapshot {
       }
       next = Math.min(window.startMicros, untilMicros);
       if (next < untilMicros) {
-        checksum += checksum(archive, window.pages, fromMicros, untilMicros, hash);
+        checksum += checksum(archive, window.pages, fromMicros, untilMicros, hash, MAX_IN_SET);
         copies += window.pages.stream().mapToLong(PageView::count).sum();
         stored += next < archivedBeforeMicros ? 1 : 0;
       }
@@ -175,32 +178,41 @@ public final class Snapshot {
 
   /**
    * An owner keeps a copy twice if it came again after its page had left the memory, and marks at
-   * least one of the two as dropped. So only the dropped ones need a set to be counted once.
+   * least one of the two as dropped. So only the dropped ones need a set to be counted once. If
+   * they are over {@code mostInSet}, the copies are taken in rounds, by their hashes.
    */
-  private static long checksum(
-      Archive archive, List<PageView> pages, long fromMicros, long untilMicros, TableHash hash)
+  static long checksum(
+      Archive archive,
+      List<PageView> pages,
+      long fromMicros,
+      long untilMicros,
+      TableHash hash,
+      int mostInSet)
       throws DamagedException {
-    LongSet dropped = new LongOpenHashSet();
+    long rounds = 1 + pages.stream().mapToLong(view -> view.marks().dropped()).sum() / mostInSet;
     long sum = 0;
-    for (PageView view : pages) {
-      if (view.marks().dropsAny()) {
-        EventCursor event = archive.events(view);
-        for (int i = 0; i < view.count() && event.next(); i++) {
-          if (!view.marks().counts(i)
-              && event.earliest() >= fromMicros
-              && event.earliest() < untilMicros) {
-            long one = hashOf(event, hash);
-            sum += dropped.add(one) ? one : 0;
+    for (long round = 0; round < rounds; round++) {
+      LongSet dropped = new LongOpenHashSet();
+      for (PageView view : pages) {
+        if (view.marks().dropped() > 0) {
+          EventCursor event = archive.events(view);
+          for (int i = 0; i < view.count() && event.next(); i++) {
+            if (!view.marks().counts(i)
+                && event.earliest() >= fromMicros
+                && event.earliest() < untilMicros) {
+              long one = hashOf(event, hash);
+              sum += Math.floorMod(one, rounds) == round && dropped.add(one) ? one : 0;
+            }
           }
         }
       }
-    }
-    for (PageView view : pages) {
-      EventCursor event = archive.events(view);
-      for (int i = 0; i < view.count() && event.next(); i++) {
-        if (event.earliest() >= fromMicros && event.earliest() < untilMicros) {
-          long one = hashOf(event, hash);
-          sum += dropped.contains(one) ? 0 : one;
+      for (PageView view : pages) {
+        EventCursor event = archive.events(view);
+        for (int i = 0; i < view.count() && event.next(); i++) {
+          if (event.earliest() >= fromMicros && event.earliest() < untilMicros) {
+            long one = hashOf(event, hash);
+            sum += Math.floorMod(one, rounds) == round && !dropped.contains(one) ? one : 0;
+          }
         }
       }
     }

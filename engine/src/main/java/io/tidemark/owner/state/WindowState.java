@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.owner.archive.DecodedBatch;
 import io.tidemark.owner.archive.EventPage;
+import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -70,6 +71,11 @@ public final class WindowState {
 
   public boolean lacksKeys() {
     return lacksKeys;
+  }
+
+  /** Whether its totals may lack any of these keys. */
+  public boolean mayLack(KeyFilter keys) {
+    return lacksKeys && (keys.shares() > 0 || !keys.keys().stream().allMatch(totals()::has));
   }
 
   /** Adds events of one stretch to the totals, and leaves each one's row beside it. */

@@ -57,11 +57,13 @@ class ManyCopiesTest {
     }
 
     void spillPage() throws IOException {
-      PageSlot slot = window().filling;
-      if (slot != null) {
-        slot.location = spill.write(List.of(slot.view())).get(0);
-        state.pages.evict(slot);
-        window().filling = null;
+      for (WindowState window : state.windows.values()) {
+        PageSlot slot = window.filling;
+        if (slot != null) {
+          slot.location = spill.write(List.of(slot.view())).get(0);
+          state.pages.evict(slot);
+          window.filling = null;
+        }
       }
     }
 
@@ -133,6 +135,25 @@ class ManyCopiesTest {
     partition.readAll();
 
     assertThat(partition.state.windows).isEmpty();
+  }
+
+  @Test
+  void aCopyThatWasGivenUpWhileItWasReadStandsInForNoOther() throws IOException {
+    Partition partition = new Partition();
+    long second = SETTINGS.windowMicros();
+    for (int i = 0; i < 10; i++) {
+      partition.readAll();
+      partition.take(copy(second - 1 + 10 * i, 1));
+      partition.spillPage();
+    }
+
+    partition.state.expireBefore(second);
+    partition.readAll();
+    partition.take(copy(second + 15, 1));
+    partition.readAll();
+
+    assertThat(requireNonNull(partition.state.windows.get(second)).totals().of("m").count())
+        .isZero();
   }
 
   private static Event copy(long timeMicros, long amount) {

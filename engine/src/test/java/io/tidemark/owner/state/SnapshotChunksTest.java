@@ -9,8 +9,10 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
@@ -86,6 +88,27 @@ class SnapshotChunksTest {
     source.take(List.of(all.get(0).withStamp(new Stamp(2 * SECOND, 2 * SECOND))));
     assertThat(other.digest(0, 3 * SECOND)).isNotEqualTo(source.digest(0, 3 * SECOND));
     assertThat(other.digest(0, 2 * SECOND)).isEqualTo(source.digest(0, 2 * SECOND));
+  }
+
+  @Test
+  void aDigestIsTheSameHoweverFewRepeatsItMayHoldAtOnce() throws DamagedException {
+    List<Event> all = events(300);
+    source.take(all);
+    source.take(
+        all.stream()
+            .filter(event -> event.savedStamp().earliest() < SECOND)
+            .map(event -> event.withStamp(new Stamp(500, 500)))
+            .toList());
+    List<PageView> pages = source.state.windows.get(0L).pages.stream().map(PageSlot::view).toList();
+    List<PageView> twice = new ArrayList<>(pages);
+    PageView last = pages.get(pages.size() - 1);
+    CopyFlags dropped = new CopyFlags(last.count());
+    IntStream.range(0, last.count()).forEach(i -> dropped.set(i, CopyFlags.DROPPED));
+    twice.add(new PageView(0, last.count(), 0, SECOND, SECOND, 0, dropped, last.page(), null));
+    TableHash hash = new TableHash(7);
+
+    assertThat(Snapshot.checksum(UNREAD, twice, 0, SECOND, hash, 10))
+        .isEqualTo(Snapshot.checksum(UNREAD, pages, 0, SECOND, hash, 1 << 20));
   }
 
   @Test

@@ -1,0 +1,80 @@
+package io.tidemark.owner.answers;
+
+import io.tidemark.owner.archive.PageScope;
+import io.tidemark.owner.pairs.WindowRecount;
+import io.tidemark.owner.state.PartitionState;
+import io.tidemark.owner.state.WindowState;
+import io.tidemark.query.Answer;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Lists the provisional results of open windows from their pages. That is slow, but the totals of a
+ * window that {@linkplain WindowState#lacksKeys lacks keys} would give a list with some left out.
+ */
+final class RecountedWindows {
+  private static final long MOST_ROW_BYTES = 192;
+
+  /** However small the budget, an answer may have this much. */
+  private static final long MIN_ANSWER_BYTES = 4 << 20;
+
+  private static final Answer TOO_MANY_KEYS =
+      new Answer.Unavailable(
+          "An open window has more keys than this owner can list within memory_mb. Ask for single keys, or wait until it is final.");
+
+  private RecountedWindows() {}
+
+  /** Gives {@code done} a block for each window, unless it answers or puts off the query. */
+  static void list(
+      PendingQueries pendingQueries,
+      PendingQuery pending,
+      PartitionState state,
+      List<WindowState> windows,
+      WindowRecount.Wanted wanted,
+      Consumer<List<ResultBlock>> done) {
+    List<Long> starts = windows.stream().map(window -> window.startMicros).toList();
+    List<PageScope> scopes = starts.stream().map(state::scopeOf).toList();
+    long events = scopes.stream().mapToLong(PageScope::knownEvents).sum();
+    long rows =
+        wanted.keys().shares() == 0 ? (long) wanted.keys().keys().size() * starts.size() : events;
+    long mostBytes =
+        Math.min(
+            rows * MOST_ROW_BYTES, Math.max(MIN_ANSWER_BYTES, pendingQueries.longReadBytes() / 4));
+    // The parts of a block are copied once more, into one array.
+    if (pendingQueries.putOffIfLong(pending, 2 * mostBytes, events)) {
+      return;
+    }
+    long joinBytes = pendingQueries.joinBytes(pending);
+    pendingQueries.<Optional<List<ResultBlock>>>read(
+        pending,
+        2 * mostBytes,
+        scopes.stream().flatMap(scope -> scope.known().stream()).toList(),
+        archive -> {
+          List<ResultBlock> blocks = new ArrayList<>();
+          long leftBytes = mostBytes;
+          for (int i = 0; i < starts.size(); i++) {
+            Optional<byte[]> bytes =
+                new WindowRecount(
+                        state.settings, archive, starts.get(i), scopes.get(i).pages(archive))
+                    .ofMany(wanted, joinBytes, leftBytes);
+            if (bytes.isEmpty()) {
+              return Optional.empty();
+            }
+            leftBytes -= bytes.get().length;
+            blocks.add(
+                new ResultBlock(
+                    state.partition,
+                    starts.get(i),
+                    Stage.PROVISIONAL,
+                    wanted.pairs(),
+                    bytes.get()));
+          }
+          return Optional.of(blocks);
+        },
+        blocks -> blocks.ifPresentOrElse(done, () -> pending.answer(TOO_MANY_KEYS)));
+  }
+}
