@@ -12,3 +12,5 @@ Now it takes only a quarter of its share between two reports, and no more while 
 
 **Cost.** During such a stall, the present window is in the scratch files twice. On a full disk, the preview waits.
 A partition's pages grow by at most a quarter of its share, or 4 MB, in 100 ms, and its queries wait behind the events that it has not taken.
+
+**Ten times the input, without pauses,** showed [one more bug](bug-waiting-partitions-outgrow-budget.md). With that fixed, one node took 70 million events in a minute, and stayed up through the hold.

@@ -98,7 +98,6 @@ final class Shard {
   private final long incarnation;
   private final WireWriter shortRuns = new WireWriter();
   private Stage stage = Idle.OPENING;
-  private ShardMemoryUsage nodeUsage = ShardMemoryUsage.NONE;
   private LongSupplier memoryBudgetBytes;
   private long fedBeforeMicros;
   private boolean current;
@@ -201,12 +200,11 @@ final class Shard {
    * Takes events, after which all before {@code frontier} have come, or in a preview are old.
    * Returns the runs that must wait, together with the frontier, for the disk or the next report.
    */
-  List<Run> deliver(List<Run> runs, long frontier, ShardMemoryUsage nodeUsage, boolean current) {
+  List<Run> deliver(List<Run> runs, long frontier, boolean current) {
     if (!(stage instanceof Open open)) {
       return List.of();
     }
     int taken = take(runs, open.state(), open.deduplicator());
-    this.nodeUsage = nodeUsage;
     this.current = current;
     leftRuns = taken < runs.size();
     if (!leftRuns) {
@@ -287,7 +285,8 @@ final class Shard {
     }
     PartitionState state = open.state();
     long budget = memoryBudgetBytes.getAsLong();
-    // The node's usage comes with deliveries, so it lags while those wait.
+    ShardMemoryUsage nodeUsage = handle.nodeUsage();
+    // The node's usage is made of earlier reports.
     ShardMemoryUsage own = leftRuns ? MemoryEvictor.usageOf(state) : ShardMemoryUsage.NONE;
     ShardMemoryUsage seen = own.totalBytes() > nodeUsage.totalBytes() ? own : nodeUsage;
     open.evictor().evict(seen, budget, context.shareOf(budget));
@@ -318,7 +317,8 @@ final class Shard {
             state.storedBeforeMicros(),
             finalizer.map(WindowFinalizer::syncedBeforeMicros).orElse(Micros.BEGINNING),
             state.oldestMicros(),
-            state.exactFromMicros()));
+            state.exactFromMicros()),
+        leftRuns);
   }
 
   void ask(PendingQuery pending) {

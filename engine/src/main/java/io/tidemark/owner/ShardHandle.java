@@ -43,6 +43,9 @@ final class ShardHandle {
   /** Whether those tasks wait for the shard. Used only on the shard's loop. */
   private boolean paused;
 
+  /** The latest that the node's loop knows. It does not wait behind events, or it would be old. */
+  private volatile ShardMemoryUsage nodeUsage = ShardMemoryUsage.NONE;
+
   private ShardGroup shardGroup;
   private List<Shard.Run> gathered = new ArrayList<>();
   private Shard.ShardStatus report = Shard.ShardStatus.NONE;
@@ -94,6 +97,7 @@ final class ShardHandle {
 
   /** A catch-up is passed on in slices, so that it does not hold up other shards on its thread. */
   void deliver(long frontier, ShardMemoryUsage nodeUsage, boolean current) {
+    this.nodeUsage = nodeUsage;
     List<Shard.Run> runs = gathered;
     gathered = new ArrayList<>();
     int first = 0;
@@ -102,22 +106,21 @@ final class ShardHandle {
       bytes += runs.get(i).length();
       if (bytes >= host.tuning().get(SizeLimit.CATCH_UP_SLICE_BYTES)) {
         List<Shard.Run> slice = runs.subList(first, i + 1);
-        post(() -> hand(slice, Micros.BEGINNING, nodeUsage, false), true);
+        post(() -> hand(slice, Micros.BEGINNING, false), true);
         first = i + 1;
         bytes = 0;
       }
     }
     List<Shard.Run> rest = runs.subList(first, runs.size());
-    post(() -> hand(rest, frontier, nodeUsage, current), !current);
+    post(() -> hand(rest, frontier, current), !current);
   }
 
   /** What the shard can't take yet waits, with all later tasks, until it calls {@link #resume}. */
-  private void hand(
-      List<Shard.Run> runs, long frontier, ShardMemoryUsage nodeUsage, boolean current) {
-    List<Shard.Run> left = shard.deliver(runs, frontier, nodeUsage, current);
+  private void hand(List<Shard.Run> runs, long frontier, boolean current) {
+    List<Shard.Run> left = shard.deliver(runs, frontier, current);
     if (!left.isEmpty()) {
       paused = true;
-      queued.addFirst(() -> hand(left, frontier, nodeUsage, current));
+      queued.addFirst(() -> hand(left, frontier, current));
     }
   }
 
@@ -238,8 +241,19 @@ final class ShardHandle {
     untakenBytes.addAndGet(-bytes);
   }
 
-  void reported(Shard.ShardStatus newer) {
-    onNodeLoop(() -> report = newer);
+  ShardMemoryUsage nodeUsage() {
+    return nodeUsage;
+  }
+
+  /** While events wait, no deliveries may come that would tell the shard how the others grow. */
+  void reported(Shard.ShardStatus newer, boolean eventsWait) {
+    onNodeLoop(
+        () -> {
+          report = newer;
+          if (eventsWait) {
+            nodeUsage = shardGroup.budgetedUsage();
+          }
+        });
   }
 
   /** The shard can't go on, and must be made again without the archive from there on. */

@@ -291,6 +291,29 @@ class OwnerMemoryTest {
     assertThat(fixture.result(KEY, ms(0)).totals().count()).isEqualTo(600_000);
   }
 
+  @Test
+  @Tag("slow")
+  void partitionsWhoseEventsWaitStopGrowingTogether() {
+    OwnerFixture fixture = new OwnerFixture(1, Settings.DEFAULTS, 16 << 20, List.of());
+    fixture.settle(ms(0));
+    fixture.machine.disk().hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    for (int batch = 0; batch < 400; batch++) {
+      String key = "m" + batch % 100;
+      EventWriter run = new EventWriter(1 << 16);
+      for (int i = 0; i < 5_000; i++) {
+        run.add(Event.signal("s" + (5_000 * batch + i), key).withStamp(new Stamp(ms(0), ms(0))));
+      }
+      fixture.feed().sink.events(fixture.partitionOf(key), run.array(), 0, run.size());
+    }
+
+    // The feeds bring nothing more, since so much waits.
+    fixture.settle(ms(0));
+
+    // The budget, as much slack, and three reports' growth of eight partitions. All would be 230
+    // MB.
+    assertThat(heldBy(fixture.feed())).isLessThan(128 << 20);
+  }
+
   private static long heldBy(OwnerFixture.Feed feed) {
     ShardMemoryUsage usage = ((ShardGroup) feed.sink).usage();
     return usage.idBytes() + usage.windowBytes();

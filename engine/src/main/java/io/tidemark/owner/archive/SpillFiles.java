@@ -57,6 +57,7 @@ public final class SpillFiles {
     List<PageLocation> locations = new ArrayList<>();
     WireWriter gathered = new WireWriter();
     long start = 0;
+    String path = "";
     long offset = 0;
     for (PageView view : pages) {
       if (view.location() != null) {
@@ -69,16 +70,16 @@ public final class SpillFiles {
         flush(gathered, start, offset);
         ArchiveWriter.requireRoom(disk);
         start = fileOf(view.window());
+        path = prefix + start;
         if (!files.containsKey(start)) {
-          files.put(start, disk.open(prefix + start));
+          files.put(start, disk.open(path));
         }
         offset = files.get(start).sizeBytes();
       }
       EventPage page = requireNonNull(view.page());
       int checksum = Checksums.of(page.bytes(), 0, page.size());
       locations.add(
-          new PageLocation.Spilled(
-              prefix + start, offset + gathered.size(), page.size(), checksum));
+          new PageLocation.Spilled(path, offset + gathered.size(), page.size(), checksum));
       gathered.raw(page.bytes(), 0, page.size());
     }
     flush(gathered, start, offset);
