@@ -19,7 +19,7 @@ and the windows that one chunk of a snapshot opened on its receiver.
 Once, a whole owner on the simulated host took 2.4 million windows of 10 ms with `horizon=4h`, and held under 18 MB with a budget of 16. It counted none of 4,800 resends, before or after a restart.
 Billions of events were not run: the test of ids puts a million into one of the 512 tables, under locators of 40 bits.
 
-**Cost.** An id's slot takes 12 bytes and not 8, so ids spill a third sooner. SPEED
+**Cost.** An id's slot takes 12 bytes and not 8, so ids spill a third sooner. In `OwnerBenchmark` at 200,000 events a second they took 273 MB and not 180, and taking an event cost 10 to 19% more (two runs of each, on a busy machine).
 A resend of an event whose slot has spilled costs one more read on the partition's loop. With far more ids than memory, each new event reads a block of each run, and producers are slowed to that pace.
 An owner that has shortened its list answers for the pairs of its very first windows only once the windows before them have been copied to it. No format changed.
 

@@ -11,7 +11,7 @@
 | Provisional lists of a window whose keys don't fit silently lack keys | Fixed | [provisional-list-lacks-keys](../bug-provisional-list-lacks-keys.md) |
 | A snapshot's digest keeps a set of all of a window's repeats | Fixed | [digest-holds-all-repeats](../bug-digest-holds-all-repeats.md) |
 | A preview stalls when a shard ignores damage to a window that has just expired | Fixed | [preview-waits-for-damaged-page](../bug-preview-waits-for-damaged-page.md) |
-| An open window is encoded in one turn of its partition's loop | Dismissed | It is a pause, and changes no answer. A snapshot copies no event on the loop, only the list of pages. A read encodes the totals, which are held to the partition's share of half the budget. ENCODE |
+| An open window is encoded in one turn of its partition's loop | Dismissed | It is a pause, and changes no answer. A snapshot copies no event on the loop, only the list of pages. A read encodes the totals, which are held to the partition's share of half the budget. In `OwnerBenchmark`, a window of 200,000 events took 2 to 6 ms |
 | The guard in `Deduplicator.thin` has no test, and may be wrong or needless | Dismissed | It is needed when a preview gives up a window during the read. `ManyCopiesTest.aCopyThatWasGivenUpWhileItWasReadStandsInForNoOther` passes, and fails without it |
 | `ShardHandle.withdraw` has no test, and may leave queries behind or drop others | Dismissed | `OwnerMemoryTest.queriesThatAreWithdrawnDoNotWaitBehindAShardThatHasPaused` passes, and fails if it leaves them queued |
 | A read of a whole window gives wrong final totals while an owner warms up | Already fixed | [wrong-totals-for-a-whole-window](../bug-wrong-totals-for-a-whole-window.md) |
