@@ -24,6 +24,7 @@ class LateRecordsTest {
 
   private final List<CompletableFuture<Answer>> asked = new ArrayList<>();
   private final List<Long> dead = new ArrayList<>();
+  private final List<String> reasons = new ArrayList<>();
   private boolean hasDeadLetterTopic = true;
   private final LateRecords late =
       new LateRecords(
@@ -36,6 +37,7 @@ class LateRecordsTest {
               throw new ConnectException(why);
             }
             dead.add(record.kafkaOffset());
+            reasons.add(why.getMessage());
           });
 
   @Test
@@ -56,6 +58,19 @@ class LateRecordsTest {
     late.advance();
     assertThat(dead).containsExactly(2L, 1L);
     assertThat(committable()).isEqualTo(DELIVERED);
+  }
+
+  @Test
+  void aRemovedTimeLeavesADoubtInTheDeadLetterAndAnInvalidAnswerMakesNone() {
+    add(2);
+    late.advance();
+
+    asked.get(0).complete(new Answer.Removed(9));
+    asked.get(1).complete(new Answer.Invalid("No."));
+    late.advance();
+
+    assertThat(reasons).singleElement().asString().contains("may have counted");
+    assertThat(committable()).isEqualTo(1);
   }
 
   @Test

@@ -121,8 +121,9 @@ class StreamProgressTest {
   void noNumberOfPollsWithFastClocksMovesTheHoldPastABacklog() {
     pollUntil(100, time -> {});
     append(A, 1_000);
+    append(B, 1_000);
 
-    pollUntil(110, time -> read(A, time));
+    pollUntil(110, time -> assigned.forEach(partition -> read(partition, time)));
 
     assertThat(lowWater()).isEqualTo(98 * SECOND);
   }

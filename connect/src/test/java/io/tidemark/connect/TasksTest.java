@@ -160,8 +160,8 @@ class TasksTest {
   @Test
   void aPartitionTakesItsHoldToATaskThatWouldHaveChosenAnotherNode() throws Exception {
     startCluster(3);
-    EventsTask first = sink(0, HOLD, 0);
-    EventsTask second = sink(1, HOLD, 1);
+    EventsTask first = sink(0, holdNear(0), 0);
+    EventsTask second = sink(1, holdNear(1), 1);
     put(first, plain(0, now()));
     long start = now();
     first.close(List.of(partition(0)));
@@ -181,14 +181,12 @@ class TasksTest {
   @Test
   void aConnectorThatIsGivenOtherNodesFindsItsHolds() throws Exception {
     startCluster(3);
-    EventsTask before =
-        sink(0, Map.of("tidemark.hold.ms", "500", "tidemark.nodes", cluster.address(0)), 0);
+    EventsTask before = sink(0, holdNear(0), 0);
     put(before, plain(0, now()));
     long start = now();
     Thread.sleep(2_000);
 
-    EventsTask after =
-        sink(0, Map.of("tidemark.hold.ms", "500", "tidemark.nodes", cluster.address(1)), 0);
+    EventsTask after = sink(0, holdNear(1), 0);
     put(after, stamped(0, start));
 
     assertThat(deadLettersOnceCommitted(after)).isEmpty();
@@ -303,6 +301,11 @@ class TasksTest {
 
   private void startCluster(LocalSpec spec) {
     cluster = LocalCluster.start(spec.settings(Map.of("horizon", "5m"))).awaitReady();
+  }
+
+  /** Each node is in a region of its own, and a task starts in that of its first address. */
+  private Map<String, String> holdNear(int node) {
+    return Map.of("tidemark.hold.ms", "500", "tidemark.nodes", cluster.address(node));
   }
 
   private Map<String, String> settings(Map<String, String> more) {
