@@ -1,0 +1,24 @@
+# Suspects in the clients and the Kafka connectors
+
+| Suspected | Verdict | Evidence |
+|---|---|---|
+| Ids that the sink makes from a record's place collide between Kafka clusters, or in a topic that is made again | fixed | [sink-ids-collide-between-topics](../bug-sink-ids-collide-between-topics.md) |
+| Two polls whose records mostly come from fast clocks move the sink's hold past a backlog | fixed | [sink-fast-clocks-pass-backlog](../bug-sink-fast-clocks-pass-backlog.md) |
+| After the worker's clock steps ahead, an idle partition's hold lies in the future | fixed | [sink-hold-follows-workers-clock](../bug-sink-hold-follows-workers-clock.md) |
+| After the worker's clock steps back, the sink's hold is not renewed | already fixed | [sink-rebalance-refuses-held-records](../bug-sink-rebalance-refuses-held-records.md) |
+| A change to the sink's nodes or region loses its holds | fixed | [sink-new-settings-lose-holds](../bug-sink-new-settings-lose-holds.md) |
+| A change to the sink's name loses its holds | dismissed | Connect has no renaming. Another name is another connector, with its own offsets. The two may read one topic side by side, and must not move each other's holds |
+| A source that has never stored an offset restarts at the oldest window, and says nothing of what it missed | fixed | [source-stops-after-quiet-time](../bug-source-stops-after-quiet-time.md) |
+| A new source leaves out 5 s or more of finals that it could still read | fixed | [source-never-starts-with-keep](../bug-source-never-starts-with-keep.md) |
+| With `errors.log.enable` and no dead-letter topic, the sink only logs a refusal | already fixed | [sink-dies-without-read-right](../bug-sink-dies-without-read-right.md) |
+| A look-up that answers `Removed` or `Invalid` makes a dead letter of a record that may count | already fixed | [sink-stuck-on-late-backlog](../bug-sink-stuck-on-late-backlog.md). `Invalid` is asked again. After `Removed` nobody can tell any more, and the dead letter says so. `LateRecordsTest` now shows both |
+| A record that is refused as late, but has a fresh stamp, moves the sink's hold on | dismissed | No record's time takes a partition beyond [the moment up to which it has been read](../bug-sink-takes-unreachable-broker-for-silence.md) |
+| Java's `findEvent` with `sent` denies an event whose stamp is far from its `sent` | dismissed | `EventValidator.judgeTimes` saves no copy whose stamp is over a horizon from its `sent`, and the look-up searches a horizon each way. If `keep` has taken some of that, the call fails |
+| A client finds a cluster whose addresses have all changed only slowly | fixed | [client-seldom-tries-its-seeds](../bug-client-seldom-tries-its-seeds.md) |
+| `tail --dir` reads the list of nodes only once | fixed | [tail-keeps-to-replaced-nodes](../bug-tail-keeps-to-replaced-nodes.md) |
+| `tail` exits on a 429 when it reconnects | already fixed | [tail-of-quiet-key-ends-with-keep](../bug-tail-of-quiet-key-ends-with-keep.md) |
+| A revoked token makes a subscription silent | already fixed | [removed-token-silences-subscription](../bug-removed-token-silences-subscription.md) |
+| `get --event` exits with 0 for a signal whose copy is not final | already fixed | [event-list-not-marked-provisional](../bug-event-list-not-marked-provisional.md) |
+| A token goes out in clear if an address has no scheme, although an authority was given | already fixed | [token-sent-in-clear](../bug-token-sent-in-clear.md) |
+| `send` saves a CSV row that was cut off | already fixed | [send-saves-cut-off-row](../bug-send-saves-cut-off-row.md) |
+| `send` exits with 1 when the CSV breaks after some rows were saved | already fixed | Such a row is now `malformed`, and `send` exits with 3. See `EventLinesTest.quotesKeepTheirMeaningAndABrokenRowHarmsNoOther`, and [send-holds-back-last-csv-row](../bug-send-holds-back-last-csv-row.md) |
