@@ -28,3 +28,6 @@ With seeds 1 to 12 of the run above, a stop now adds 3.5 ms on average and 19 at
 
 **Cost.** No format changes. A subscriber now learns that the owner is going only when that stops answering, and looks for the stand-in then.
 That cost nothing that we could see at 12 nodes. We have not measured it at 48, or on machines. HTTP reads through the stopping node still end at once.
+
+**More seeds.** With seeds 13 to 72, a stop added 13 ms on average, and over 50 ms in three: 65, 63 and 51. Those have another cause. For two windows a far stand-in did a relay's work, and its batches came 80 to 120 ms later.
+No answer was wrong. So the aim of 50 ms is missed by about one stop in twenty under load, and that was left.
