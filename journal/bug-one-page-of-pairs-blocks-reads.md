@@ -11,4 +11,4 @@ One that has looked at half a million events is dropped, and starts again on its
 **Test.** `PairListTest.signalsThatAreNoPairAreNotLookedAt`, `CostlyReadsTest.aLongReadHoldsUpNoOtherReaderAndIsStillAnswered` and `aJobStopsWhenItsReaderHasGone`.
 `SlicedPairsTest` checks that slices of any size give exactly the pairs of the rule, in order.
 
-**Cost.** A long read does its first steps twice. If a key's stamps all overlap and its pairs are sparse, the time of a page grows with the square of the number of slices.
+**Cost.** A long read does its first steps twice. If a key's stamps all overlap and its pairs are sparse, the time of a page grows with the square of the number of slices, [up to a limit](bug-sparse-pairs-never-listed.md).

@@ -109,7 +109,7 @@ paths:
         - $ref: "#/components/parameters/local"
         - $ref: "#/components/parameters/limit"
         - {name: grade, in: query, description: "The least grade; by default, possible.", schema: {$ref: "#/components/schemas/Grade"}}
-        - {name: cursor, in: query, description: The `next` of the page before., schema: {type: string}}
+        - {name: cursor, in: query, description: "The `next` of the page before. Only a null `next` ends the list, even after a short page.", schema: {type: string}}
         - {name: authorization, in: query, description: Only the pairs of this id., schema: {$ref: "#/components/schemas/Name"}}
       responses:
         "200":

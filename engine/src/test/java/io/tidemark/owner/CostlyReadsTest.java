@@ -8,6 +8,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -120,6 +121,26 @@ class CostlyReadsTest {
     fixture.world.runFor(Micros.SECOND);
 
     assertThat(fileReads).isLessThan(10);
+  }
+
+  @Test
+  @Tag("slow")
+  void pairsThatAreTooMuchWorkForOnePageComeInShortOnes() {
+    OwnerFixture fixture = withSparsePairs();
+    fixture.machine.setTuning(size -> size == SizeLimit.PAIR_PAGE_EVENTS ? 400_000 : size.usual());
+
+    List<Pair> pairs = new ArrayList<>();
+    String cursor = null;
+    do {
+      fileReads = 0;
+      Query query = new Query.Pairs(0, "m", ms(0), Grade.POSSIBLE, null, cursor, 3);
+      Answer.PairPage page = (Answer.PairPage) fixture.ask(query, 60 * Micros.SECOND);
+      assertThat(fileReads).isLessThan(1_000);
+      pairs.addAll(page.pairs());
+      cursor = page.next();
+    } while (cursor != null);
+
+    assertThat(pairs).extracting(Pair::authorization).containsExactly("a0", "a10000", "a20000");
   }
 
   @Test

@@ -54,14 +54,16 @@ public final class KeyJoin {
     this.devices = new JoinGroups(settings, archive.hash());
     // In the order of time, a slice reaches few signals.
     this.views = pages.stream().sorted(Comparator.comparingLong(PageView::earliest)).toList();
-    this.sliceEvents = Math.max(1, limitBytes / 2 / EVENT_BYTES);
+    this.sliceEvents = sliceEvents(limitBytes);
+  }
+
+  static long sliceEvents(long limitBytes) {
+    return Math.max(1, limitBytes / 2 / EVENT_BYTES);
   }
 
   /** One authorization's pairs. */
   public PairCounts count(Event authorization) throws DamagedException {
-    EventWriter writer = new EventWriter(64);
-    writer.add(authorization);
-    EventPage own = EventPage.forReading(1, archive.hash()).decode(writer.toBytes(), 1);
+    EventPage own = pageOf(List.of(authorization));
     long earliest = own.earliest[0];
     long latest = own.latest[0];
     Join join = new Join(settings.withinMicros());
@@ -121,6 +123,27 @@ public final class KeyJoin {
     return best;
   }
 
+  /** The first pairs after {@code after} of these authorizations, in one pass over the signals. */
+  List<PairList.Entry> page(
+      List<Event> authorizations, Grade grade, PairList.@Nullable Entry after, int limit)
+      throws DamagedException {
+    EventPage own = pageOf(authorizations);
+    Slice slice = new Slice(grade, after, limit);
+    for (int i = 0; i < authorizations.size(); i++) {
+      slice.addAuthorization(own, i);
+    }
+    List<PairList.Entry> best = new ArrayList<>();
+    slice.offerPairsTo(best);
+    return best;
+  }
+
+  private EventPage pageOf(List<Event> events) {
+    EventWriter writer = new EventWriter(64);
+    events.forEach(writer::add);
+    return EventPage.forReading(events.size(), archive.hash())
+        .decode(writer.toBytes(), events.size());
+  }
+
   private boolean isSignal(PageView view, EventPage page, int i) {
     return page.hasKey(i, keyHash, key) && page.signal(i) == 1 && view.marks().counts(i);
   }
@@ -154,11 +177,15 @@ public final class KeyJoin {
             && page.earliest[i] >= fromMicros
             && page.earliest[i] <= toMicros
             && chosen.takes(page, i)) {
-          add(authorizations, devices.group(0, page, i), page, i);
-          reachFromMicros = Math.min(reachFromMicros, lowEnd(page, i) - settings.withinMicros());
-          reachToMicros = Math.max(reachToMicros, highEnd(page, i) + settings.withinMicros());
+          addAuthorization(page, i);
         }
       }
+    }
+
+    void addAuthorization(EventPage page, int i) {
+      add(authorizations, devices.group(0, page, i), page, i);
+      reachFromMicros = Math.min(reachFromMicros, lowEnd(page, i) - settings.withinMicros());
+      reachToMicros = Math.max(reachToMicros, highEnd(page, i) + settings.withinMicros());
     }
 
     private long lowEnd(EventPage page, int i) {

@@ -38,6 +38,8 @@ public final class PairPager {
   private final TopEvents signals;
   private final WindowEventFilter all;
   private final WindowEventFilter chosen;
+  private long maxEvents = Long.MAX_VALUE;
+  private PairList.@Nullable Entry stoppedAfter;
 
   /**
    * {@code pages} are all that bear on the window; the authorizations lie in {@code homes}. A join
@@ -59,6 +61,17 @@ public final class PairPager {
     authorizations = homes == pages ? signals : new TopEvents(archive, query.key(), homes);
     all = WindowEventFilter.in(query.window(), settings).authorizations(query.authorization());
     chosen = query.grade() == Grade.CERTAIN ? all.noWiderThan(2 * settings.withinMicros()) : all;
+  }
+
+  /** Lets a join stop before the page is full, once it may have looked at about so many events. */
+  public PairPager stoppingAfter(long events) {
+    maxEvents = events;
+    return this;
+  }
+
+  /** Where the next page begins, if the list has ended early. */
+  public PairList.@Nullable Entry stoppedAfter() {
+    return stoppedAfter;
   }
 
   /** The stamp of an authorization, of any grade, that ends at this time or later; or null. */
@@ -112,10 +125,42 @@ public final class PairPager {
 
   private void join(PairList.@Nullable Entry after, int limit, List<PairList.Entry> page)
       throws DamagedException {
+    long events = pages.stream().mapToLong(PageView::count).sum();
+    long slice = KeyJoin.sliceEvents(limitBytes);
+    // At worst half are authorizations, and each slice of those is held against all the rest.
+    if (events / 2 / slice * events > maxEvents) {
+      joinInRounds(after, limit, page, (int) slice, Math.max(1, maxEvents / events / 2));
+      return;
+    }
     long from = after == null ? Micros.BEGINNING : after.authorization().earliest();
     long to = Math.max(from, query.window()) + settings.windowMicros() / FIRST_TRY_DIVISOR;
     joinPart(from, to, after, limit, page);
     joinPart(to + 1, Micros.NEVER, null, limit, page);
+  }
+
+  /** Each round picks the next authorizations in the list's order, so it can be the last. */
+  private void joinInRounds(
+      PairList.@Nullable Entry after, int limit, List<PairList.Entry> page, int slice, long rounds)
+      throws DamagedException {
+    PairListPosition from = after == null ? PairListPosition.FIRST : after.authorization();
+    if (after != null && after.signal().equals(PairListPosition.LAST)) {
+      from = from.next();
+    }
+    for (long round = 1; ; round++) {
+      List<Event> some = authorizations.from(from, slice, chosen);
+      page.addAll(
+          new KeyJoin(settings, archive, query.key(), pages, limitBytes)
+              .page(some, query.grade(), after, limit - page.size()));
+      if (some.size() < slice || page.size() == limit) {
+        return;
+      }
+      PairListPosition last = TopEvents.placeOf(some.get(slice - 1));
+      if (round == rounds) {
+        stoppedAfter = new PairList.Entry(last, PairListPosition.LAST, query.grade());
+        return;
+      }
+      from = last.next();
+    }
   }
 
   private void joinPart(

@@ -56,6 +56,20 @@ class SlicedPairsTest {
         assertThat(all(pager, random.nextInt(1, 40)))
             .as("seed %d, %s", seed, grade)
             .isEqualTo(pairs(settings, events, ofKind(events, Kind.AUTHORIZATION), grade));
+        List<PairList.Entry> inShortPages = new ArrayList<>();
+        PairList.Entry after = null;
+        do {
+          int limit = 1 + seed % 40;
+          pager =
+              new PairPager(settings, NO_DISK, query, views, views, limitBytes)
+                  .stoppingAfter(seed * 5L);
+          List<PairList.Entry> page = pager.list(after, limit);
+          inShortPages.addAll(page);
+          after = page.size() == limit ? page.get(limit - 1) : pager.stoppedAfter();
+        } while (after != null);
+        assertThat(inShortPages)
+            .as("seed %d, %s, in short pages", seed, grade)
+            .isEqualTo(pairs(settings, events, ofKind(events, Kind.AUTHORIZATION), grade));
       }
       for (Event one : ofKind(events, Kind.AUTHORIZATION)) {
         PairCounts counts = new KeyJoin(settings, NO_DISK, "m", views, limitBytes).count(one);
