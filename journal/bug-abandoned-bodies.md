@@ -9,3 +9,5 @@
 **Test.** `IngestMemoryTest.aBodyWhoseClientHasGoneLeavesTheQueue`.
 
 **Cost.** A producer that hangs up before its receipts may have fewer of its events saved than before. It could not rely on any.
+
+**Ten times the input.** After 2,000 such bodies, with the same heap, every node ran on and finals flowed.

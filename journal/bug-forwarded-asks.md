@@ -10,3 +10,5 @@ A query that is withdrawn while its shard is paused now leaves the shard's queue
 **Test.** `ForwardedAsksTest.anOwnerHoldsOnlySoManyBytesForOneTokenAndLeavesRoomForOthers`.
 
 **Cost.** A token with very many open asks, or large filters, is sent to another owner sooner.
+
+**Ten times the input.** With ten times the asks of both kinds, and the same heaps, every node ran on and finals flowed.

@@ -10,3 +10,5 @@ Three smaller faults were found beside it: a receipt sent back an id of any leng
 **Test.** `IngestMemoryTest.noTableKeepsAMembersNameForTheNextBody`; in `IngestTest`, `aHugeNameOrIdSpoilsOnlyItsEventAndIsNotSentBack` and `noMemberOfAnOperatorsBodyIsPassedOver`.
 
 **Cost.** JSON is now parsed from characters, with a new string for each name: about 295 ns an event instead of 260, in a loop that only parses. Bytes that are not UTF-8 inside a string now spoil only their event, and not the call. The binary protocol is not affected.
+
+**Ten times the input.** After 400 such requests, with the same heap, every node ran on and finals flowed.

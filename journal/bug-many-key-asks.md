@@ -9,3 +9,5 @@
 **Test.** `CodecsTest.aQueryNamesOnlySoManyKeys`.
 
 **Cost.** A new limit in the binary protocol. A subscription that names more keys of one partition ends with an error, and must be split or take all keys.
+
+**Ten times the input.** Such an ask is larger than a frame may be. The largest lawful one, with 16,000 long keys, took 9 ms of the asked node's loop and 7 ms of the owner's, on three busy cores.

@@ -12,3 +12,5 @@ One that has looked at half a million events is dropped, and starts again on its
 `SlicedPairsTest` checks that slices of any size give exactly the pairs of the rule, in order.
 
 **Cost.** A long read does its first steps twice. If a key's stamps all overlap and its pairs are sparse, the time of a page grows with the square of the number of slices, [up to a limit](bug-sparse-pairs-never-listed.md).
+
+**Ten times the input.** With 100,000 authorizations and 9 million signals, and the same heap, the page took about 3 s, and the other key's final came at once.

@@ -6,6 +6,8 @@
 
 **Fix.** `HandshakeThreads` takes turns between addresses (or IPv6 /64s), on both ports. A stranger with many hundreds of addresses can still fill the turns, which needs a firewall.
 
-**Test.** `HandshakeThreadsTest`.
+**Test.** `HandshakeTurnsTest` sends real hellos to the peer port's threads, and fails if they are taken in the order in which they came. `HandshakeThreadsTest` has the turns alone.
 
 **Cost.** Nothing.
+
+**Ten times the input.** With 10,000 hellos open on each peer port, the node came back at once.

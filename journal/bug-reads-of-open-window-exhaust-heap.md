@@ -11,3 +11,5 @@ Pages of pairs and of events are charged in the same way.
 **Test.** `CostlyReadsTest.readsOfAnOpenWindowThatWaitHoldNoCopyOfIt`.
 
 **Cost.** Large reads wait for each other, and a reader may give up with `unavailable` meanwhile. Counting an open window's pairs looks up each event's key again.
+
+**Ten times the input.** With 80 readers at once, and the same heap, every node ran on. Some were answered, and most got 503, since they gave no `wait`.

@@ -9,3 +9,5 @@
 **Test.** `CostlyReadsTest.pagesThatAreEvictedDuringASlowReadAreFreed` and `aLongReadLetsGoOfPagesThatAreEvictedMeanwhile`.
 
 **Cost.** While jobs run, fewer pages are used again. A long read may lose the work that it has done.
+
+**Ten times the input.** After 50 million more events, with the same heap, every node ran on. The page of that reproduction is no longer slow, so only the tests above hold a read up for long.

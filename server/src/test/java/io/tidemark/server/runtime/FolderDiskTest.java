@@ -39,13 +39,14 @@ class FolderDiskTest {
 
   @Test
   void aRemovedNodesFolderAndMarkArePrivate() throws IOException {
+    RemovalMark.write(folder);
+    assertThat(Files.getPosixFilePermissions(folder.resolve("REMOVED")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+
     Path data = folder.resolve("data");
     RemovalMark.write(data);
-
     assertThat(Files.getPosixFilePermissions(data))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
-    assertThat(Files.getPosixFilePermissions(data.resolve("REMOVED")))
-        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
 
   @Test
