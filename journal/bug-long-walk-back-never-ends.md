@@ -1,6 +1,6 @@
 # The look-up of an id that was repeated for hours gave 503 every time
 
-**How it showed.** If reading the archive back to the copy that counts took longer than a reader may wait, no look-up of that repeat ever got an answer.
+**How it showed.** If reading the archive back to the copy that counts took longer than the reader waited, trying again never helped.
 
 **Cause.** Each look-up began the walk anew.
 

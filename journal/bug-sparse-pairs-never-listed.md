@@ -1,4 +1,4 @@
-# A page of sparse pairs could take longer than any reader may wait
+# A page of sparse pairs could take longer than any read is given
 
 **How it showed.** Found by reading. If a key's stamps overlap and few of its events pair, each slice of its authorizations is held against all of its signals. With millions of both, that passes the 80 s
 after which a read is given up, so every try gave 503.

@@ -310,7 +310,9 @@ class JournalTest {
 
     assertThat(disk().paths())
         .allMatch(path -> !path.endsWith(".log") || disk().size(path) < 20 << 10);
+    world.runFor(6 * SECOND);
     assertThat(synced[0]).isFalse();
+    assertThat(journals[0].isStalled()).isTrue();
 
     disk().failToOpen(path -> false);
     world.runFor(5 * SECOND);

@@ -2,9 +2,11 @@ package io.tidemark.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import io.tidemark.server.runtime.SecurityConfig;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
@@ -62,7 +64,7 @@ class HandshakeTurnsTest {
     dialing.flush();
     EmbeddedChannel accepted = new Accepted(address);
     tls.acceptPeer(accepted);
-    accepted.writeInbound((Object) dialing.readOutbound());
+    accepted.writeInbound(dialing.<ByteBuf>readOutbound());
     dialing.finishAndReleaseAll();
   }
 
@@ -76,7 +78,7 @@ class HandshakeTurnsTest {
 
     @Override
     public SocketAddress remoteAddress() {
-      return new InetSocketAddress(address, 1);
+      return new InetSocketAddress(NetUtil.createInetAddressFromIpAddressString(address), 1);
     }
 
     @Override
