@@ -9,5 +9,6 @@
 In the finals' topic such records would have broken its readers.
 
 **Tests.** `SourceStartTest.aSourceThatWasUpToDateRestartsAfterAQuietTimeLongerThanKeep` and `aSourceThatHasWrittenNoFinalYetStillNoticesAGap`.
+A real worker with exactly-once support, restarted after 40 quiet seconds, also went on and wrote each final once.
 
 **Cost.** With `keep`, a source needs a second topic, `tidemark.progress.topic`. If Kafka neither has nor makes it, the worker waits for it, and writes no finals meanwhile.
