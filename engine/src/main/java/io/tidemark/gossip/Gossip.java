@@ -159,7 +159,7 @@ public final class Gossip {
     long now = host.loop().nowMicros();
     if (host.self() >= host.layout().founding().size()
         && now >= nextOfferMicros
-        && failureDetector.silenceMicros(peer) > host.layout().settings().awayAfterMicros()) {
+        && failureDetector.silenceMicros(peer) > host.layout().settings().returnMicros()) {
       nextOfferMicros = now + Timing.REFRESH_MICROS;
       changes.sendHistory(peer);
     }

@@ -27,8 +27,10 @@ import org.slf4j.LoggerFactory;
 public final class SlowStart {
   private static final Logger LOG = LoggerFactory.getLogger(SlowStart.class);
 
-  /** The times below are counted in steps, of which this many make {@code away_after}. */
-  private static final int STEPS_IN_AWAY_AFTER = 5;
+  /**
+   * The times below are counted in steps, of which this many make {@code Settings.returnMicros}.
+   */
+  private static final int STEPS_IN_RETURN = 5;
 
   /** Nodes that start together begin a step apart, or closer if the last would wait longer. */
   private static final int LAST_TURN_STEPS = 15;
@@ -64,8 +66,7 @@ public final class SlowStart {
     this.failureDetector = failureDetector;
     this.caughtUp = caughtUp;
     stepMicros =
-        host.layout().settings().paced(host.layout().settings().awayAfterMicros())
-            / STEPS_IN_AWAY_AFTER;
+        host.layout().settings().paced(host.layout().settings().returnMicros()) / STEPS_IN_RETURN;
     probedAtMicros = host.loop().nowMicros();
     begin();
     failureDetector.countAsStartingWhile(() -> !over || !wasActiveAndInTouch);

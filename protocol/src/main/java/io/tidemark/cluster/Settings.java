@@ -39,6 +39,12 @@ public record Settings(
     long copyDelayMicros,
     ClockFaults clockFaults) {
 
+  /**
+   * One event has a result in each window that its stamp touches, and the windows within its reach
+   * all stay in memory until its pairs are final. So without a limit, one event can fill any heap.
+   */
+  private static final long MAX_REACH_WINDOWS = 10_000;
+
   public static final Settings DEFAULTS =
       new Settings(
           Micros.SECOND,
@@ -82,6 +88,9 @@ public record Settings(
     require(
         maxUncertaintyMicros > 0 && maxUncertaintyMicros <= horizonMicros,
         "max_uncertainty must be above 0 and at most horizon");
+    require(
+        Math.max(withinMicros, maxUncertaintyMicros) <= MAX_REACH_WINDOWS * windowMicros,
+        "within and max_uncertainty must each be at most 10,000 windows; choose a longer window");
     require(graceMicros >= 0 && graceMicros <= horizonMicros, "grace must be from 0 to horizon");
     require(
         replicas == 3 || replicas == 5,
@@ -160,6 +169,14 @@ public record Settings(
   /** A period, or a lag of frontiers, as the {@code pace} setting stretches it. */
   public long paced(long micros) {
     return micros * pace;
+  }
+
+  /**
+   * The measure of the waits of a node that starts or returns. A short {@code away_after} shortens
+   * them. A long one asks for patience with silent nodes, and keeps no working node from its work.
+   */
+  public long returnMicros() {
+    return Math.min(awayAfterMicros, DEFAULTS.awayAfterMicros);
   }
 
   /** How far back computing a window reads: its neighbours, and two horizons of ids before them. */

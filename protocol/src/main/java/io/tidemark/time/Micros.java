@@ -18,7 +18,7 @@ public final class Micros {
   public static final long NEVER = 1L << 60;
 
   private static final Pattern DURATION =
-      Pattern.compile("(\\d{1,12})(?:\\.(\\d{1,6}))?(us|ms|s|m|h|d)");
+      Pattern.compile("(\\d{1,18})(?:\\.(\\d{1,6}))?(us|ms|s|m|h|d)");
   private static final String[] UNITS = {"d", "h", "m", "s", "ms", "us"};
   private static final long[] SIZES = {
     86_400 * SECOND, 3_600 * SECOND, 60 * SECOND, SECOND, MILLI, 1
@@ -42,13 +42,15 @@ public final class Micros {
       long size = SIZES[List.of(UNITS).indexOf(match.group(3))];
       long whole = Long.parseLong(match.group(1));
       String fraction = match.group(2) == null ? "" : match.group(2);
-      if (whole <= LONGEST / size) {
-        return whole * size
-            + Long.parseLong((fraction + "000000").substring(0, 6)) * size / 1_000_000;
+      long part = Long.parseLong((fraction + "000000").substring(0, 6)) * size / 1_000_000;
+      if (whole <= (LONGEST - part) / size) {
+        return whole * size + part;
       }
     }
     throw new IllegalArgumentException(
-        "'" + text + "' is not a duration. Write a number and a unit, such as 10ms, 3s or 2h.");
+        "'"
+            + text
+            + "' is not a duration. Write a number and a unit, such as 10ms, 3s or 2h, up to 36500d.");
   }
 
   /** The shortest exact text that {@link #parse} reads back. */

@@ -11,6 +11,7 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -121,8 +122,31 @@ class SlowStartTest {
     assertThat(IntStream.of(region)).allMatch(this::hasAllItsLanes);
   }
 
+  @Test
+  void aLongAwayAfterDelaysNoReturn() {
+    boot(4, Settings.of(Map.of("away_after", "36500d")));
+    world.machine(0).kill();
+    world.runFor(SECOND);
+    world.machine(0).start();
+    assertThat(world.runUntil(() -> leadsOwnLane(0), 3_500 * MILLI)).as("after a kill").isTrue();
+
+    world.runFor(12 * SECOND);
+    int stopped = world.layout().owners(0)[0];
+    simulatedCluster.shutDown(world.machine(stopped));
+    world.runFor(6 * SECOND);
+    assertThat(simulatedCluster.computing(0)).as("a spare stands in").hasSize(3);
+    world.machine(stopped).start();
+    assertThat(world.runUntil(() -> hasAllItsLanes(stopped), 10 * SECOND))
+        .as("after SIGTERM")
+        .isTrue();
+  }
+
   private void boot(int nodes) {
-    world = new World(1, Cluster.standard(nodes, Settings.DEFAULTS));
+    boot(nodes, Settings.DEFAULTS);
+  }
+
+  private void boot(int nodes, Settings settings) {
+    world = new World(1, Cluster.standard(nodes, settings));
     simulatedCluster = new SimulatedCluster(world);
     simulatedCluster.boot(Scenario.AMPLE);
     new RecoveryCheck(simulatedCluster).awaitReady();
