@@ -8,13 +8,16 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns saved copies, in any order, into results. One sort brings each event's copies together, and
- * a second brings together all that decides one key's result in one window.
+ * Turns saved copies, in any order, into results. One sort brings each event's copies together, a
+ * second the events of a key that may pair, and a third all that decides one key's result in one
+ * window.
  */
 final class AuditReplay {
   /** Windows come in order, each with its copies and then its results, by key. */
@@ -28,18 +31,34 @@ final class AuditReplay {
     void result(Result result) throws IOException;
   }
 
+  private record PairingGroup(long stretch, String key, String device) {}
+
   private final Settings settings;
   private final WindowSpan span;
+
+  /** How far from an authorization's midpoint a signal can be that pairs with it. */
+  private final long reachMicros;
+
+  /**
+   * Pairs are counted for so much time at once. It is longer than the reach, so that a signal is
+   * filed only a few times, however many windows it can pair into.
+   */
+  private final long stretchMicros;
+
   private final ExternalSorter byIdentity;
+  private final ExternalSorter byStretch;
   private final ExternalSorter byWindow;
   private final ExternalSorter copiesByWindow;
 
   AuditReplay(Settings settings, WindowSpan span, Path scratch, long budgetBytes) {
     this.settings = settings;
     this.span = span;
-    byIdentity = new ExternalSorter(scratch, budgetBytes / 3);
-    byWindow = new ExternalSorter(scratch, budgetBytes / 3);
-    copiesByWindow = new ExternalSorter(scratch, budgetBytes / 3);
+    reachMicros = settings.maxUncertaintyMicros() / 2 + 1 + settings.withinMicros();
+    stretchMicros = settings.windowOf(reachMicros) + settings.windowMicros();
+    byIdentity = new ExternalSorter(scratch, budgetBytes / 4);
+    byStretch = new ExternalSorter(scratch, budgetBytes / 4);
+    byWindow = new ExternalSorter(scratch, budgetBytes / 4);
+    copiesByWindow = new ExternalSorter(scratch, budgetBytes / 4);
   }
 
   void add(Event copy) throws IOException {
@@ -60,6 +79,7 @@ final class AuditReplay {
   /** Returns how many of the copies count. */
   long run(Sink sink) throws IOException {
     long counted = dropRepeats(sink);
+    countPairs();
     recount(sink);
     return counted;
   }
@@ -102,20 +122,15 @@ final class AuditReplay {
             <= 2 * settings.horizonMicros();
   }
 
-  /** A signal also goes to the windows whose authorizations can reach out to it. */
   private void file(Event event) throws IOException {
     boolean signal = event.kind() == Kind.SIGNAL;
-    long margin = signal ? settings.maxUncertaintyMicros() / 2 + 1 + settings.withinMicros() : 0;
     Stamp stamp = event.savedStamp();
-    for (long window = settings.windowOf(stamp.earliest() - margin);
-        window <= stamp.latest() + margin;
+    for (long window = settings.windowOf(stamp.earliest());
+        window <= stamp.latest();
         window += settings.windowMicros()) {
       if (span.contains(window)) {
         byWindow.add(
-            new SortKey()
-                .number(window)
-                .text(event.key())
-                .text(settings.matchDevice() && event.device() != null ? event.device() : "")
+            windowRow(window, event.key(), false)
                 .flag(signal)
                 .number(stamp.earliest())
                 .number(stamp.latest())
@@ -123,6 +138,63 @@ final class AuditReplay {
                 .toBytes());
       }
     }
+    long midpoint = ResultCalculator.midpointMicros(stamp);
+    long first = Math.floorDiv(signal ? stamp.earliest() - reachMicros : midpoint, stretchMicros);
+    long last = Math.floorDiv(signal ? stamp.latest() + reachMicros : midpoint, stretchMicros);
+    for (long stretch = first; stretch <= last; stretch++) {
+      byStretch.add(
+          new SortKey()
+              .number(stretch)
+              .text(event.key())
+              .text(settings.matchDevice() && event.device() != null ? event.device() : "")
+              .flag(signal)
+              .number(stamp.earliest())
+              .number(stamp.latest())
+              .toBytes());
+    }
+  }
+
+  private static SortKey windowRow(long window, String key, boolean isOfPairs) {
+    return new SortKey().number(window).text(key).flag(isOfPairs);
+  }
+
+  private void countPairs() throws IOException {
+    PairingGroup group = new PairingGroup(0, "", "");
+    List<Stamp> authorizations = new ArrayList<>();
+    List<Stamp> signals = new ArrayList<>();
+    ExternalSorter.Source rows = byStretch.sorted();
+    for (byte[] row = rows.next(); row != null; row = rows.next()) {
+      SortKey.Fields fields = new SortKey.Fields(row);
+      PairingGroup next = new PairingGroup(fields.number(), fields.text(), fields.text());
+      if (!next.equals(group)) {
+        filePairs(group.key(), authorizations, signals);
+        group = next;
+      }
+      (fields.flag() ? signals : authorizations).add(new Stamp(fields.number(), fields.number()));
+    }
+    filePairs(group.key(), authorizations, signals);
+  }
+
+  /** Empties both lists. */
+  private void filePairs(String key, List<Stamp> authorizations, List<Stamp> signals)
+      throws IOException {
+    SignalPairs.count(
+        authorizations,
+        signals,
+        settings.withinMicros(),
+        (stamp, certain, likely, possible) -> {
+          long window = settings.windowOf(ResultCalculator.midpointMicros(stamp));
+          if (possible > 0 && span.contains(window)) {
+            byWindow.add(
+                windowRow(window, key, true)
+                    .number(certain)
+                    .number(likely)
+                    .number(possible)
+                    .toBytes());
+          }
+        });
+    authorizations.clear();
+    signals.clear();
   }
 
   private void recount(Sink sink) throws IOException {
@@ -139,10 +211,13 @@ final class AuditReplay {
         copy = giveCopiesUpTo(window, copy, copies, sink);
         recount = new ResultCalculator(settings, key, window);
       }
-      String device = fields.text();
-      boolean signal = fields.flag();
-      Stamp stamp = new Stamp(fields.number(), fields.number());
-      recount.add(device, signal, fields.number(), stamp);
+      if (fields.flag()) {
+        recount.addPairs(fields.number(), fields.number(), fields.number());
+      } else {
+        boolean signal = fields.flag();
+        Stamp stamp = new Stamp(fields.number(), fields.number());
+        recount.add(signal, fields.number(), stamp);
+      }
     }
     finish(recount, sink);
     giveCopiesUpTo(Micros.NEVER, copy, copies, sink);

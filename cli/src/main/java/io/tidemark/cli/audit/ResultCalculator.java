@@ -7,21 +7,13 @@ import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Stamp;
 import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
 
 /** One key's result in one window, straight from the contract's definitions. */
 final class ResultCalculator {
   private final Settings settings;
   private final String key;
   private final long window;
-  private final List<Stamp> authorizations = new ArrayList<>();
-  private final List<Stamp> signals = new ArrayList<>();
-  private String device = "";
   private boolean touched;
   private long count;
   private BigInteger sum = BigInteger.ZERO;
@@ -42,25 +34,23 @@ final class ResultCalculator {
     return window == otherWindow && key.equals(otherKey);
   }
 
-  /**
-   * Takes a counted event in or near the window. Those that may pair must come one after another.
-   */
-  void add(String pairingDevice, boolean signal, long amount, Stamp stamp) {
-    if (!pairingDevice.equals(device)) {
-      countPairs();
-      device = pairingDevice;
-    }
+  void addPairs(long moreCertain, long moreLikely, long morePossible) {
+    certain += moreCertain;
+    likely += moreLikely;
+    possible += morePossible;
+  }
+
+  /** Takes a counted event in or near the window. */
+  void add(boolean signal, long amount, Stamp stamp) {
     long end = window + settings.windowMicros();
     boolean touches = stamp.earliest() < end && stamp.latest() >= window;
     boolean filed = midpointMicros(stamp) >= window && midpointMicros(stamp) < end;
     touched |= touches;
     if (signal) {
-      signals.add(stamp);
       signalsFiled += filed ? 1 : 0;
       return;
     }
     if (filed) {
-      authorizations.add(stamp);
       count++;
       sum = sum.add(BigInteger.valueOf(amount));
     }
@@ -73,7 +63,6 @@ final class ResultCalculator {
 
   /** Empty if no event touches the window. The digest is the owners' own, and is left at 0. */
   Optional<Result> finish() {
-    countPairs();
     return touched
         ? Optional.of(
             new Result(
@@ -85,76 +74,7 @@ final class ResultCalculator {
         : Optional.empty();
   }
 
-  private void countPairs() {
-    if (!authorizations.isEmpty() && !signals.isEmpty()) {
-      long within = settings.withinMicros();
-      long[] earliests = sorted(Stamp::earliest);
-      long[] latests = sorted(Stamp::latest);
-      long[] midpoints = sorted(ResultCalculator::midpointMicros);
-      for (Stamp a : authorizations) {
-        // All that start early enough, less those that are over too early.
-        possible +=
-            below(earliests, a.latest() + within + 1) - below(latests, a.earliest() - within);
-        likely +=
-            below(midpoints, midpointMicros(a) + within + 1)
-                - below(midpoints, midpointMicros(a) - within);
-      }
-      countCertain(earliests, within);
-    }
-    authorizations.clear();
-    signals.clear();
-  }
-
-  /**
-   * A certain signal lies wholly inside {@code [a.latest - withinMicros, a.earliest +
-   * withinMicros]}. Signals enter a Fenwick tree as the upper edge passes their end, each at the
-   * rank of its start.
-   */
-  private void countCertain(long[] earliests, long withinMicros) {
-    authorizations.sort(Comparator.comparingLong(Stamp::earliest));
-    signals.sort(Comparator.comparingLong(Stamp::latest));
-    int[] tree = new int[earliests.length + 1];
-    int entered = 0;
-    for (Stamp a : authorizations) {
-      for (;
-          entered < signals.size() && signals.get(entered).latest() <= a.earliest() + withinMicros;
-          entered++) {
-        for (int i = below(earliests, signals.get(entered).earliest()) + 1;
-            i < tree.length;
-            i += i & -i) {
-          tree[i]++;
-        }
-      }
-      certain += entered;
-      for (int i = below(earliests, a.latest() - withinMicros); i > 0; i -= i & -i) {
-        certain -= tree[i];
-      }
-    }
-  }
-
-  private long[] sorted(ToLongFunction<Stamp> time) {
-    long[] times = new long[signals.size()];
-    Arrays.setAll(times, i -> time.applyAsLong(signals.get(i)));
-    Arrays.sort(times);
-    return times;
-  }
-
-  /** How many of the sorted times are below the limit. */
-  private static int below(long[] times, long limitMicros) {
-    int low = 0;
-    int high = times.length;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (times[middle] < limitMicros) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
-  private static long midpointMicros(Stamp stamp) {
+  static long midpointMicros(Stamp stamp) {
     return Math.floorDiv(stamp.earliest() + stamp.latest(), 2);
   }
 }

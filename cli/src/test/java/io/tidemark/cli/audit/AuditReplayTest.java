@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +60,26 @@ class AuditReplayTest {
             matchDevice
                 ? ReferenceProgram.results(file, "--match-device")
                 : ReferenceProgram.results(file));
+  }
+
+  @Test
+  void aSignalThatCanPairIntoThousandsOfWindowsIsNotFiledForEach() throws Exception {
+    Settings settings = Settings.of(Map.of("window", "10ms", "within", "10s"));
+    AuditReplay replay = new AuditReplay(settings, WindowSpan.ALL, folder, 1 << 20);
+    for (int i = 0; i < 200; i++) {
+      Stamp stamp = new Stamp(START + i * Micros.SECOND, START + i * Micros.SECOND);
+      replay.add(Event.signal("s" + i, "m").withStamp(stamp));
+      replay.add(Event.authorization("a" + i, "m", 1).withStamp(stamp));
+    }
+    List<Long> pairs = new ArrayList<>();
+    replay.run(
+        result -> {
+          assertThat(folder).as("so few events fit in memory").isEmptyDirectory();
+          pairs.add(result.pairs().certain());
+        });
+
+    assertThat(pairs).hasSize(200).startsWith(11L, 12L).endsWith(12L, 11L);
+    assertThat(pairs.subList(10, 190)).containsOnly(21L);
   }
 
   private static Event anyCopy(SplittableRandom random) {

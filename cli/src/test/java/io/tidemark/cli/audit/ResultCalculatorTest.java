@@ -13,8 +13,8 @@ class ResultCalculatorTest {
   void aSumBeyond64BitsIsExact() {
     ResultCalculator calculator = new ResultCalculator(Settings.DEFAULTS, "m", 0);
     // Each amount stands for millions of events.
-    calculator.add("", false, 1L << 62, new Stamp(1, 1));
-    calculator.add("", false, 1L << 62, new Stamp(2, 2));
+    calculator.add(false, 1L << 62, new Stamp(1, 1));
+    calculator.add(false, 1L << 62, new Stamp(2, 2));
 
     BigInteger sum = BigInteger.ONE.shiftLeft(63);
     assertThat(calculator.finish().orElseThrow().totals())
