@@ -82,10 +82,11 @@ public final class NodeProcess {
   private void start(List<String> names, boolean insecure) {
     ClusterFile file = ClusterFile.read(config);
     var threads = new SharedThreads(names.size());
-    var limits = new ClientLimits(ClientCapacity.ofThisProcess()).tickOn(threads.nextHttpLoop());
-    var shared =
-        new ProcessContext(
-            file, new Layout(file.cluster()), threads, limits, names.size(), insecure);
+    var founding = new Layout(file.cluster());
+    var limits =
+        new ClientLimits(ClientCapacity.ofThisProcess(founding.partitions()))
+            .tickOn(threads.nextHttpLoop());
+    var shared = new ProcessContext(file, founding, threads, limits, names.size(), insecure);
     notRemoved.set(names.size());
     for (String name : names) {
       // Side by side, since a node may have to wait for another of this process to tell it its

@@ -15,21 +15,28 @@ final class PauseGuard {
   /** Connections accepted this soon after a pause were made during it. */
   private static final long BACKLOG_MICROS = 250 * Micros.MILLI;
 
+  /** However short the horizon, the usual delays of a busy machine are no pause. */
+  private static final long SHORTEST_PAUSE_MICROS = Micros.SECOND;
+
   private final LongSupplier monotonic;
-  private final long horizonMicros;
+  private final long pauseMicros;
   private volatile long lastBeatMicros;
   private volatile long staleBeforeMicros = Long.MIN_VALUE;
 
   PauseGuard(LongSupplier monotonic, long horizonMicros) {
     this.monotonic = monotonic;
-    this.horizonMicros = horizonMicros;
+    this.pauseMicros = Math.max(horizonMicros, SHORTEST_PAUSE_MICROS);
     lastBeatMicros = monotonic.getAsLong();
   }
 
-  /** Call it several times in each horizon. */
+  long beatMicros() {
+    return Math.min(pauseMicros / 8, BACKLOG_MICROS);
+  }
+
+  /** Call it every {@link #beatMicros}. */
   void beat() {
     long now = monotonic.getAsLong();
-    if (now - lastBeatMicros > horizonMicros) {
+    if (now - lastBeatMicros > pauseMicros) {
       staleBeforeMicros = now + BACKLOG_MICROS;
     }
     lastBeatMicros = now;
@@ -42,8 +49,7 @@ final class PauseGuard {
       @Override
       public void channelRead(ChannelHandlerContext context, Object bytes) {
         // A read may come before the first beat after the pause.
-        if (monotonic.getAsLong() - lastBeatMicros > horizonMicros
-            || accepted < staleBeforeMicros) {
+        if (monotonic.getAsLong() - lastBeatMicros > pauseMicros || accepted < staleBeforeMicros) {
           ((ByteBuf) bytes).release();
           context.close();
         } else {

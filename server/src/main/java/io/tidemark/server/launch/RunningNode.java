@@ -40,7 +40,6 @@ import io.tidemark.server.security.Tokens;
 import io.tidemark.server.transport.AddressBook;
 import io.tidemark.server.transport.PeerNetwork;
 import io.tidemark.server.transport.PeerSetup;
-import io.tidemark.time.Micros;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -258,7 +257,7 @@ final class RunningNode implements NodeContext {
     }
     long horizon = file.cluster().settings().horizonMicros();
     var guard = new PauseGuard(host.loop()::nowMicros, horizon);
-    host.loop().every(Math.min(horizon / 8, 250 * Micros.MILLI), guard::beat);
+    host.loop().every(guard.beatMicros(), guard::beat);
     return Sockets.listen(
         setup.thread(),
         clientPort,

@@ -1,6 +1,7 @@
 package io.tidemark.server.launch;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
 import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Disk;
@@ -21,9 +22,13 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The real world, as one node's engine sees it. */
 final class ServerHost implements Host {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerHost.class);
+
   private final ProcessContext shared;
   private final int self;
   private final Loop loop;
@@ -33,6 +38,7 @@ final class ServerHost implements Host {
   private final ClockSource clock;
   private final Counters counters;
   private final HaltHandler halt;
+  private final long memoryBudgetBytes;
   private final TableHash tableHash = new TableHash(new SecureRandom().nextLong());
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
@@ -49,6 +55,13 @@ final class ServerHost implements Host {
     counters = setup.counters();
     halt = setup.halt();
     network = new ForwardingNetwork(this, transport);
+    Settings settings = layout().settings();
+    memoryBudgetBytes = memoryBudget(settings, Runtime.getRuntime().maxMemory(), shared.nodes());
+    if (settings.memoryBytes() > memoryBudgetBytes) {
+      LOG.warn(
+          "memory_mb is over half of this node's heap, so it spills at {} MB. Raise -Xmx for more.",
+          memoryBudgetBytes >> 20);
+    }
   }
 
   @Override
@@ -126,11 +139,18 @@ final class ServerHost implements Host {
     return counters;
   }
 
-  /** By default, the owners of a process share half of its heap. */
   @Override
   public long memoryBudget() {
-    long chosen = layout().settings().memoryBytes();
-    return chosen > 0 ? chosen : Runtime.getRuntime().maxMemory() / 2 / shared.nodes();
+    return memoryBudgetBytes;
+  }
+
+  /**
+   * The owners of a process share half of its heap, or less if {@code memory_mb} says so. With more
+   * they would exhaust the heap before they spill, and again at each start.
+   */
+  static long memoryBudget(Settings settings, long heapBytes, int nodes) {
+    long mostBytes = heapBytes / 2 / nodes;
+    return settings.memoryBytes() > 0 ? Math.min(settings.memoryBytes(), mostBytes) : mostBytes;
   }
 
   @Override

@@ -3,9 +3,13 @@ package io.tidemark.server.limits;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.tidemark.cluster.Settings;
+import io.tidemark.server.runtime.SetupException;
 import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Properties;
 
 /**
  * How much of each resource all clients of a process may hold. They get at most half of its file
@@ -20,16 +24,40 @@ public record ClientCapacity(Map<Resource, Long> amounts) {
   /** Even a small heap must take the largest body. */
   private static final long MIN_BYTES = 64 << 20;
 
-  /** The property {@code tidemark.limit.RESOURCE} overrides each amount. */
+  /** No process comes near this much of anything, and a few such amounts can still be added. */
+  private static final BigInteger ENDLESS = BigInteger.ONE.shiftLeft(60);
+
   public static ClientCapacity ofThisProcess() {
+    return ofThisProcess(Settings.DEFAULTS.partitions());
+  }
+
+  /** The property {@code tidemark.limit.RESOURCE} overrides each amount. */
+  public static ClientCapacity ofThisProcess(int partitions) {
     long files =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
             ? unix.getMaxFileDescriptorCount()
             : Integer.MAX_VALUE;
-    ClientCapacity capacity = of(Runtime.getRuntime().maxMemory(), files);
+    return of(Runtime.getRuntime().maxMemory(), files)
+        .withRoomFor(partitions)
+        .overriddenBy(System.getProperties());
+  }
+
+  /** A provisional stream takes three queries for each partition, and must fit a token's share. */
+  ClientCapacity withRoomFor(int partitions) {
+    return with(Resource.QUERIES, Math.max(total(Resource.QUERIES), 4L * partitions));
+  }
+
+  ClientCapacity overriddenBy(Properties properties) {
+    ClientCapacity capacity = this;
     for (Resource resource : Resource.values()) {
-      Long chosen = Long.getLong("tidemark.limit." + resource.label());
-      capacity = chosen == null ? capacity : capacity.with(resource, chosen);
+      String name = "tidemark.limit." + resource.label();
+      String text = properties.getProperty(name);
+      if (text != null) {
+        if (!text.matches("0*[1-9]\\d*")) {
+          throw new SetupException(name + " must be a whole number above 0, not '" + text + "'.");
+        }
+        capacity = capacity.with(resource, new BigInteger(text).min(ENDLESS).longValue());
+      }
     }
     return capacity;
   }

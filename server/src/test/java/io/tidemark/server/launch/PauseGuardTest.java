@@ -38,6 +38,16 @@ class PauseGuardTest {
     assertThat(reads(new EmbeddedChannel(guard.watch()))).isTrue();
   }
 
+  @Test
+  void theShortestHorizonNeitherKeepsTheLoopBusyNorShutsClientsOut() {
+    PauseGuard strict = new PauseGuard(() -> now, 1);
+    var open = new EmbeddedChannel(strict.watch());
+    now += 20 * Micros.MILLI;
+
+    assertThat(reads(open)).isTrue();
+    assertThat(strict.beatMicros()).isGreaterThan(100 * Micros.MILLI);
+  }
+
   private static boolean reads(EmbeddedChannel channel) {
     return channel.writeInbound(Unpooled.wrappedBuffer(new byte[] {1}));
   }

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
 import io.tidemark.server.limits.LimitException.Kind;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.Permission;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.List;
+import java.util.Map;
+import java.util.Properties;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +43,38 @@ class ClientLimitsTest {
               + capacity.total(Resource.REPLY_BYTES)
               + capacity.total(Resource.QUERIES) * (2 << 10);
       assertThat(bytes).isLessThan(heap * 2 / 5);
+    }
+  }
+
+  @Test
+  void theLargestLimitsAdmitEverybody() {
+    for (Resource resource : Resource.values()) {
+      ClientCapacity capacity = overridden(resource, String.valueOf(Long.MAX_VALUE));
+      assertThat(new ClientLimits(capacity).admitPeer(new EmbeddedChannel())).isTrue();
+    }
+  }
+
+  @Test
+  void aLimitThatIsNoAmountIsNotIgnored() {
+    for (String text : List.of("64m", "0", "-1", "")) {
+      assertThatThrownBy(() -> overridden(Resource.REPLY_BYTES, text))
+          .hasMessageContaining("tidemark.limit.reply_bytes must be a whole number above 0");
+    }
+  }
+
+  private static ClientCapacity overridden(Resource resource, String text) {
+    Properties properties = new Properties();
+    properties.setProperty("tidemark.limit." + resource.label(), text);
+    return ClientCapacity.of(0, 1 << 20).overriddenBy(properties);
+  }
+
+  @Test
+  void aTokenMayOpenAProvisionalStreamOfTheMostPartitions() {
+    Settings settings = Settings.of(Map.of("partitions", "4096"));
+    for (int nodes = 3; nodes < 20; nodes++) {
+      int partitions = new Layout(Cluster.standard(nodes, settings)).partitions();
+      assertThat(ClientCapacity.of(0, 1 << 20).withRoomFor(partitions).tokenShare(Resource.QUERIES))
+          .isGreaterThanOrEqualTo(3L * partitions);
     }
   }
 

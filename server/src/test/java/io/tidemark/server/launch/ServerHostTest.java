@@ -1,0 +1,20 @@
+package io.tidemark.server.launch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ServerHostTest {
+  @Test
+  void ownersSpillBeforeTheHeapIsFullWhateverMemoryMbSays() {
+    assertThat(budgetMb("0")).isEqualTo(256);
+    assertThat(budgetMb("1")).isEqualTo(1);
+    assertThat(budgetMb("999999999")).isEqualTo(256);
+  }
+
+  private static long budgetMb(String memoryMb) {
+    return ServerHost.memoryBudget(Settings.of(Map.of("memory_mb", memoryMb)), 1L << 30, 2) >> 20;
+  }
+}
