@@ -3,6 +3,7 @@ package io.tidemark.history;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -10,8 +11,14 @@ import java.util.function.Supplier;
  *
  * @param writer runs the jobs that change files
  * @param throttle limits the copying of old history to {@code copy_mb_per_s}
+ * @param archivesUnderWay those of which a piece is being fetched or written
  */
-record Context(Host host, Supplier<NodeConditions> node, Worker writer, Throttle throttle) {
+record Context(
+    Host host,
+    Supplier<NodeConditions> node,
+    Worker writer,
+    Throttle throttle,
+    Set<SeriesId> archivesUnderWay) {
   /** How long a peer may take to answer, beside the time on the wire. */
   static final long ANSWER_MICROS = 2 * Timing.RETRY_MICROS;
 

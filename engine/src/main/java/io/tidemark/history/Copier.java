@@ -31,6 +31,12 @@ final class Copier {
   /** However slow answers have been, a silent source is given up after this many usual limits. */
   private static final int MAX_PATIENCE = 16;
 
+  /**
+   * A source drops requests beyond twice as many, and would be taken for silent. Each answer also
+   * waits in memory until it is written.
+   */
+  private static final int MAX_ARCHIVES_AT_ONCE = 32;
+
   private sealed interface State {}
 
   private record Idle() implements State {}
@@ -113,13 +119,21 @@ final class Copier {
     if (state instanceof Fetching fetching && isOverdue(fetching)) {
       lastAnswerMicros = fetching.limitMicros();
       sources.forget(fetching.source().node());
+      context.archivesUnderWay().remove(catalog.id());
       state = new Idle();
     } else if (state instanceof Resting resting && context.nowMicros() >= resting.untilMicros()) {
       state = new Idle();
     }
-    if (state instanceof Idle || state instanceof Throttled) {
+    if ((state instanceof Idle || state instanceof Throttled) && !mustWaitItsTurn()) {
       plan().map(plan -> throttleFor(plan.urgency())).ifPresent(this::waitFor);
     }
+  }
+
+  /** Lanes are few, and they and what a reader waits for are never put off. */
+  private boolean mustWaitItsTurn() {
+    return catalog.id().kind() == SeriesKind.ARCHIVE
+        && context.archivesUnderWay().size() >= MAX_ARCHIVES_AT_ONCE
+        && policy.awaited().isEmpty();
   }
 
   /** After a slow answer, a source that seems silent may only be busy with the next. */
@@ -138,7 +152,9 @@ final class Copier {
           () -> {
             if (state == waiting) {
               state = new Idle();
-              plan().filter(plan -> throttleFor(plan.urgency()) == throttle).ifPresent(this::fetch);
+              plan()
+                  .filter(plan -> throttleFor(plan.urgency()) == throttle && !mustWaitItsTurn())
+                  .ifPresent(this::fetch);
             }
           });
     }
@@ -180,6 +196,9 @@ final class Copier {
     Fetch request =
         new Fetch(host.random().nextLong(), source.range(), fromMicros, plan.urgency(), resume);
     state = new Fetching(source, request, context.nowMicros(), limitMicros(plan));
+    if (catalog.id().kind() == SeriesKind.ARCHIVE) {
+      context.archivesUnderWay().add(catalog.id());
+    }
     host.network().send(source.node(), request.toBytes(catalog.id()), 0);
   }
 
@@ -278,6 +297,7 @@ final class Copier {
   }
 
   private void afterWrite(Outcome outcome, Offer source, Excerpt excerpt) {
+    context.archivesUnderWay().remove(catalog.id());
     draft = outcome.unfinished();
     state = new Idle();
     switch (outcome.verdict()) {

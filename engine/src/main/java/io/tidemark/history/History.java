@@ -15,9 +15,11 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +44,7 @@ public final class History {
   private final Context context;
   private final Worker reader;
   private final Scrubber scrubber;
-  private final Map<SeriesId, Catalog> catalogs = new TreeMap<>();
+  private final SortedMap<SeriesId, Catalog> catalogs = new TreeMap<>();
   private final Map<SeriesId, Series> series = new TreeMap<>();
   private final Map<SeriesKind, SeriesRules> rules = new EnumMap<>(SeriesKind.class);
 
@@ -70,7 +72,7 @@ public final class History {
             (long) (host.layout().settings().copyBytesPerSecond() / (double) (1 << 20) * megabyte),
             () -> host.counters().add(Counter.COPY_THROTTLE_WAITS, 1));
     Worker writer = host.worker("history-writes", host.loop());
-    context = new Context(host, () -> conditions, writer, throttle);
+    context = new Context(host, () -> conditions, writer, throttle, new HashSet<>());
   }
 
   /** Loads every catalog that the disk lets it read just now. It blocks. */
@@ -194,8 +196,10 @@ public final class History {
 
   /** The lanes or partitions that have a catalog. */
   public List<Integer> numbers(SeriesKind kind) {
-    return catalogs.keySet().stream()
-        .filter(id -> id.kind() == kind)
+    return catalogs
+        .subMap(new SeriesId(kind, 0), new SeriesId(kind, Integer.MAX_VALUE))
+        .keySet()
+        .stream()
         .map(SeriesId::number)
         .toList();
   }

@@ -15,6 +15,7 @@ import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,18 +103,20 @@ final class GapFiller {
   }
 
   private void review(Recomputation recomputation) {
+    List<Integer> finished = new ArrayList<>();
     recomputation
         .gaps()
         .forEach(
             (partition, gap) -> {
               giveUpExpiredWindows(partition, recomputation.lacksEventsBefore(partition));
               if (wanted(partition).within(recomputation.unfinished(partition)).isEmpty()) {
-                recomputation.finish(partition);
+                finished.add(partition);
                 long retryAt = host.loop().nowMicros() + settings.paced(Timing.FAILOVER_MICROS);
                 boolean failed = !wanted(partition).within(gap).isEmpty();
                 failures.put(partition, failed ? new Failure(gap.until(), retryAt) : Failure.NONE);
               }
             });
+    recomputation.finish(finished);
     // If it gave way before it had delivered, two readers could keep each other waiting for ever.
     if (hasDelivered(recomputation)
         && demands.keySet().stream()

@@ -78,12 +78,13 @@ final class Recomputation extends ShardGroup {
         && window < frontier().micros() + influence.warmUpMicros();
   }
 
-  void finish(int partition) {
-    if (gaps.size() == 1) {
+  /** All at once, since the feeds are opened anew for the partitions that are left. */
+  void finish(List<Integer> partitions) {
+    if (gaps.size() == partitions.size()) {
       close();
-    } else {
-      gaps.remove(partition);
-      release(List.of(partition));
+    } else if (!partitions.isEmpty()) {
+      partitions.forEach(gaps::remove);
+      release(partitions);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.answers.PendingQuery;
@@ -22,10 +24,15 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Shard} as the node's loop sees it: the way to the shard's loop, and its last report. */
 final class ShardHandle {
+  /** What comes with a delivery, besides events. */
+  private record Progress(long frontier, ShardMemoryUsage nodeUsage, boolean current) {}
+
   final ShardContext context;
 
   private final Host host;
@@ -42,6 +49,9 @@ final class ShardHandle {
 
   /** Whether those tasks wait for the shard. Used only on the shard's loop. */
   private boolean paused;
+
+  /** Set if the last task is a delivery. The shard's loop empties it when it begins that. */
+  private @Nullable AtomicReference<@Nullable Progress> lastDelivery;
 
   private ShardGroup shardGroup;
   private List<Shard.Run> gathered = new ArrayList<>();
@@ -95,6 +105,10 @@ final class ShardHandle {
   /** A catch-up is passed on in slices, so that it does not hold up other shards on its thread. */
   void deliver(long frontier, ShardMemoryUsage nodeUsage, boolean current) {
     List<Shard.Run> runs = gathered;
+    Progress progress = new Progress(frontier, nodeUsage, current);
+    if (runs.isEmpty() && amendLastDelivery(progress)) {
+      return;
+    }
     gathered = new ArrayList<>();
     int first = 0;
     long bytes = 0;
@@ -102,22 +116,33 @@ final class ShardHandle {
       bytes += runs.get(i).length();
       if (bytes >= host.tuning().get(SizeLimit.CATCH_UP_SLICE_BYTES)) {
         List<Shard.Run> slice = runs.subList(first, i + 1);
-        post(() -> hand(slice, Micros.BEGINNING, nodeUsage, false), true);
+        post(() -> hand(slice, new Progress(Micros.BEGINNING, nodeUsage, false)), true);
         first = i + 1;
         bytes = 0;
       }
     }
     List<Shard.Run> rest = runs.subList(first, runs.size());
-    post(() -> hand(rest, frontier, nodeUsage, current), !current);
+    AtomicReference<@Nullable Progress> untaken = new AtomicReference<>(progress);
+    post(() -> hand(rest, requireNonNull(untaken.getAndSet(null))), !current);
+    lastDelivery = untaken;
+  }
+
+  /**
+   * A frontier alone counts in no backlog. So if each were a task, thousands of shards on a busy
+   * thread would fall ever further behind, and their tasks would fill the heap.
+   */
+  private boolean amendLastDelivery(Progress newer) {
+    Progress older = lastDelivery == null ? null : lastDelivery.get();
+    return older != null && requireNonNull(lastDelivery).compareAndSet(older, newer);
   }
 
   /** What the shard can't take yet waits, with all later tasks, until it calls {@link #resume}. */
-  private void hand(
-      List<Shard.Run> runs, long frontier, ShardMemoryUsage nodeUsage, boolean current) {
-    List<Shard.Run> left = shard.deliver(runs, frontier, nodeUsage, current);
+  private void hand(List<Shard.Run> runs, Progress progress) {
+    List<Shard.Run> left =
+        shard.deliver(runs, progress.frontier(), progress.nodeUsage(), progress.current());
     if (!left.isEmpty()) {
       paused = true;
-      queued.addFirst(() -> hand(left, frontier, nodeUsage, current));
+      queued.addFirst(() -> hand(left, progress));
     }
   }
 
@@ -190,6 +215,7 @@ final class ShardHandle {
 
   /** Tasks run in order. One that yields waits behind what other shards have to do by then. */
   private void post(Runnable task, boolean yields) {
+    lastDelivery = null;
     context.loop.execute(
         () -> {
           if (queued.isEmpty() && !yields) {

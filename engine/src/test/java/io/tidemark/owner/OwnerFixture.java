@@ -52,6 +52,7 @@ final class OwnerFixture implements Clock {
   boolean caughtUp = true;
   long removedBefore = Micros.BEGINNING;
   long passed = Micros.BEGINNING;
+  int feedsOpened;
 
   private final List<Event> saved = new ArrayList<>();
 
@@ -219,6 +220,7 @@ final class OwnerFixture implements Clock {
       this.from = from.frontier().micros();
       this.sink = sink;
       feeds.add(this);
+      feedsOpened++;
     }
 
     /** Events from the frontier up to {@code until} come with the given chance. */

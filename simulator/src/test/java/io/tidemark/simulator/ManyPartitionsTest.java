@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counter;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -22,6 +23,26 @@ class ManyPartitionsTest {
     double most = bytesForEachPartition(4_096);
 
     assertThat(most / few).isLessThan(3);
+  }
+
+  @Test
+  void anEmptiedNodeCopiesHundredsOfArchivesAndRecomputesNone() {
+    Settings settings = Settings.of(Map.of("partitions", "512", "horizon", "1s"));
+    World world = new World(1, Cluster.standard(3, settings));
+    SimulatedCluster nodes = new SimulatedCluster(world);
+    nodes.boot(Scenario.AMPLE);
+    world.runFor(8 * Micros.SECOND);
+
+    world.machine(0).kill();
+    world.machine(0).disk().wipe();
+    world.machine(0).start();
+    long untilMicros = world.nowMicros() + 30 * Micros.SECOND;
+    do {
+      world.runFor(Micros.SECOND);
+    } while (!nodes.isWhole() && world.nowMicros() < untilMicros);
+
+    assertThat(nodes.isWhole()).isTrue();
+    assertThat(nodes.count(all -> all.get(Counter.ARCHIVE_RECOMPUTATIONS))).isZero();
   }
 
   private static double bytesForEachPartition(int partitions) {

@@ -229,7 +229,8 @@ public final class WindowFinalizer {
     long due =
         state.finalBeforeMicros
             + state.settings.windowMicros()
-            + state.settings.maxUncertaintyMicros();
+            + state.settings.maxUncertaintyMicros()
+            + state.settings.withinMicros();
     return counting ? Math.min(state.settledBeforeMicros, due) : state.settledBeforeMicros;
   }
 

@@ -1,0 +1,3 @@
+# Every setting at both ends of its range
+
+`check/extremes.py` founds a small cluster for each case.
