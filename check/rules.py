@@ -6,12 +6,12 @@ from collections import defaultdict
 
 from cluster import ROOT
 
-UNITS = {"": 1, "ms": 1_000, "s": 1_000_000}
+UNITS = {"": 1, "us": 1, "ms": 1_000, "s": 1_000_000, "m": 60_000_000, "h": 3_600_000_000, "d": 86_400_000_000}
 STATE_CODES = {"clock-untrusted", "overloaded", "disk-full", "unavailable"}
 
 
 def micros(text):
-    number, unit = re.fullmatch(r"(\d+)(ms|s|)", text).groups()
+    number, unit = re.fullmatch(r"(\d+)([a-z]*)", text).groups()
     return int(number) * UNITS[unit]
 
 
