@@ -22,6 +22,7 @@ class SlowStartTest {
   private SimulatedCluster simulatedCluster;
 
   @Test
+  @Tag("slow")
   void aNodeThatReturnsAloneTakesEventsSoon() {
     boot(6);
     killUntilReplaced(0);
@@ -52,6 +53,7 @@ class SlowStartTest {
   }
 
   @Test
+  @Tag("slow")
   void aNodeThatStaysLateGetsItsWorkBackInTheEnd() {
     boot(6);
     killUntilReplaced(0);
