@@ -47,11 +47,11 @@ final class SignalPairs {
         certain -= tree[i];
       }
       // All that start early enough, less those that are over too early.
-      long possible =
+      int possible =
           below(earliests, a.latest() + withinMicros + 1)
               - below(latests, a.earliest() - withinMicros);
       long midpoint = ResultCalculator.midpointMicros(a);
-      long likely =
+      int likely =
           below(midpoints, midpoint + withinMicros + 1) - below(midpoints, midpoint - withinMicros);
       sink.pairs(a, certain, likely, possible);
     }
