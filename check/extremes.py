@@ -57,7 +57,7 @@ CASES = {
     "most-partitions-most-replicas": Case(5, "partitions=4096 replicas=5"),
     "most-partitions-shortest-window": Case(3, "partitions=4096 window=10ms"),
     "least-memory": Case(3, "memory_mb=1", rate=5000),
-    "largest-limits": Case(3, "keep=30.000001d", java=" ".join(f"-Dtidemark.limit.{name}={2**63 - 1}" for name in RESOURCES)),
+    "largest-limits": Case(3, "copy_delay=30.000001d", java=" ".join(f"-Dtidemark.limit.{name}={2**63 - 1}" for name in RESOURCES)),
     "odd-kinds": Case(3, f"authorization_kind=\"'\\é😀/%&#\t signal_kind={'s' * 2000}"),
 }
 

@@ -265,7 +265,11 @@ final class ShardHandle {
   }
 
   void reported(Shard.ShardStatus newer) {
-    onNodeLoop(() -> report = newer);
+    onNodeLoop(
+        () -> {
+          shardGroup.usageChanged(report.usage(), newer.usage());
+          report = newer;
+        });
   }
 
   /** The shard can't go on, and must be made again without the archive from there on. */

@@ -8,8 +8,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ final class AuditReplay {
   /** Windows come in order, each with its copies and then its results, by key. */
   interface Sink {
     /** Each distinct copy comes once, counted or not, in the window of its {@code earliest}. */
-    default void copy(Event copy) {}
+    default void copy(Event copy) throws IOException {}
 
     /** Each copy that counts comes once, before all else, whatever its window. */
     default void counted(Event copy) {}
@@ -35,6 +34,8 @@ final class AuditReplay {
 
   private final Settings settings;
   private final WindowSpan span;
+  private final Path scratch;
+  private final int stampsAtOnce;
 
   /** How far from an authorization's midpoint a signal can be that pairs with it. */
   private final long reachMicros;
@@ -53,6 +54,8 @@ final class AuditReplay {
   AuditReplay(Settings settings, WindowSpan span, Path scratch, long budgetBytes) {
     this.settings = settings;
     this.span = span;
+    this.scratch = scratch;
+    stampsAtOnce = (int) Math.max(1, budgetBytes / 3 / SignalPairs.STAMP_BYTES);
     reachMicros = settings.maxUncertaintyMicros() / 2 + 1 + settings.withinMicros();
     stretchMicros = settings.windowOf(reachMicros) + settings.windowMicros();
     byIdentity = new ExternalSorter(scratch, budgetBytes / 4);
@@ -104,7 +107,7 @@ final class AuditReplay {
     return counted;
   }
 
-  private static Event read(SortKey.Fields fields) {
+  static Event read(SortKey.Fields fields) {
     String key = fields.text();
     Kind kind = fields.flag() ? Kind.SIGNAL : Kind.AUTHORIZATION;
     String id = fields.text();
@@ -160,41 +163,33 @@ final class AuditReplay {
 
   private void countPairs() throws IOException {
     PairingGroup group = new PairingGroup(0, "", "");
-    List<Stamp> authorizations = new ArrayList<>();
-    List<Stamp> signals = new ArrayList<>();
+    SignalPairs pairs = new SignalPairs(settings, scratch, stampsAtOnce);
     ExternalSorter.Source rows = byStretch.sorted();
     for (byte[] row = rows.next(); row != null; row = rows.next()) {
       SortKey.Fields fields = new SortKey.Fields(row);
       PairingGroup next = new PairingGroup(fields.number(), fields.text(), fields.text());
       if (!next.equals(group)) {
-        filePairs(group.key(), authorizations, signals);
+        filePairs(group.key(), pairs);
         group = next;
+        pairs = new SignalPairs(settings, scratch, stampsAtOnce);
       }
-      (fields.flag() ? signals : authorizations).add(new Stamp(fields.number(), fields.number()));
+      pairs.add(fields.flag(), new Stamp(fields.number(), fields.number()));
     }
-    filePairs(group.key(), authorizations, signals);
+    filePairs(group.key(), pairs);
   }
 
-  /** Empties both lists. */
-  private void filePairs(String key, List<Stamp> authorizations, List<Stamp> signals)
-      throws IOException {
-    SignalPairs.count(
-        authorizations,
-        signals,
-        settings.withinMicros(),
-        (stamp, certain, likely, possible) -> {
-          long window = settings.windowOf(ResultCalculator.midpointMicros(stamp));
-          if (possible > 0 && span.contains(window)) {
-            byWindow.add(
-                windowRow(window, key, true)
-                    .number(certain)
-                    .number(likely)
-                    .number(possible)
-                    .toBytes());
-          }
-        });
-    authorizations.clear();
-    signals.clear();
+  private void filePairs(String key, SignalPairs pairs) throws IOException {
+    for (Map.Entry<Long, SignalPairs.Counts> window : pairs.finish().entrySet()) {
+      SignalPairs.Counts counts = window.getValue();
+      if (span.contains(window.getKey())) {
+        byWindow.add(
+            windowRow(window.getKey(), key, true)
+                .number(counts.certain)
+                .number(counts.likely)
+                .number(counts.possible)
+                .toBytes());
+      }
+    }
   }
 
   private void recount(Sink sink) throws IOException {
