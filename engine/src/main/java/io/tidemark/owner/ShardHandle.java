@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Shard} as the node's loop sees it: the way to the shard's loop, and its last report. */
 final class ShardHandle {
   /** What comes with a delivery, besides events. */
-  private record Progress(long frontier, ShardMemoryUsage nodeUsage, boolean current) {}
+  private record Progress(long frontier, boolean current) {}
 
   final ShardContext context;
 
@@ -52,6 +52,9 @@ final class ShardHandle {
 
   /** Set if the last task is a delivery. The shard's loop empties it when it begins that. */
   private @Nullable AtomicReference<@Nullable Progress> lastDelivery;
+
+  /** The latest that the node's loop knows. It does not wait behind events, or it would be old. */
+  private volatile ShardMemoryUsage nodeUsage = ShardMemoryUsage.NONE;
 
   private ShardGroup shardGroup;
   private List<Shard.Run> gathered = new ArrayList<>();
@@ -104,8 +107,9 @@ final class ShardHandle {
 
   /** A catch-up is passed on in slices, so that it does not hold up other shards on its thread. */
   void deliver(long frontier, ShardMemoryUsage nodeUsage, boolean current) {
+    this.nodeUsage = nodeUsage;
     List<Shard.Run> runs = gathered;
-    Progress progress = new Progress(frontier, nodeUsage, current);
+    Progress progress = new Progress(frontier, current);
     if (runs.isEmpty() && amendLastDelivery(progress)) {
       return;
     }
@@ -116,7 +120,7 @@ final class ShardHandle {
       bytes += runs.get(i).length();
       if (bytes >= host.tuning().get(SizeLimit.CATCH_UP_SLICE_BYTES)) {
         List<Shard.Run> slice = runs.subList(first, i + 1);
-        post(() -> hand(slice, new Progress(Micros.BEGINNING, nodeUsage, false)), true);
+        post(() -> hand(slice, new Progress(Micros.BEGINNING, false)), true);
         first = i + 1;
         bytes = 0;
       }
@@ -133,13 +137,14 @@ final class ShardHandle {
    */
   private boolean amendLastDelivery(Progress newer) {
     Progress older = lastDelivery == null ? null : lastDelivery.get();
-    return older != null && requireNonNull(lastDelivery).compareAndSet(older, newer);
+    return older != null
+        && older.frontier() <= newer.frontier()
+        && requireNonNull(lastDelivery).compareAndSet(older, newer);
   }
 
   /** What the shard can't take yet waits, with all later tasks, until it calls {@link #resume}. */
   private void hand(List<Shard.Run> runs, Progress progress) {
-    List<Shard.Run> left =
-        shard.deliver(runs, progress.frontier(), progress.nodeUsage(), progress.current());
+    List<Shard.Run> left = shard.deliver(runs, progress.frontier(), progress.current());
     if (!left.isEmpty()) {
       paused = true;
       queued.addFirst(() -> hand(left, progress));
@@ -264,11 +269,19 @@ final class ShardHandle {
     untakenBytes.addAndGet(-bytes);
   }
 
-  void reported(Shard.ShardStatus newer) {
+  ShardMemoryUsage nodeUsage() {
+    return nodeUsage;
+  }
+
+  /** While events wait, no deliveries may come that would tell the shard how the others grow. */
+  void reported(Shard.ShardStatus newer, boolean eventsWait) {
     onNodeLoop(
         () -> {
           shardGroup.usageChanged(report.usage(), newer.usage());
           report = newer;
+          if (eventsWait) {
+            nodeUsage = shardGroup.budgetedUsage();
+          }
         });
   }
 

@@ -24,14 +24,20 @@ import org.jspecify.annotations.Nullable;
  * not stored yet. Results are a function of these copies, so they are all the state that another
  * node needs in order to go on from here.
  *
- * <p>Making one on the shard's loop copies no event. It is then read by a job.
+ * <p>Making one on the shard's loop copies no event. It is then read by a job, once.
  */
 public final class Snapshot {
   /** A chunk or a digest ends after this many stored windows, however small they are. */
   private static final int MAX_STORED_WINDOWS = 256;
 
+  /** A chunk has copies of at most this many windows. Each costs its receiver about 2 KB. */
+  private static final int MAX_WINDOWS = 2_048;
+
   /** A digest ends with the window in which it passes this many copies. */
   private static final int MAX_DIGESTED_COPIES = 1 << 20;
+
+  /** A set of so many hashes takes 16 MB. */
+  private static final int MAX_IN_SET = 1 << 20;
 
   /** A checksum of the distinct copies whose {@code earliest} is in a range that ends here. */
   public record Digest(long untilMicros, long checksum) {}
@@ -48,7 +54,8 @@ public final class Snapshot {
   private final long frontierMicros;
   private final long archivedBeforeMicros;
   private final long fedFromMicros;
-  private final TreeMap<Long, WindowPages> recent = new TreeMap<>();
+  private final long incarnation;
+  private final PageListing recent;
 
   /**
    * @param incarnation a random number that stands for this partition state's order of copies
@@ -60,10 +67,8 @@ public final class Snapshot {
     this.frontierMicros = frontierMicros;
     this.archivedBeforeMicros = state.expiredBeforeMicros;
     this.fedFromMicros = state.fedFromMicros();
-    for (WindowState window : state.windows.tailMap(state.settings.windowOf(fromMicros)).values()) {
-      List<PageView> pages = window.pages.stream().map(PageSlot::view).toList();
-      recent.put(window.startMicros, new WindowPages(window.startMicros, incarnation, pages));
-    }
+    this.incarnation = incarnation;
+    this.recent = state.pages.listing(state.settings.windowOf(fromMicros));
   }
 
   /**
@@ -75,16 +80,18 @@ public final class Snapshot {
     TreeMap<Long, SnapshotCursor.Copied> copied = new TreeMap<>(cursor.windows());
     EventWriter events = new EventWriter(0);
     long next = startOfWindow(cursor.completeBeforeMicros());
-    for (int stored = 0; stored < MAX_STORED_WINDOWS; ) {
+    for (int stored = 0, sent = 0; stored < MAX_STORED_WINDOWS && sent < MAX_WINDOWS; ) {
       WindowPages window = firstFrom(archive, next);
       if (window == null) {
         return Optional.empty();
       }
       next = window.startMicros;
+      int sizeBefore = events.size();
       if (next == Micros.NEVER || !copy(archive, window, copied, events, maxBytes)) {
         break;
       }
       stored += next < archivedBeforeMicros ? 1 : 0;
+      sent += events.size() > sizeBefore ? 1 : 0;
       next += influence.window();
     }
     long completeBefore = Math.max(cursor.completeBeforeMicros(), Math.min(next, frontierMicros));
@@ -161,7 +168,7 @@ public final class Snapshot {
       }
       next = Math.min(window.startMicros, untilMicros);
       if (next < untilMicros) {
-        checksum += checksum(archive, window.pages, fromMicros, untilMicros, hash);
+        checksum += checksum(archive, window.pages, fromMicros, untilMicros, hash, MAX_IN_SET);
         copies += window.pages.stream().mapToLong(PageView::count).sum();
         stored += next < archivedBeforeMicros ? 1 : 0;
       }
@@ -171,32 +178,41 @@ public final class Snapshot {
 
   /**
    * An owner keeps a copy twice if it came again after its page had left the memory, and marks at
-   * least one of the two as dropped. So only the dropped ones need a set to be counted once.
+   * least one of the two as dropped. So only the dropped ones need a set to be counted once. If
+   * they are over {@code mostInSet}, the copies are taken in rounds, by their hashes.
    */
-  private static long checksum(
-      Archive archive, List<PageView> pages, long fromMicros, long untilMicros, TableHash hash)
+  static long checksum(
+      Archive archive,
+      List<PageView> pages,
+      long fromMicros,
+      long untilMicros,
+      TableHash hash,
+      int mostInSet)
       throws DamagedException {
-    LongSet dropped = new LongOpenHashSet();
+    long rounds = 1 + pages.stream().mapToLong(view -> view.marks().dropped()).sum() / mostInSet;
     long sum = 0;
-    for (PageView view : pages) {
-      if (view.marks().dropsAny()) {
-        EventCursor event = archive.events(view);
-        for (int i = 0; i < view.count() && event.next(); i++) {
-          if (!view.marks().counts(i)
-              && event.earliest() >= fromMicros
-              && event.earliest() < untilMicros) {
-            long one = hashOf(event, hash);
-            sum += dropped.add(one) ? one : 0;
+    for (long round = 0; round < rounds; round++) {
+      LongSet dropped = new LongOpenHashSet();
+      for (PageView view : pages) {
+        if (view.marks().dropped() > 0) {
+          EventCursor event = archive.events(view);
+          for (int i = 0; i < view.count() && event.next(); i++) {
+            if (!view.marks().counts(i)
+                && event.earliest() >= fromMicros
+                && event.earliest() < untilMicros) {
+              long one = hashOf(event, hash);
+              sum += Math.floorMod(one, rounds) == round && dropped.add(one) ? one : 0;
+            }
           }
         }
       }
-    }
-    for (PageView view : pages) {
-      EventCursor event = archive.events(view);
-      for (int i = 0; i < view.count() && event.next(); i++) {
-        if (event.earliest() >= fromMicros && event.earliest() < untilMicros) {
-          long one = hashOf(event, hash);
-          sum += dropped.contains(one) ? 0 : one;
+      for (PageView view : pages) {
+        EventCursor event = archive.events(view);
+        for (int i = 0; i < view.count() && event.next(); i++) {
+          if (event.earliest() >= fromMicros && event.earliest() < untilMicros) {
+            long one = hashOf(event, hash);
+            sum += Math.floorMod(one, rounds) == round && !dropped.contains(one) ? one : 0;
+          }
         }
       }
     }
@@ -228,8 +244,9 @@ public final class Snapshot {
     if (next < fedFromMicros) {
       return null;
     }
-    Map.Entry<Long, WindowPages> found = recent.ceilingEntry(next);
-    return found == null ? new WindowPages(Micros.NEVER, 0, List.of()) : found.getValue();
+    List<PageView> found = recent.firstFrom(next);
+    return new WindowPages(
+        found.isEmpty() ? Micros.NEVER : found.get(0).window(), incarnation, found);
   }
 
   private long startOfWindow(long timeMicros) {
