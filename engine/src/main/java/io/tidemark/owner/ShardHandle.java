@@ -1,5 +1,7 @@
 package io.tidemark.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.answers.PendingQuery;
@@ -22,10 +24,15 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Shard} as the node's loop sees it: the way to the shard's loop, and its last report. */
 final class ShardHandle {
+  /** What comes with a delivery, besides events. */
+  private record Progress(long frontier, boolean current) {}
+
   final ShardContext context;
 
   private final Host host;
@@ -42,6 +49,9 @@ final class ShardHandle {
 
   /** Whether those tasks wait for the shard. Used only on the shard's loop. */
   private boolean paused;
+
+  /** Set if the last task is a delivery. The shard's loop empties it when it begins that. */
+  private @Nullable AtomicReference<@Nullable Progress> lastDelivery;
 
   /** The latest that the node's loop knows. It does not wait behind events, or it would be old. */
   private volatile ShardMemoryUsage nodeUsage = ShardMemoryUsage.NONE;
@@ -99,6 +109,10 @@ final class ShardHandle {
   void deliver(long frontier, ShardMemoryUsage nodeUsage, boolean current) {
     this.nodeUsage = nodeUsage;
     List<Shard.Run> runs = gathered;
+    Progress progress = new Progress(frontier, current);
+    if (runs.isEmpty() && amendLastDelivery(progress)) {
+      return;
+    }
     gathered = new ArrayList<>();
     int first = 0;
     long bytes = 0;
@@ -106,21 +120,34 @@ final class ShardHandle {
       bytes += runs.get(i).length();
       if (bytes >= host.tuning().get(SizeLimit.CATCH_UP_SLICE_BYTES)) {
         List<Shard.Run> slice = runs.subList(first, i + 1);
-        post(() -> hand(slice, Micros.BEGINNING, false), true);
+        post(() -> hand(slice, new Progress(Micros.BEGINNING, false)), true);
         first = i + 1;
         bytes = 0;
       }
     }
     List<Shard.Run> rest = runs.subList(first, runs.size());
-    post(() -> hand(rest, frontier, current), !current);
+    AtomicReference<@Nullable Progress> untaken = new AtomicReference<>(progress);
+    post(() -> hand(rest, requireNonNull(untaken.getAndSet(null))), !current);
+    lastDelivery = untaken;
+  }
+
+  /**
+   * A frontier alone counts in no backlog. So if each were a task, thousands of shards on a busy
+   * thread would fall ever further behind, and their tasks would fill the heap.
+   */
+  private boolean amendLastDelivery(Progress newer) {
+    Progress older = lastDelivery == null ? null : lastDelivery.get();
+    return older != null
+        && older.frontier() <= newer.frontier()
+        && requireNonNull(lastDelivery).compareAndSet(older, newer);
   }
 
   /** What the shard can't take yet waits, with all later tasks, until it calls {@link #resume}. */
-  private void hand(List<Shard.Run> runs, long frontier, boolean current) {
-    List<Shard.Run> left = shard.deliver(runs, frontier, current);
+  private void hand(List<Shard.Run> runs, Progress progress) {
+    List<Shard.Run> left = shard.deliver(runs, progress.frontier(), progress.current());
     if (!left.isEmpty()) {
       paused = true;
-      queued.addFirst(() -> hand(left, frontier, current));
+      queued.addFirst(() -> hand(left, progress));
     }
   }
 
@@ -193,6 +220,7 @@ final class ShardHandle {
 
   /** Tasks run in order. One that yields waits behind what other shards have to do by then. */
   private void post(Runnable task, boolean yields) {
+    lastDelivery = null;
     context.loop.execute(
         () -> {
           if (queued.isEmpty() && !yields) {
@@ -249,6 +277,7 @@ final class ShardHandle {
   void reported(Shard.ShardStatus newer, boolean eventsWait) {
     onNodeLoop(
         () -> {
+          shardGroup.usageChanged(report.usage(), newer.usage());
           report = newer;
           if (eventsWait) {
             nodeUsage = shardGroup.budgetedUsage();

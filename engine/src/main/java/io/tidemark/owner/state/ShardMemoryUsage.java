@@ -17,6 +17,13 @@ public record ShardMemoryUsage(long idBytes, long windowBytes, long unfinishedBy
         unfinishedBytes + other.unfinishedBytes);
   }
 
+  public ShardMemoryUsage minus(ShardMemoryUsage other) {
+    return new ShardMemoryUsage(
+        idBytes - other.idBytes,
+        windowBytes - other.windowBytes,
+        unfinishedBytes - other.unfinishedBytes);
+  }
+
   public long totalBytes() {
     return idBytes + windowBytes;
   }
