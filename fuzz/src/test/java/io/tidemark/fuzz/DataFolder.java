@@ -105,7 +105,7 @@ final class DataFolder implements FuzzTarget {
         saved.seek(SeedSamples.WINDOW);
         for (long after = saved.ranges().firstFrom(0);
             after < saved.last() && saved.damage().size() < MAX_DAMAGE;
-            after = saved.ranges().firstFrom(after + 1)) {
+            after = saved.ranges().without(saved.damaged()).firstFrom(after + 1)) {
           saved.entry(after + 1).map(StoredEntry::entry).ifPresent(DataFolder::readEntry);
         }
       }

@@ -20,14 +20,17 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What a cluster must manage by itself, once nothing is wrong with it any more. */
 final class RecoveryCheck {
@@ -75,9 +78,7 @@ final class RecoveryCheck {
                 .map(SimulatedSubscriber::completeBeforeMicros)
                 .filter(w -> w < end)
                 .toList());
-    if (world.layout().settings().keepMicros() == 0) {
-      awaitAll("to be found", settledEvents(end), queryClient::findSettled);
-    }
+    awaitAll("to be found", settledEvents(end), queryClient::findSettled);
   }
 
   /** A change that was saved during a stall is judged only once finals have passed it. */
@@ -195,7 +196,10 @@ final class RecoveryCheck {
     nodes.querySender(owner).ask(owner, query, Micros.SECOND, readOn);
   }
 
-  /** A few counted events, spread over the run, that are final on every owner. */
+  /**
+   * A few counted events, spread over the run, that are final on every owner. A short {@code keep}
+   * has removed most of those, so the newest is among them.
+   */
   private List<Event> settledEvents(long endMicros) {
     long reach =
         2 * world.layout().settings().maxUncertaintyMicros()
@@ -205,8 +209,12 @@ final class RecoveryCheck {
         nodes.replication().events().stream()
             .filter(event -> event.savedStamp().latest() + reach < endMicros)
             .toList();
-    return IntStream.range(0, settled.isEmpty() ? 0 : SEARCHES)
-        .mapToObj(i -> settled.get(i * settled.size() / SEARCHES))
+    Stream<Event> spread =
+        IntStream.range(0, settled.isEmpty() ? 0 : SEARCHES)
+            .mapToObj(i -> settled.get(i * settled.size() / SEARCHES));
+    Optional<Event> newest =
+        settled.stream().max(Comparator.comparingLong(event -> event.savedStamp().earliest()));
+    return Stream.concat(spread, newest.stream())
         .map(event -> oracle.counted(Oracle.Identity.of(event)).get(0))
         .distinct()
         .toList();

@@ -72,17 +72,20 @@ public final class Archive implements Closeable {
     beforeStep.accept(0);
     long position = Math.max(timeMicros, Micros.BEGINNING);
     int partition = files().partition();
+    long lastWindow = position;
     try {
       Block block = files().reader().block(position);
       for (HistoryRecord record : block.records()) {
         if (record.position() >= position) {
+          lastWindow = record.position();
           return StoredWindow.read(partition, record, record.position() + settings.windowMicros());
         }
       }
       long end = block.span().range().until();
       return StoredWindow.empty(partition, Math.max(position, settings.windowOf(end - 1)), end);
     } catch (IOException | MalformedException e) {
-      throw damaged(position, e);
+      // A record also stands for the empty windows before it, of which there may be any number.
+      throw damaged(position, lastWindow, e);
     }
   }
 
@@ -159,11 +162,15 @@ public final class Archive implements Closeable {
   }
 
   private DamagedException damaged(long window, Exception cause) {
+    return damaged(window, window, cause);
+  }
+
+  private DamagedException damaged(long window, long lastWindow, Exception cause) {
     long until =
         cause instanceof MissingHistoryException missing ? missing.range().until() : window;
     return new DamagedException(
         window,
-        Math.max(until, settings.windowOf(window) + settings.windowMicros()),
+        Math.max(until, settings.windowOf(lastWindow) + settings.windowMicros()),
         "Window %d of partition %d can't be read: %s"
             .formatted(window, files().partition(), cause.getMessage()));
   }

@@ -68,9 +68,16 @@ public final class AnswerChecker {
     note(query, () -> judgeListing(query, pairs));
   }
 
-  /** An answer from an owner that had already called the event's whole neighbourhood final. */
-  public void searched(Query.FindEvent query, Answer answer) {
-    note(query, () -> require(answer instanceof Answer.Found f && f.isFinal(), answer, "a final"));
+  /**
+   * An answer from an owner that had already called the event's whole neighbourhood final. Whether
+   * a removal came too soon is judged when it is {@linkplain #heard heard}.
+   */
+  public void searched(Event event, Answer answer) {
+    boolean isRight =
+        answer instanceof Answer.Removed removed
+            ? oracle.filedIn(event) < removed.oldestWindow()
+            : answer instanceof Answer.Found found && found.isFinal();
+    note(event, () -> require(isRight, answer, "a final, unless its window has been removed"));
   }
 
   /** All that a subscriber was given of one partition's windows in a range. */

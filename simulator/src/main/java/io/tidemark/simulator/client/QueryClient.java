@@ -2,6 +2,7 @@ package io.tidemark.simulator.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.query.Answer;
@@ -81,37 +82,40 @@ public final class QueryClient {
     };
   }
 
-  /** Looks for a saved event whose neighbourhood is final on every owner. It must be found. */
+  /**
+   * Looks for a saved event whose neighbourhood is final on every owner. It must be found, unless
+   * {@code keep} has removed it.
+   */
   public void findSettled(Event event, Runnable done) {
-    Query.FindEvent query = find(event, event.savedStamp().earliest());
-    search(nodes.world().layout().owners(query.partition()), query, done);
+    Layout layout = nodes.world().layout();
+    search(layout.owners(layout.partitionOf(event.key())), event, done);
   }
 
   /** An owner that has had a shorter {@code keep} may have removed it. Another is then asked. */
-  private void search(int[] owners, Query.FindEvent query, Runnable done) {
+  private void search(int[] owners, Event event, Runnable done) {
     if (owners.length == 0) {
       done.run();
       return;
     }
     int owner = draws.pick(owners);
     int[] others = IntStream.of(owners).filter(other -> other != owner).toArray();
-    search(owner, query, done, () -> search(others, query, done));
+    search(owner, event, done, () -> search(others, event, done));
   }
 
   /** An owner may decline only while it replaces corrupt finals, and must then answer. */
-  private void search(int owner, Query.FindEvent query, Runnable done, Runnable removed) {
+  private void search(int owner, Event event, Runnable done, Runnable removed) {
     long askedAt = nodes.world().nowMicros();
     ask(
         owner,
-        query,
+        find(event, event.savedStamp().earliest()),
         answer -> {
           if (nodes.allowances().removedByOwnKeep(owner, askedAt, answer)) {
             removed.run();
           } else if (!(answer instanceof Answer.Unavailable || answer instanceof Answer.Missing)) {
-            nodes.answers().searched(query, answer);
+            nodes.answers().searched(event, answer);
             done.run();
           } else if (nodes.allowances().wasCorrupted(owner)) {
-            nodes.world().loop().schedule(Micros.SECOND, () -> search(owner, query, done, removed));
+            nodes.world().loop().schedule(Micros.SECOND, () -> search(owner, event, done, removed));
           }
         });
   }
