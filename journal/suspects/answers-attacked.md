@@ -9,7 +9,7 @@ Of four bugs planted to try that comparison, it found three within seconds. It m
 
 | What was suspected | Verdict | Evidence |
 |---|---|---|
-| Spilled totals, pages or ids, or a join in slices, give a wrong final | dismissed | Over 7,000 shrunken runs of one owner and 800 at the real sizes, with kills, power cuts, and slow, full and failing disks. Over 3,000 more shrunken ones with the wider locators |
+| Spilled totals, pages or ids, or a join in slices, give a wrong final | dismissed | 6,900 shrunken runs of one owner and 800 at the real sizes, with kills, power cuts, and slow, full and failing disks. 4,200 more shrunken ones with the wider locators |
 | A window that was read only for its ids, a preview or a recomputation answers as final | dismissed | Most of those runs drew skips ahead, damage to archives and spill files, `keep`, and lanes that had removed events |
 | Thinning, at a start or later, forgets a copy that another needs | dismissed | The same runs. A copy is forgotten only between two that are within two horizons of each other, and one of those drops whatever it would |
 | A look-up denies an event whose copy is marked `FORGOTTEN` | dismissed | After a restart a shard does, until it has the later neighbour again. `LinearizableLookUps` passes a denial on only when the feeds have brought that neighbour |
