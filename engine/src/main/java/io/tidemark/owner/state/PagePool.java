@@ -34,6 +34,7 @@ public final class PagePool {
   private long firstNumber;
   private long firstNumberOnHeap;
   private long memoryBytes;
+  private boolean isDamaged;
 
   PagePool(Consumer<DamagedException> onDamage) {
     this.onDamage = onDamage;
@@ -73,10 +74,15 @@ public final class PagePool {
     if (number >= firstNumberOnHeap) {
       return onHeap.get(Math.toIntExact(number - firstNumberOnHeap));
     }
+    if (isDamaged) {
+      return null;
+    }
     try {
       List<PageView> pages = requireNonNull(spilled.floorEntry(number)).getValue().read(number + 1);
       return new PageSlot(number, pages.get(pages.size() - 1));
     } catch (DamagedException damage) {
+      // A failing disk may take seconds over each further read.
+      isDamaged = true;
       onDamage.accept(damage);
       return null;
     }
