@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
 import java.lang.reflect.Proxy;
@@ -14,14 +15,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.metrics.JmxReporter;
-import org.apache.kafka.common.metrics.KafkaMetricsContext;
-import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -50,6 +50,29 @@ class TasksTest {
   private final Map<TopicPartition, OffsetAndMetadata> delivered = new HashMap<>();
   private long offset;
 
+  /** The partitions that have a record waiting. The task has read all others to their ends. */
+  private final Set<TopicPartition> unread = new HashSet<>();
+
+  private final KafkaOffsets offsets =
+      new KafkaOffsets() {
+        @Override
+        public String clusterId() {
+          return "kafka";
+        }
+
+        @Override
+        public CompletableFuture<Map<TopicPartition, Long>> ends(Set<TopicPartition> partitions) {
+          Map<TopicPartition, Long> ends = new HashMap<>();
+          partitions.forEach(each -> ends.put(each, unread.contains(each) ? 1L : 0L));
+          return CompletableFuture.completedFuture(ends);
+        }
+
+        @Override
+        public long position(TopicPartition partition) {
+          return 0;
+        }
+      };
+
   @AfterEach
   void stop() {
     stops.forEach(Runnable::run);
@@ -62,6 +85,7 @@ class TasksTest {
     EventsTask sink = sink(0, HOLD, 0, 1);
     put(sink, plain(0, now()), plain(1, now()));
     long start = now();
+    unread.add(partition(1));
     Thread.sleep(2_000);
 
     for (long time = start; time < start + 4 * SECOND; time += 100 * MILLI) {
@@ -136,8 +160,8 @@ class TasksTest {
   @Test
   void aPartitionTakesItsHoldToATaskThatWouldHaveChosenAnotherNode() throws Exception {
     startCluster(3);
-    EventsTask first = sink(0, HOLD, 0);
-    EventsTask second = sink(1, HOLD, 1);
+    EventsTask first = sink(0, holdNear(0), 0);
+    EventsTask second = sink(1, holdNear(1), 1);
     put(first, plain(0, now()));
     long start = now();
     first.close(List.of(partition(0)));
@@ -155,31 +179,53 @@ class TasksTest {
   }
 
   @Test
+  void aConnectorThatIsGivenOtherNodesFindsItsHolds() throws Exception {
+    startCluster(3);
+    EventsTask before = sink(0, holdNear(0), 0);
+    put(before, plain(0, now()));
+    long start = now();
+    Thread.sleep(2_000);
+
+    EventsTask after = sink(0, holdNear(1), 0);
+    put(after, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  @Test
   void emptyPollsOfAConsumerThatDoesNotFetchAreNoSilence() throws Exception {
     startCluster(3);
-    try (Metrics paused = new Metrics()) {
-      JmxReporter reporter = new JmxReporter();
-      reporter.contextChange(new KafkaMetricsContext("kafka.consumer"));
-      paused.addReporter(reporter);
-      paused.addMetric(
-          paused.metricName(
-              "fetch-total",
-              "consumer-fetch-manager-metrics",
-              Map.of("client-id", "connector-consumer-test-0")),
-          (config, now) -> 7);
-      EventsTask sink = sink(0, HOLD, 0);
-      put(sink, plain(0, now()));
+    EventsTask sink = sink(0, HOLD, 0);
+    put(sink, plain(0, now()));
+    put(sink);
+    long start = now();
+    unread.add(partition(0));
+
+    for (int poll = 0; poll < 30; poll++) {
+      Thread.sleep(100);
       put(sink);
-      long start = now();
-
-      for (int poll = 0; poll < 30; poll++) {
-        Thread.sleep(100);
-        put(sink);
-      }
-      put(sink, stamped(0, start));
-
-      assertThat(deadLettersOnceCommitted(sink)).isEmpty();
     }
+    put(sink, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
+  }
+
+  @Test
+  void anIdlePartitionsHoldFollowsTheNodesClockAndNotAFastWorkers() throws Exception {
+    long behind = 60 * SECOND;
+    startCluster(spec(1).clocks(List.of(new ClockSpec(-behind, MILLI, 0, behind))));
+    EventsTask sink = sink(0, HOLD, 0);
+    put(sink, plain(0, now() - behind));
+    for (int poll = 0; poll < 30; poll++) {
+      Thread.sleep(100);
+      put(sink);
+    }
+    long start = now() - behind;
+    Thread.sleep(1_000);
+
+    put(sink, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
   }
 
   @Test
@@ -245,9 +291,21 @@ class TasksTest {
   }
 
   /** In one process, so that no stall lets another node take the lane that has the hold. */
+  private LocalSpec spec(int nodes) {
+    return new LocalSpec(dir.resolve("cluster")).nodes(nodes).perProcess(nodes).secure(true);
+  }
+
   private void startCluster(int nodes) {
-    var spec = new LocalSpec(dir.resolve("cluster")).nodes(nodes).perProcess(nodes).secure(true);
+    startCluster(spec(nodes));
+  }
+
+  private void startCluster(LocalSpec spec) {
     cluster = LocalCluster.start(spec.settings(Map.of("horizon", "5m"))).awaitReady();
+  }
+
+  /** Each node is in a region of its own, and a task starts in that of its first address. */
+  private Map<String, String> holdNear(int node) {
+    return Map.of("tidemark.hold.ms", "500", "tidemark.nodes", cluster.address(node));
   }
 
   private Map<String, String> settings(Map<String, String> more) {
@@ -269,7 +327,7 @@ class TasksTest {
         };
     var connector = new TidemarkSinkConnector();
     connector.start(settings(more));
-    EventsTask task = new EventsTask();
+    EventsTask task = new EventsTask((context, options) -> offsets);
     task.initialize(stub(SinkTaskContext.class, "errantRecordReporter", reporter));
     stops.add(task::stop);
     task.start(connector.taskConfigs(number + 1).get(number));
