@@ -13,4 +13,4 @@ Feeds now also wait while spilling is far behind, and the pages that many open w
 **Cost.** Nothing for a window that fits. Another reads its pages several times, and if all its stamps overlap, the time grows with the square of its size.
 A read of one key's open window passes over the pages three times, not once.
 
-**Ten times the input.** One node with the same heap took 40 million events, with `horizon=10m` to give the producer time. It stayed up, and a polling reader had the final, with the right totals, 110 s after the hold was lifted.
+**Ten times the input.** One node with the same heap took 40 million events, with `horizon=10m` to give the producer time. It stayed up, and a polling reader had the final, with the right totals, 75 s after the hold was lifted.

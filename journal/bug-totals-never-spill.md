@@ -11,6 +11,6 @@ The frontier that answers go by stays before the end of such a window until it i
 
 **Cost.** Only where totals outgrow their share: the window is slower, and its totals are final no sooner than its pairs. Its provisional lists [at first lacked the later keys](bug-provisional-list-lacks-keys.md). On a full disk, that node's finals of such windows wait.
 
-**Ten times the input.** One node with the same heap took 655,360 such keys, with `grace=30s`. It stayed up, and the window was final and right 72 s after its stamps.
+**Ten times the input.** One node with the same heap took 655,360 such keys, with `grace=30s`. It stayed up, and the window was final and right 80 s after its stamps.
 
 **What is left.** One window's finals are [still one array on the heap](bug-finals-of-one-window-exhaust-heap.md).
