@@ -22,3 +22,4 @@
 | A token goes out in clear if an address has no scheme, although an authority was given | already fixed | [token-sent-in-clear](../bug-token-sent-in-clear.md) |
 | `send` saves a CSV row that was cut off | already fixed | [send-saves-cut-off-row](../bug-send-saves-cut-off-row.md) |
 | `send` exits with 1 when the CSV breaks after some rows were saved | already fixed | Such a row is now `malformed`, and `send` exits with 3. See `EventLinesTest.quotesKeepTheirMeaningAndABrokenRowHarmsNoOther`, and [send-holds-back-last-csv-row](../bug-send-holds-back-last-csv-row.md) |
+| After a long outage the sink still does not catch up, as one run on saturated cores showed | dismissed, as a lack of processors | On three cores, shared with nodes that took 100,000 events a second, it caught up in 15 s. With 15 busy loops on those cores too, look-ups timed out, and it was 95 s behind after 70 s. Its offset still rose, to 10,192, and the records that passed the horizon meanwhile were dead letters |
