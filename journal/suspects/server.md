@@ -18,3 +18,4 @@
 | Forwarded asks fill the link to a peer. | already fixed | [forwarded-asks-fill-link](../bug-forwarded-asks-fill-link.md) |
 | A stranger can write a line in the log with each connection. | fixed | [stranger-writes-log-lines](../bug-stranger-writes-log-lines.md). The peer port limits its warnings, and HTTP writes none |
 | A connection that has to give way counts as free while its frames and bodies are still queued. | fixed | [evicted-frames-stay-queued](../bug-evicted-frames-stay-queued.md) for frames, and [abandoned-bodies](../bug-abandoned-bodies.md) for bodies |
+| One token's forwarded asks keep an owner from leading its lane. | fixed | [forwarded-asks-cost-owner-its-lane](../bug-forwarded-asks-cost-owner-its-lane.md) |

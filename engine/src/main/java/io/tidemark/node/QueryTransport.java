@@ -7,6 +7,7 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Network;
 import io.tidemark.host.OpenQueries;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Query;
@@ -26,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries queries to other nodes' owners, and theirs to this node's. Each goes with the name of the
  * token that asked, so that owners can take turns between tokens.
+ *
+ * <p>Lanes and feeds wait behind asks on a link, and while the owner reads those. So a token may
+ * have only so many bytes of asks on their way to one node. Marks that follow them, and that the
+ * owner sends back, tell how many have arrived.
  */
 public final class QueryTransport implements QuerySender {
   /**
@@ -38,6 +43,11 @@ public final class QueryTransport implements QuerySender {
   private static final int ASK = 0;
   private static final int ANSWER = 1;
   private static final int CANCEL = 2;
+  private static final int MARK = 3;
+  private static final int MARK_SEEN = 4;
+
+  /** One more ask of any size is sent while fewer bytes than this are on their way. */
+  private static final long ON_THE_WAY_BYTES = 1 << 20;
 
   /** Stands in for a token's name in the queries that nodes make for themselves. */
   private static final String NODES = "";
@@ -66,6 +76,16 @@ public final class QueryTransport implements QuerySender {
 
   private record Origin(int node, long id) {}
 
+  private record Route(int node, String token) {}
+
+  /** The bytes of all asks that have taken one route. */
+  private static final class Flow {
+    long sentBytes;
+    long markedBytes;
+    long seenBytes;
+    long markedAtMicros;
+  }
+
   private static final Answer SHUTTING_DOWN =
       new Answer.Unavailable("This node is shutting down. Ask another.");
 
@@ -79,6 +99,7 @@ public final class QueryTransport implements QuerySender {
   private final OpenQueries askedCounts = new OpenQueries(MAX_OPEN);
   private final OpenQueries servingCounts = new OpenQueries(MAX_OPEN);
   private final Map<String, Long> servingBytesByToken = new HashMap<>();
+  private final Map<Route, Flow> flows = new HashMap<>();
   private long servingBytes;
 
   /** Starts anywhere, so that an answer meant for an earlier run of this node matches nothing. */
@@ -112,13 +133,29 @@ public final class QueryTransport implements QuerySender {
       return replySoon(
           reply, new Answer.Unavailable("The link to that owner is busy. Ask another."));
     }
+    Route route = new Route(node, token);
+    Flow flow = flows.computeIfAbsent(route, first -> new Flow());
+    if (flow.sentBytes - flow.seenBytes >= ON_THE_WAY_BYTES) {
+      if (host.loop().nowMicros() - flow.markedAtMicros >= Timing.HEARTBEAT_MICROS) {
+        // The last one may have been lost.
+        mark(route, flow);
+      }
+      return replySoon(
+          reply,
+          new Answer.Unavailable(
+              "That owner has not yet read this token's earlier asks. Ask another."));
+    }
     if (!askedCounts.tryOpen(token)) {
       return replySoon(reply, tooBusy());
     }
     long id = nextId++;
     asked.put(id, new Asked(host.loop().nowMicros(), token, reply));
-    host.network()
-        .send(node, QueryCodec.write(message(ASK, id, 64).string(token).varint(waitMicros), query));
+    WireWriter ask = QueryCodec.write(message(ASK, id, 64).string(token).varint(waitMicros), query);
+    flow.sentBytes += ask.size();
+    host.network().send(node, ask);
+    if (flow.sentBytes - flow.markedBytes >= ON_THE_WAY_BYTES / 4) {
+      mark(route, flow);
+    }
     return () -> {
       if (forget(id) != null) {
         host.network().send(node, message(CANCEL, id, 16));
@@ -126,9 +163,15 @@ public final class QueryTransport implements QuerySender {
     };
   }
 
+  private void mark(Route route, Flow flow) {
+    flow.markedBytes = flow.sentBytes;
+    flow.markedAtMicros = host.loop().nowMicros();
+    host.network().send(route.node(), message(MARK, flow.sentBytes, 64).string(route.token()));
+  }
+
   /** Takes a message of {@link MessageTopic#QUERY}, read up to and including its topic. */
   public void receive(int from, WireReader in) {
-    int type = in.below(CANCEL + 1);
+    int type = in.below(MARK_SEEN + 1);
     long id = in.int64();
     switch (type) {
       case ASK -> serve(new Origin(from, id), in.string(), in.varint(), QueryCodec.read(in));
@@ -137,6 +180,14 @@ public final class QueryTransport implements QuerySender {
         if (asked.containsKey(id)) {
           Answer answer = AnswerCodec.read(in);
           requireNonNull(forget(id)).reply().accept(answer);
+        }
+      }
+      case MARK -> host.network().send(from, message(MARK_SEEN, id, 64).string(in.string()));
+      case MARK_SEEN -> {
+        Flow flow = flows.get(new Route(from, in.string()));
+        // A higher one was sent by an earlier run of this node.
+        if (flow != null && id <= flow.markedBytes) {
+          flow.seenBytes = Math.max(flow.seenBytes, id);
         }
       }
       default -> stopServing(new Origin(from, id)).cancel();

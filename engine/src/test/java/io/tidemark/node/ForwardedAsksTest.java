@@ -39,6 +39,8 @@ class ForwardedAsksTest {
   private final List<String> openTokens = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
   private long backlogBytes;
+  private long sentBytes;
+  private boolean losesAll;
 
   ForwardedAsksTest() {
     world.boot(
@@ -90,6 +92,37 @@ class ForwardedAsksTest {
   }
 
   @Test
+  void oneTokensAsksPutLittleAheadOfALanesMessagesHoweverFastTheyCome() {
+    Query medium = new Query.Finals(0, 0, Stage.FINAL, KeyFilter.only(List.of("k".repeat(5_000))));
+    for (Query query : List.of(LARGE, medium)) {
+      sentBytes = 0;
+      for (int i = 0; i < 1_000; i++) {
+        nodes[0].forToken("flood").ask(1, query, 0, answers::add).cancel();
+      }
+      assertThat(sentBytes).isBetween(1L << 19, 2L << 20);
+
+      Cancellable modest = ask(0, "modest", LARGE);
+      Cancellable later = ask(0, "flood", LARGE);
+      assertThat(openTokens).containsExactly("modest", "flood");
+      modest.cancel();
+      later.cancel();
+      world.runFor(Micros.SECOND);
+    }
+  }
+
+  @Test
+  void asksThatWereLostDoNotShutOutLaterOnes() {
+    losesAll = true;
+    IntStream.range(0, 5).forEach(i -> ask(0, "reader", LARGE));
+    losesAll = false;
+
+    ask(0, "reader", SMALL);
+    ask(0, "reader", SMALL);
+
+    assertThat(openTokens).isNotEmpty();
+  }
+
+  @Test
   void anAskForAKeyOfAnotherPartitionIsInvalid() {
     int wrong = (world.layout().partitionOf("k") + 1) % world.layout().partitions();
 
@@ -115,7 +148,10 @@ class ForwardedAsksTest {
         new Network() {
           @Override
           public void send(int to, byte[] message, int payloadBytes) {
-            real.network().send(to, message, payloadBytes);
+            sentBytes += message.length;
+            if (!losesAll) {
+              real.network().send(to, message, payloadBytes);
+            }
           }
 
           @Override
