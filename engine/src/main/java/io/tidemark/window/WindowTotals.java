@@ -6,12 +6,16 @@ import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultWriter;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Stamp;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The running totals of one window, a row for each key. Every total is a plain sum over events, so
@@ -154,6 +158,45 @@ public final class WindowTotals {
   /** A block's bytes: the wanted keys that a counted event touches. */
   public byte[] encode(KeyFilter filter, PairWriter pairs) {
     return encode(this::isTouched, true, filter, pairs);
+  }
+
+  /** About the size of a block with all keys. */
+  public long encodedBytes() {
+    long bytes = 0;
+    for (int row = 0; row < keys.size(); row++) {
+      bytes += keys.length(row) + 24;
+    }
+    return bytes;
+  }
+
+  /**
+   * The results that {@link #encode} gives for all keys, in the order of the keys, and cut after
+   * each {@code partBytes}. No part is empty.
+   */
+  public List<byte[]> encodeInParts(PairWriter pairs, int partBytes) {
+    int[] rows = IntStream.range(0, keys.size()).filter(this::isTouched).toArray();
+    IntArrays.mergeSort(rows, this::compareKeys);
+    List<byte[]> parts = new ArrayList<>();
+    for (int next = 0; next < rows.length; ) {
+      ResultWriter out = new ResultWriter(256);
+      do {
+        write(rows[next++], pairs, out);
+      } while (next < rows.length && out.size() < partBytes);
+      parts.add(out.toBytes());
+    }
+    return parts;
+  }
+
+  private int compareKeys(int row, int other) {
+    int from = keys.offset(row);
+    int otherFrom = keys.offset(other);
+    return Arrays.compareUnsigned(
+        keys.array(),
+        from,
+        from + keys.length(row),
+        keys.array(),
+        otherFrom,
+        otherFrom + keys.length(other));
   }
 
   /** The wanted keys that changed after {@code version}, even if they went back to zero. */

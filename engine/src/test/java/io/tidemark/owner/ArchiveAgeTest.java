@@ -16,6 +16,7 @@ import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.SegmentSink;
 import io.tidemark.owner.archive.SpillFiles;
 import io.tidemark.owner.archive.StoredWindow;
+import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.testkit.world.SimulatedDisk;
@@ -124,7 +125,7 @@ class ArchiveAgeTest {
     tryToStore(3 * HOUR, IDLE);
     try (ArchiveReader reader = new ArchiveReader(disk, Settings.DEFAULTS, 0)) {
       assertThat(reader.damage()).isEmpty();
-      assertThat(reader.finals(EPOCH + HOUR + Micros.SECOND)).isEmpty();
+      assertThat(reader.finals(EPOCH + HOUR + Micros.SECOND, "")).isEmpty();
     }
 
     disk.repair();
@@ -169,7 +170,8 @@ class ArchiveAgeTest {
   }
 
   private Outcome tryToStore(long time, byte[] finals) throws IOException {
-    ResultBlock block = new ResultBlock(0, EPOCH + time, Stage.FINAL, true, finals);
+    WindowFinals block =
+        WindowFinals.of(new ResultBlock(0, EPOCH + time, Stage.FINAL, true, finals));
     long from = catalog.coverage().end().position();
     return writer.store(
         Archive.none(TableHash.UNSEEDED), from, exactFromMicros, block, List.of(), 1);
@@ -177,7 +179,7 @@ class ArchiveAgeTest {
 
   private byte[] finals(long time) throws IOException {
     try (Archive archive = new Archive(disk, catalog, Settings.DEFAULTS, TableHash.UNSEEDED)) {
-      return archive.finals(EPOCH + time).bytes();
+      return archive.finals(EPOCH + time).oneBlock().orElseThrow().bytes();
     }
   }
 }

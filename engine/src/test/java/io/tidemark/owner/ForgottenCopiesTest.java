@@ -22,8 +22,7 @@ import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.SegmentSink;
 import io.tidemark.owner.archive.SpillFiles;
 import io.tidemark.owner.archive.StoredWindow.Author;
-import io.tidemark.result.ResultBlock;
-import io.tidemark.result.Stage;
+import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -114,7 +113,7 @@ class ForgottenCopiesTest {
                 Archive.none(TableHash.UNSEEDED),
                 catalog.coverage().end().position(),
                 Micros.BEGINNING,
-                new ResultBlock(0, window, Stage.FINAL, true, new byte[0]),
+                WindowFinals.none(0, window),
                 pages,
                 1);
     assertThat(outcome).isInstanceOf(ArchiveWriter.Outcome.Stored.class);

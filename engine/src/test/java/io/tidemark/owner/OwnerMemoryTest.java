@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.query.Answer;
@@ -236,15 +237,34 @@ class OwnerMemoryTest {
 
   @Test
   void theFinalsOfOneWindowAreNeverOnTheHeapAllAtOnce() {
-    OwnerFixture fixture = new OwnerFixture(1, ONE_PARTITION, BUDGET / 4, oneForEachKey(5_000));
-    fixture.settle(ms(2_000));
+    List<Event> events = oneForEachKey(5_000);
+    OwnerFixture fixture = new OwnerFixture(1, ONE_PARTITION, BUDGET / 4, events);
+    fixture.machine.setTuning(
+        size ->
+            size == SizeLimit.FINALS_PART_BYTES || size == SizeLimit.RESULT_PAGE_BYTES
+                ? (int) BUDGET / 32
+                : size.usual());
+    fixture.settle(ms(0), ms(1));
+    long heldBytes = heldBy(fixture.feed());
+
+    // Its finals have three times the budget.
+    fixture.feed().deliver(ms(1_500), ms(1_500), 1);
+    for (int step = 0; step < 200; step++) {
+      fixture.world.runFor(10 * Micros.MILLI);
+      assertThat(heldBy(fixture.feed())).isLessThan(heldBytes + BUDGET / 4);
+    }
 
     Query first = new Query.Finals(0, ms(0), Stage.FINAL, KeyFilter.ALL);
-    byte[] block = fixture.ask(first, Answer.Blocks.class).blocks().get(0).bytes();
-
-    KnownBug.expectFailure(
-        "finals-of-one-window-exhaust-heap",
-        () -> assertThat((long) block.length).isLessThan(BUDGET / 4));
+    assertThat(fixture.ask(first, 0)).isEqualTo(new Answer.Large(ms(0)));
+    List<Result> finals = new ArrayList<>();
+    for (String after = ""; after != null; ) {
+      Answer.Page page =
+          fixture.ask(new Query.Page(0, ms(0), KeyFilter.ALL, after), Answer.Page.class);
+      assertThat((long) page.block().bytes().length).isLessThan(BUDGET / 4);
+      finals.addAll(page.block().toList());
+      after = page.next();
+    }
+    assertAgrees(new Oracle(ONE_PARTITION, events), finals);
   }
 
   @Test

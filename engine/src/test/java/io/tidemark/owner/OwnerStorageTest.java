@@ -29,11 +29,11 @@ import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.SegmentSink;
 import io.tidemark.owner.archive.SpillFiles;
 import io.tidemark.owner.archive.StoredWindow;
+import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
 import io.tidemark.result.Result;
-import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.testkit.world.SimulatedDisk;
@@ -212,8 +212,13 @@ class OwnerStorageTest {
     try (ArchiveReader reader = reader(fixture)) {
       assertThat(reader.damage()).extracting(DamagedException::window).containsExactly(ms(4000));
       assertThat(reader.damage().get(0)).hasMessageContaining("not been synced");
-      assertThat(reader.finals(ms(4000))).isEmpty();
-      assertThat(reader.finals(reader.nextWindow(reader.fromMicros())).orElseThrow().toList())
+      assertThat(reader.finals(ms(4000), "")).isEmpty();
+      assertThat(
+              reader
+                  .finals(reader.nextWindow(reader.fromMicros()), "")
+                  .orElseThrow()
+                  .block()
+                  .toList())
           .extracting(Result::totals)
           .containsExactly(FOUR);
     }
@@ -497,7 +502,7 @@ class OwnerStorageTest {
             Archive.none(TableHash.UNSEEDED),
             Micros.BEGINNING,
             Micros.BEGINNING,
-            new ResultBlock(partition, window, Stage.FINAL, true, new byte[0]),
+            WindowFinals.none(partition, window),
             List.of(new PageView(window, 1, window, window, window, 0, forgotten, page, null)),
             1);
     fixture.machine.start();

@@ -12,7 +12,6 @@ import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.result.ResultBlock;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -130,7 +129,7 @@ final class DataFolder implements FuzzTarget {
       for (long window = archive.nextWindow(Micros.BEGINNING);
           window < archive.untilMicros();
           window = archive.nextWindow(window + Settings.DEFAULTS.windowMicros())) {
-        archive.finals(window).ifPresent(ResultBlock::toList);
+        archive.finals(window, "").ifPresent(some -> some.block().toList());
       }
     } catch (DamagedException | MalformedException declared) {
       return;

@@ -54,6 +54,8 @@ public enum SizeLimit {
   /** An answer with finals ends once it has this many bytes, or this many windows. */
   ANSWER_BYTES(2 << 20, 1),
   ANSWER_WINDOWS(256, 2),
+  /** A window with more finals than this, in one partition, keeps them in parts of this size. */
+  FINALS_PART_BYTES(8 << 20, 1),
 
   /** However many streams a node reads, each gets this much credit. */
   MIN_STREAM_CREDIT_BYTES(512 << 10),

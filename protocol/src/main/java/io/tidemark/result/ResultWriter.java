@@ -54,6 +54,10 @@ public final class ResultWriter {
     }
   }
 
+  public int size() {
+    return out.size();
+  }
+
   public byte[] toBytes() {
     return out.toBytes();
   }

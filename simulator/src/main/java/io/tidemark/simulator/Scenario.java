@@ -194,7 +194,8 @@ record Scenario(
           tolerable
               && (size == SizeLimit.ANSWER_BYTES || size == SizeLimit.ANSWER_WINDOWS)
               && cluster.settings().windowMicros() < 500 * Micros.MILLI;
-      if (tiny && size.least() < size.usual() && draws.oneIn(2) && !limitsPace) {
+      boolean comesLater = size == SizeLimit.FINALS_PART_BYTES;
+      if (tiny && size.least() < size.usual() && !comesLater && draws.oneIn(2) && !limitsPace) {
         sizes.put(
             size,
             (int)
@@ -206,6 +207,12 @@ record Scenario(
     if (draws.oneIn(2)) {
       sizes.put(
           SizeLimit.RECENT_HISTORY_MARGIN_SECONDS, SizeLimit.RECENT_HISTORY_MARGIN_SECONDS.least());
+    }
+    // A window has only a few keys here.
+    if (tiny && draws.oneIn(2)) {
+      sizes.put(
+          SizeLimit.FINALS_PART_BYTES,
+          (int) draws.roughly(SizeLimit.FINALS_PART_BYTES.least(), 128));
     }
     return sizes;
   }

@@ -86,7 +86,7 @@ final class MissingFinals {
   }
 
   private boolean isInLatestLook(long window) {
-    return latestLook.stream().anyMatch(owner -> owner.finals(window).isPresent());
+    return latestLook.stream().anyMatch(owner -> owner.finals(window, "").isPresent());
   }
 
   /** Takes, in order, each window that has results and that no node could show. */

@@ -3,17 +3,23 @@ package io.tidemark.cli.audit;
 import io.tidemark.event.Event;
 import io.tidemark.owner.answers.KeyOrder;
 import io.tidemark.owner.archive.ArchiveReader;
+import io.tidemark.result.Result;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What one node has stored of one partition. What can't be read is reported, and passed over. */
 final class StoredFinals implements Closeable {
+  /** Some of a window's finals. Unless they are its last, the others come after {@code next}. */
+  record Stretch(Iterator<Result> byKey, @Nullable String next) {}
+
   private final String node;
   private final long keepMicros;
   private final ArchiveReader archive;
@@ -59,10 +65,15 @@ final class StoredFinals implements Closeable {
     }
   }
 
-  /** Empty if the node does not claim to have the window, or can't show it. */
-  Optional<KeyOrder> finals(long window) {
+  /**
+   * The next finals after a key. Empty if the node does not claim to have the window, or can't show
+   * it.
+   */
+  Optional<Stretch> finals(long window, String after) {
     try {
-      return archive.finals(window).map(KeyOrder::new);
+      return archive
+          .finals(window, after)
+          .map(some -> new Stretch(new KeyOrder(some.block()), some.next()));
     } catch (IOException | MalformedException e) {
       damaged(e);
       return Optional.empty();

@@ -3,7 +3,10 @@ package io.tidemark.cli.audit;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
 import io.tidemark.host.Disk;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.server.runtime.FolderDisk;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +33,37 @@ class DeletedMeanwhileTest {
   void theAuditComesToAVerdict(String path) throws IOException {
     BusyCluster cluster = new BusyCluster(3, Map.of("horizon", "1s", "partitions", "1"));
     cluster.world.runFor(7 * SECOND);
+    auditWhileItVanishes(cluster, path);
+  }
+
+  @Test
+  void soItDoesBetweenTwoPartsOfAWindowsFinals() throws IOException {
+    BusyCluster cluster = new BusyCluster(3, Map.of("horizon", "1s", "partitions", "1"));
+    cluster
+        .world
+        .machines()
+        .forEach(
+            machine ->
+                machine.setTuning(
+                    size ->
+                        size == SizeLimit.FINALS_PART_BYTES
+                            ? 40 + 20 * machine.node()
+                            : size.usual()));
+    cluster.await(cluster::allAreWhole);
+    EventWriter events = new EventWriter(64);
+    for (int key = 0; key < 30; key++) {
+      events.add(Event.authorization("a", "k" + key, key).withSent(cluster.world.nowMicros()));
+    }
+    cluster.save(events);
+    cluster.world.runFor(4 * SECOND);
+    AuditReport untouched = cluster.audit(folder);
+    assertThat(untouched.findings()).isEmpty();
+    assertThat(untouched.finalsCompared()).isGreaterThan(3 * 30);
+
+    auditWhileItVanishes(cluster, "history");
+  }
+
+  private void auditWhileItVanishes(BusyCluster cluster, String path) throws IOException {
     cluster.export(folder);
     Path victim = folder.toRealPath().resolve("node-1");
     Path aside = bin.resolve("aside");

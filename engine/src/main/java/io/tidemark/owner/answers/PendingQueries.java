@@ -357,7 +357,9 @@ public final class PendingQueries {
       return ShardJobs.Line.LONG_QUERY;
     }
     Query query = pending.query;
-    if ((query instanceof Query.Finals finals && finals.fromMicros() >= state.inMemoryFromMicros())
+    if ((query instanceof Query.Finals finals
+            && finals.fromMicros() >= state.inMemoryFromMicros()
+            && windows.firstInParts(finals).isEmpty())
         || (query instanceof Query.Changes since && !since.withPairs())) {
       return null;
     }

@@ -9,7 +9,6 @@ import io.tidemark.history.HistoryRecord;
 import io.tidemark.history.MissingHistoryException;
 import io.tidemark.host.Disk;
 import io.tidemark.host.TableHash;
-import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
@@ -28,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * fails is no damage, and passes through as a {@link io.tidemark.host.DiskUnavailableException}.
  */
 public final class Archive implements Closeable {
+  /** Reading so much of a window's finals counts as a step of one event. */
+  private static final int FINALS_BYTES_PER_EVENT = 128;
+
   private record Files(Disk disk, int partition, HistoryReader reader) {}
 
   private final Optional<Files> files;
@@ -52,8 +54,8 @@ public final class Archive implements Closeable {
   }
 
   /**
-   * {@code listener} is called before each stored window or page is read, also one in memory, with
-   * the number of events in that page. It may throw, to end the job.
+   * {@code listener} is called before each stored window, page or part of finals is read, also one
+   * in memory, with the number of events that it stands for. It may throw, to end the job.
    */
   public void beforeEachStep(IntConsumer listener) {
     beforeStep = listener;
@@ -89,11 +91,11 @@ public final class Archive implements Closeable {
     }
   }
 
-  public ResultBlock finals(long window) throws DamagedException {
+  public WindowFinals finals(long window) throws DamagedException {
     StoredWindow stored = firstFrom(window);
     return stored.startMicros() == window
         ? stored.finals()
-        : StoredWindow.empty(files().partition(), window, stored.startMicros()).finals();
+        : WindowFinals.none(files().partition(), window);
   }
 
   /** The pages of the windows from {@code fromMicros} up to {@code untilMicros}. */
@@ -125,6 +127,13 @@ public final class Archive implements Closeable {
     }
   }
 
+  /** The bytes of a part of that window's finals, from memory if they are there. */
+  byte[] load(long window, WindowFinals.Part part) throws DamagedException {
+    beforeStep.accept(part.lengthBytes() / FINALS_BYTES_PER_EVENT);
+    byte[] bytes = part.bytes();
+    return bytes != null ? bytes : read(window, Objects.requireNonNull(part.location()));
+  }
+
   /** A run that begins with the page's events. One in memory goes on beyond the view's count. */
   public EventCursor events(PageView view) throws DamagedException {
     return new EventCursor(view.page() != null ? view.page().bytes() : read(view));
@@ -142,18 +151,22 @@ public final class Archive implements Closeable {
 
   /** The page must be on the disk. */
   byte[] read(PageView view) throws DamagedException {
-    PageLocation location = Objects.requireNonNull(view.location());
+    return read(view.window(), Objects.requireNonNull(view.location()));
+  }
+
+  private byte[] read(long window, PageLocation location) throws DamagedException {
     try {
       byte[] bytes =
           location instanceof PageLocation.Archived archived
-              ? files().reader().attachment(view.window(), archived.index())
+              ? files().reader().attachment(window, archived.index())
               : SpillFiles.read(files().disk(), (PageLocation.Spilled) location);
       if (Checksums.of(bytes, 0, bytes.length) != location.checksum()) {
-        throw new MalformedException("A page of its events is not the one that was stored.");
+        throw new MalformedException(
+            "A page of its events or finals is not the one that was stored.");
       }
       return bytes;
     } catch (IOException | MalformedException e) {
-      throw damaged(view.window(), e);
+      throw damaged(window, e);
     }
   }
 

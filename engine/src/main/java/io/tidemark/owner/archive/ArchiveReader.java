@@ -8,7 +8,7 @@ import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.Disk;
 import io.tidemark.host.TableHash;
-import io.tidemark.result.ResultBlock;
+import io.tidemark.result.KeyFilter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -78,9 +78,12 @@ public final class ArchiveReader implements Closeable {
     return untilMicros;
   }
 
-  /** A window's finals, in an empty block if it was idle. None if it is not in the stored range. */
-  public Optional<ResultBlock> finals(long window) throws IOException {
-    return read(window, () -> archive.finals(window));
+  /**
+   * The next of a window's finals after a key, which is empty at first. That is all of them, unless
+   * they are large. None if the window is not in the stored range.
+   */
+  public Optional<WindowFinals.Stretch> finals(long window, String after) throws IOException {
+    return read(window, () -> archive.finals(window).after(archive, after, KeyFilter.ALL, 0));
   }
 
   /**

@@ -6,13 +6,13 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Tuning;
-import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Adds a shard's final windows to an archive, in the jobs of one worker. All of it can be computed
@@ -35,8 +35,11 @@ public final class ArchiveWriter {
 
   /** What has come of one call of {@link #store}. */
   public sealed interface Outcome {
-    /** The window is stored, and its pages lie at these places. */
-    record Stored(List<PageLocation> pages, long syncedBeforeMicros) implements Outcome {}
+    /**
+     * The window is stored. Its pages lie at these places, and its finals are now read from these.
+     */
+    record Stored(List<PageLocation> pages, WindowFinals finals, long syncedBeforeMicros)
+        implements Outcome {}
 
     /** Some of the pages have been written. Another call goes on from there. */
     record Unfinished() implements Outcome {}
@@ -55,6 +58,9 @@ public final class ArchiveWriter {
 
   /** The pages of the next window that have been written so far. */
   private final List<PageView> attached = new ArrayList<>();
+
+  /** The same for the parts of its finals, which follow the pages. */
+  private final List<WindowFinals.Part> attachedParts = new ArrayList<>();
 
   private long syncedBeforeMicros = Micros.BEGINNING;
   private long unsyncedBytes;
@@ -91,14 +97,14 @@ public final class ArchiveWriter {
       Archive archive,
       long fromMicros,
       long exactFromMicros,
-      ResultBlock finals,
+      WindowFinals finals,
       List<PageView> pages,
       int slices)
       throws IOException {
     long end = finals.window() + influence.window();
     Range exact = new Range(fromMicros, end).within(new Range(exactFromMicros, sink.untilMicros()));
     boolean isArchived = exact.contains(finals.window());
-    boolean isEmpty = !isArchived || (finals.bytes().length == 0 && pages.isEmpty());
+    boolean isEmpty = !isArchived || (finals.sizeBytes() == 0 && pages.isEmpty());
     try {
       if (end >= exactFromMicros) {
         sink.skipTo(Math.min(Math.max(fromMicros, exactFromMicros), sink.untilMicros()));
@@ -112,7 +118,9 @@ public final class ArchiveWriter {
           isArchived && sink.isReadable()
               ? attached.stream().map(PageView::location).toList()
               : spill.write(pages);
-      attached.clear();
+      // Nobody asks this shard for the finals of a window that it can't read in the archive.
+      WindowFinals kept = isEmpty ? finals : asAttached(finals);
+      startAgain();
       hasUnsyncedWindows |= !exact.isEmpty();
       if (isEmpty || end - syncedBeforeMicros >= influence.storePeriodMicros()) {
         if (hasUnsyncedWindows) {
@@ -125,44 +133,71 @@ public final class ArchiveWriter {
       if (!exact.isEmpty() && endsSegment(exact)) {
         sink.closeSegment();
       }
-      return new Outcome.Stored(locations, syncedBeforeMicros);
+      return new Outcome.Stored(locations, kept, syncedBeforeMicros);
     } catch (DiskUnavailableException full) {
-      attached.clear();
+      startAgain();
       return new Outcome.Refused();
     }
   }
 
-  /** Writes one more slice of the pages, and after the last, the window. Returns true then. */
-  private boolean append(Archive archive, ResultBlock finals, List<PageView> pages, int slices)
+  /** Moves the parts of finals that are not stored yet out of memory, unless the disk refuses. */
+  public Optional<WindowFinals> spill(WindowFinals finals) throws IOException {
+    try {
+      return Optional.of(spill.write(finals));
+    } catch (DiskUnavailableException full) {
+      return Optional.empty();
+    }
+  }
+
+  private void startAgain() {
+    attached.clear();
+    attachedParts.clear();
+  }
+
+  /**
+   * Writes one more slice of the pages and parts, and after the last, the window. Returns true
+   * then.
+   */
+  private boolean append(Archive archive, WindowFinals finals, List<PageView> pages, int slices)
       throws IOException {
     requireRoom(disk);
-    int first = attached.size();
-    int leastPages = (pages.size() + slices - 1) / slices;
+    int first = attached.size() + attachedParts.size();
+    int all = pages.size() + finals.parts().size();
+    int least = (all + slices - 1) / slices;
     List<ByteBuffer> slice = new ArrayList<>();
     long bytes = 0;
-    for (PageView view : pages.subList(first, pages.size())) {
+    for (int index = first; index < all; index++) {
       if (bytes >= tuning.get(SizeLimit.ARCHIVE_WRITE_BYTES)
-          && (slice.size() >= leastPages || bytes >= MAX_SLICE_BYTES)) {
+          && (slice.size() >= least || bytes >= MAX_SLICE_BYTES)) {
         break;
       }
-      ByteBuffer page =
-          view.page() != null
-              ? ByteBuffer.wrap(view.page().bytes(), 0, view.page().size())
-              : ByteBuffer.wrap(archive.read(view));
-      int checksum = Checksums.of(page.array(), 0, page.remaining());
-      attached.add(view.at(new PageLocation.Archived(attached.size(), checksum)));
-      slice.add(page);
-      bytes += page.remaining();
+      ByteBuffer content;
+      if (index < pages.size()) {
+        PageView view = pages.get(index);
+        content =
+            view.page() != null
+                ? ByteBuffer.wrap(view.page().bytes(), 0, view.page().size())
+                : ByteBuffer.wrap(archive.read(view));
+        attached.add(view.at(placeOf(index, content)));
+      } else {
+        WindowFinals.Part part = finals.parts().get(index - pages.size());
+        content = ByteBuffer.wrap(archive.load(finals.window(), part));
+        attachedParts.add(part.at(placeOf(index, content)));
+      }
+      slice.add(content);
+      bytes += content.remaining();
     }
-    boolean isLast = attached.size() == pages.size();
+    boolean isLast = first + slice.size() == all;
     long end = finals.window() + influence.window();
     Appender segment = sink.segment();
     if (!segment.attach(finals.window(), first, slice)
         || (isLast
             && !segment.append(
-                new StoredWindow(finals, end, author, attached).toRecord(), pages.size(), end))) {
+                new StoredWindow(asAttached(finals), end, author, attached).toRecord(),
+                all,
+                end))) {
       // The segment was closed meanwhile, because of damage or keep, without the earlier slices.
-      attached.clear();
+      startAgain();
       return false;
     }
     unsyncedBytes += bytes;
@@ -171,6 +206,15 @@ public final class ArchiveWriter {
       unsyncedBytes = 0;
     }
     return isLast;
+  }
+
+  private static PageLocation placeOf(int index, ByteBuffer content) {
+    return new PageLocation.Archived(
+        index, Checksums.of(content.array(), content.arrayOffset(), content.remaining()));
+  }
+
+  private WindowFinals asAttached(WindowFinals finals) {
+    return finals.parts().isEmpty() ? finals : finals.withParts(attachedParts);
   }
 
   /** An idle stretch closes no segment, so an idle partition makes no files. */

@@ -1,6 +1,6 @@
 package io.tidemark.owner.archive;
 
-/** Where a page of events lies on the disk. */
+/** Where a page of events, or a part of large finals, lies on the disk. */
 public sealed interface PageLocation {
   /**
    * Of the page's bytes. Damage may have a window replaced by another owner's, whose pages are cut

@@ -14,9 +14,9 @@ import java.util.TreeMap;
 
 /**
  * Holds the pages that must leave a shard's memory but are not in the archive: those of unfinished
- * windows when memory is short, and those that a new owner reads only for their ids. Each file has
- * a stretch of windows. They are never synced, since no later process reads them. The jobs of one
- * worker write them, and any job may read them.
+ * windows when memory is short, and those that a new owner reads only for their ids. Large finals
+ * wait here too. Each file has a stretch of windows. They are never synced, since no later process
+ * reads them. The jobs of one worker write them, and any job may read them.
  */
 public final class SpillFiles {
   private static final String FOLDER = "spill";
@@ -68,13 +68,9 @@ public final class SpillFiles {
           || gathered.size() >= WRITE_BYTES
           || start != fileOf(view.window())) {
         flush(gathered, start, offset);
-        ArchiveWriter.requireRoom(disk);
         start = fileOf(view.window());
         path = prefix + start;
-        if (!files.containsKey(start)) {
-          files.put(start, disk.open(path));
-        }
-        offset = files.get(start).sizeBytes();
+        offset = forWriting(start).sizeBytes();
       }
       EventPage page = requireNonNull(view.page());
       int checksum = Checksums.of(page.bytes(), 0, page.size());
@@ -84,6 +80,37 @@ public final class SpillFiles {
     }
     flush(gathered, start, offset);
     return locations;
+  }
+
+  /**
+   * Writes the parts that are in memory. They can be read until the window has been stored.
+   *
+   * @throws DiskUnavailableException if the disk would not take them
+   */
+  WindowFinals write(WindowFinals finals) throws IOException {
+    long start = fileOf(finals.window());
+    List<WindowFinals.Part> parts = new ArrayList<>();
+    for (WindowFinals.Part part : finals.parts()) {
+      byte[] bytes = part.bytes();
+      if (bytes == null) {
+        parts.add(part);
+        continue;
+      }
+      Disk.File file = forWriting(start);
+      long offset = file.sizeBytes();
+      file.writeOnce(offset, bytes, 0, bytes.length);
+      int checksum = Checksums.of(bytes, 0, bytes.length);
+      parts.add(part.at(new PageLocation.Spilled(prefix + start, offset, bytes.length, checksum)));
+    }
+    return finals.withParts(parts);
+  }
+
+  private Disk.File forWriting(long start) throws IOException {
+    ArchiveWriter.requireRoom(disk);
+    if (!files.containsKey(start)) {
+      files.put(start, disk.open(prefix + start));
+    }
+    return files.get(start);
   }
 
   private void flush(WireWriter gathered, long start, long offset) throws IOException {

@@ -14,8 +14,10 @@ import io.tidemark.result.Totals;
 import io.tidemark.window.WindowTotals;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** Counts a window's totals and pairs from its pages alone, within a limit of memory, in a job. */
 public final class WindowRecount {
@@ -23,6 +25,9 @@ public final class WindowRecount {
 
   /** With less, the rounds would be too many. */
   private static final long MIN_TOTALS_BYTES = 64 << 10;
+
+  /** Even a billion keys then leave only a few hundred thousand in most ranges. */
+  private static final int MOST_BORDERS = 1 << 14;
 
   /**
    * One key's result.
@@ -37,6 +42,22 @@ public final class WindowRecount {
    * @param zeros whether it also has the keys of which no copy counts, or none does any more
    */
   public record Wanted(KeyFilter keys, boolean pairs, boolean zeros) {}
+
+  /**
+   * The keys that are still to be counted, in ranges that have about equally many. Range {@code i}
+   * has those after border {@code i - 1}, up to and including border {@code i}. The first range has
+   * no start, and the last no end.
+   *
+   * @param width how many ranges the next round tries to take
+   */
+  public record KeyRanges(List<byte[]> borders, int next, int width) {
+    public boolean isEmpty() {
+      return next > borders.size();
+    }
+  }
+
+  /** The parts of a final block that one round has counted, in the order of their keys. */
+  public record Round(List<byte[]> parts, KeyRanges rest) {}
 
   private interface KeyChoice {
     boolean takes(EventPage page, int i);
@@ -67,9 +88,60 @@ public final class WindowRecount {
     return new OfKey(totals.of(key), join.pairsOf(0), join.lastLatest());
   }
 
-  /** The bytes of a final block with all keys. */
-  public byte[] ofAll(long limitBytes) throws DamagedException {
-    return ofMany(new Wanted(KeyFilter.ALL, true, false), limitBytes, Long.MAX_VALUE).orElseThrow();
+  /** All keys, for {@link #nextRound}. The borders are a sample of them, chosen by their hashes. */
+  public KeyRanges allKeys() throws DamagedException {
+    TreeMap<byte[], Long> sample = new TreeMap<>(Arrays::compareUnsigned);
+    long below = ALL_HASHES;
+    for (PageView view : views) {
+      if (!view.overlaps(startMicros, endMicros - 1)) {
+        continue;
+      }
+      EventPage page = archive.load(view);
+      for (int i = 0; i < view.count(); i++) {
+        long hash = Integer.toUnsignedLong(page.keyHashes[i]);
+        if (hash < below && touches(page, i) && view.marks().counts(i)) {
+          int key = page.keyOffset(i);
+          sample.put(Arrays.copyOfRange(page.bytes(), key, key + page.keyLength(i)), hash);
+        }
+      }
+      while (sample.size() > MOST_BORDERS) {
+        long half = below / 2;
+        sample.values().removeIf(hash -> hash >= half);
+        below = half;
+      }
+    }
+    return new KeyRanges(List.copyOf(sample.keySet()), 0, sample.size() + 1);
+  }
+
+  /** Counts the finals of as many of the next ranges as fit, and of at least one. */
+  public Round nextRound(KeyRanges ranges, long limitBytes, int partBytes) throws DamagedException {
+    List<byte[]> borders = ranges.borders;
+    byte[] after = ranges.next == 0 ? null : borders.get(ranges.next - 1);
+    for (int width = ranges.width; ; width = width * 2 / 3) {
+      int until = ranges.next + width;
+      byte[] last = until > borders.size() ? null : borders.get(until - 1);
+      WindowTotals totals = new WindowTotals(startMicros, endMicros, archive.hash());
+      KeyChoice inRange =
+          (page, i) ->
+              (after == null || compareKey(page, i, after) > 0)
+                  && (last == null || compareKey(page, i, last) <= 0);
+      long totalsBytes = width == 1 ? Long.MAX_VALUE : Math.max(MIN_TOTALS_BYTES, limitBytes / 2);
+      if (tally(totals, inRange, false, totalsBytes)) {
+        WindowTotals.PairWriter pairs = join.countApart(totals, views, archive, limitBytes / 2);
+        return new Round(
+            totals.encodeInParts(pairs, partBytes), new KeyRanges(borders, until, width));
+      }
+    }
+  }
+
+  private static int compareKey(EventPage page, int i, byte[] other) {
+    int key = page.keyOffset(i);
+    return Arrays.compareUnsigned(
+        page.bytes(), key, key + page.keyLength(i), other, 0, other.length);
+  }
+
+  private boolean touches(EventPage page, int i) {
+    return page.earliest[i] < endMicros && page.latest[i] >= startMicros;
   }
 
   /**
@@ -151,10 +223,7 @@ public final class WindowRecount {
       }
       EventPage page = archive.load(view);
       for (int i = 0; i < view.count(); i++) {
-        if (keys.takes(page, i)
-            && page.earliest[i] < endMicros
-            && page.latest[i] >= startMicros
-            && (zeros || view.marks().counts(i))) {
+        if (keys.takes(page, i) && touches(page, i) && (zeros || view.marks().counts(i))) {
           int row =
               totals.row(page.keyHashes[i], page.bytes(), page.keyOffset(i), page.keyLength(i));
           int weight = view.marks().counts(i) ? 1 : 0;

@@ -11,7 +11,7 @@ import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
-import io.tidemark.result.ResultBlock;
+import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.time.Micros;
 import io.tidemark.window.WindowTotals;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -394,7 +394,7 @@ public final class PartitionState {
     return lessRecent;
   }
 
-  void finish(WindowState window, ResultBlock finals) {
+  void finish(WindowState window, WindowFinals finals) {
     // The room of a spare counts against the next window, so a large one would crowd out others.
     boolean isLarge = window.totals().memoryBytes() > totalsLimitBytes / 2;
     spareTotals = isLarge || window.totals().isOversized() ? null : window.totals;
@@ -499,7 +499,7 @@ public final class PartitionState {
     for (WindowState window :
         windows.subMap(fromMicros, Math.max(fromMicros, untilMicros)).values()) {
       bytes += window.totals == null ? 0 : window.totals.memoryBytes();
-      bytes += window.finals == null ? 0 : window.finals.bytes().length;
+      bytes += window.finals == null ? 0 : window.finals.heapBytes();
     }
     return bytes;
   }

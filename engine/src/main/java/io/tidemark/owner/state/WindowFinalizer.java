@@ -2,12 +2,14 @@ package io.tidemark.owner.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.owner.pairs.WindowJoin;
 import io.tidemark.owner.pairs.WindowRecount;
 import io.tidemark.result.KeyFilter;
@@ -16,8 +18,11 @@ import io.tidemark.result.Stage;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import io.tidemark.window.WindowTotals;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +37,12 @@ public final class WindowFinalizer {
    */
   private static final int SLICES = 8;
 
-  private record Counted(ResultBlock finals, long digest) {}
+  /** {@code rest} is null once all keys are counted. */
+  private record Counted(WindowFinals finals, long digest, WindowRecount.@Nullable KeyRanges rest) {
+    Counted(WindowFinals finals, WindowRecount.@Nullable KeyRanges rest) {
+      this(finals, Digests.of(finals), rest);
+    }
+  }
 
   private final PartitionState state;
   private final ShardJobs jobs;
@@ -42,6 +52,10 @@ public final class WindowFinalizer {
   private final long storeByMicros;
   private final Runnable onProgress;
   private final WindowJoin join;
+
+  /** How far the next window has come, if it is large and lacks keys. Each job counts one round. */
+  private @Nullable Counted partly;
+
   private boolean counting;
   private boolean storing;
   private boolean diskFull;
@@ -84,12 +98,22 @@ public final class WindowFinalizer {
   private void countNext() {
     Map.Entry<Long, WindowState> next = state.windows.ceilingEntry(state.finalBeforeMicros);
     while (next != null && next.getKey() < state.exactFromMicros && isComplete(next.getValue())) {
-      state.finish(next.getValue(), block(next.getKey(), new byte[0]));
+      state.finish(next.getValue(), WindowFinals.none(state.partition, next.getKey()));
+      partly = null;
       next = state.windows.ceilingEntry(state.finalBeforeMicros);
     }
     state.finalBeforeMicros =
         Math.min(state.totalsFinalBeforeMicros(), next == null ? Micros.NEVER : next.getKey());
     if (next == null || !isComplete(next.getValue()) || mustStoreFirst(next.getValue())) {
+      return;
+    }
+    Counted before = partly;
+    if (before != null && before.finals().window() != next.getKey()) {
+      throw new IllegalStateException("A window was left when only some of its keys were counted.");
+    }
+    long mostBytes = diskFull ? waitingFinalsBytes() : waitingFinalsBytes() / 4;
+    if (before != null && before.finals().heapBytes() > mostBytes) {
+      spill(before);
       return;
     }
     WindowState window = next.getValue();
@@ -105,38 +129,95 @@ public final class WindowFinalizer {
     counting = true;
     jobs.read(
         ShardJobs.Line.COUNT,
-        archive -> {
-          ResultBlock finals =
-              block(
-                  window.startMicros,
-                  count(totals, lacksKeys, scope.pages(archive), archive, poolBytes));
-          return new Counted(finals, Digests.of(finals));
-        },
+        archive -> count(totals, lacksKeys, before, scope.pages(archive), archive, poolBytes),
         counted -> {
           counting = false;
-          state.finish(window, counted.finals());
-          window.digest = counted.digest();
+          partly = counted.rest() == null ? null : counted;
+          if (partly == null) {
+            state.finish(window, counted.finals());
+            window.digest = counted.digest();
+          }
+          onProgress.run();
+        });
+  }
+
+  private void spill(Counted counted) {
+    if (loop.nowMicros() < retryAtMicros) {
+      return;
+    }
+    counting = true;
+    jobs.run(
+        ShardJobs.Line.WRITE,
+        () -> writer.spill(counted.finals()),
+        spilled -> {
+          counting = false;
+          spilled.ifPresentOrElse(
+              finals -> partly = new Counted(finals, counted.rest()), this::retryLater);
           onProgress.run();
         });
   }
 
   /** Runs in a job. */
-  private byte[] count(
-      WindowTotals totals, boolean lacksKeys, List<PageView> views, Archive archive, long poolBytes)
+  private Counted count(
+      WindowTotals totals,
+      boolean lacksKeys,
+      @Nullable Counted before,
+      List<PageView> views,
+      Archive archive,
+      long poolBytes)
       throws DamagedException {
+    long window = totals.startMicros();
+    int partBytes = context.host.tuning().get(SizeLimit.FINALS_PART_BYTES);
     long shareBytes = context.shareOf(poolBytes);
     long limitBytes = context.workMemory.take(WindowJoin.mostBytes(views), poolBytes, shareBytes);
     try {
-      return lacksKeys
-          ? new WindowRecount(state.settings, archive, totals.startMicros(), views)
-              .ofAll(limitBytes)
-          : totals.encode(KeyFilter.ALL, join.count(totals, views, archive, limitBytes));
+      if (lacksKeys) {
+        WindowRecount recount = new WindowRecount(state.settings, archive, window, views);
+        return before == null
+            ? beginRecount(recount, window, limitBytes, partBytes)
+            : countRound(recount, before, limitBytes, partBytes);
+      }
+      WindowTotals.PairWriter pairs = join.count(totals, views, archive, limitBytes);
+      return new Counted(
+          totals.encodedBytes() <= partBytes
+              ? WindowFinals.of(block(window, totals.encode(KeyFilter.ALL, pairs)))
+              : plus(
+                  WindowFinals.none(state.partition, window),
+                  totals.encodeInParts(pairs, partBytes)),
+          null);
     } finally {
       context.workMemory.giveBack(limitBytes);
       if (join.peakBytes() > shareBytes) {
         join.release();
       }
     }
+  }
+
+  /** Counts all keys, unless they turn out to be too many for one block. */
+  private Counted beginRecount(WindowRecount recount, long window, long limitBytes, int partBytes)
+      throws DamagedException {
+    Optional<byte[]> all =
+        recount.ofMany(new WindowRecount.Wanted(KeyFilter.ALL, true, false), limitBytes, partBytes);
+    return all.isPresent()
+        ? new Counted(WindowFinals.of(block(window, all.get())), null)
+        : new Counted(WindowFinals.none(state.partition, window), recount.allKeys());
+  }
+
+  private Counted countRound(WindowRecount recount, Counted before, long limitBytes, int partBytes)
+      throws DamagedException {
+    WindowRecount.Round round =
+        recount.nextRound(requireNonNull(before.rest()), limitBytes, partBytes);
+    return new Counted(
+        plus(before.finals(), round.parts()), round.rest().isEmpty() ? null : round.rest());
+  }
+
+  private WindowFinals plus(WindowFinals finals, List<byte[]> more) {
+    List<WindowFinals.Part> parts = new ArrayList<>(finals.parts());
+    for (byte[] bytes : more) {
+      ResultBlock block = block(finals.window(), bytes);
+      parts.add(WindowFinals.Part.of(block, Digests.of(block)));
+    }
+    return finals.withParts(parts);
   }
 
   /**
@@ -146,7 +227,11 @@ public final class WindowFinalizer {
   private boolean mustStoreFirst(WindowState window) {
     return window.lacksKeys
         && state.resultBytes(state.storedBeforeMicros, state.finalBeforeMicros)
-            > context.shareOf(context.host.memoryBudget() / 4);
+            > waitingFinalsBytes();
+  }
+
+  private long waitingFinalsBytes() {
+    return context.shareOf(context.host.memoryBudget() / 4);
   }
 
   private boolean isComplete(WindowState window) {
@@ -165,7 +250,8 @@ public final class WindowFinalizer {
             >= state.influence.storePeriodMicros()
         || isStillToStore(state.exactFromMicros)
         || isStillToStore(storeByMicros)) {
-      store(block(state.finalBeforeMicros - state.settings.windowMicros(), new byte[0]), List.of());
+      long last = state.finalBeforeMicros - state.settings.windowMicros();
+      store(WindowFinals.none(state.partition, last), List.of());
     }
   }
 
@@ -174,7 +260,7 @@ public final class WindowFinalizer {
   }
 
   /** A window is written in one go if the next is final too, since the shard is behind then. */
-  private void store(ResultBlock finals, List<PageSlot> slots) {
+  private void store(WindowFinals finals, List<PageSlot> slots) {
     long end = finals.window() + state.settings.windowMicros();
     int slices = state.finalBeforeMicros > end ? 1 : SLICES;
     if (slices > 1 && loop.nowMicros() < nextSliceAtMicros) {
@@ -194,6 +280,10 @@ public final class WindowFinalizer {
           if (outcome instanceof ArchiveWriter.Outcome.Stored stored) {
             for (int i = 0; i < slots.size(); i++) {
               slots.get(i).location = stored.pages().get(i);
+            }
+            if (!finals.parts().isEmpty()) {
+              // The spill files may go once the window is stored.
+              requireNonNull(state.windows.get(finals.window())).finals = stored.finals();
             }
             diskFull = false;
             nextSliceAtMicros = Long.MIN_VALUE;
@@ -231,7 +321,9 @@ public final class WindowFinalizer {
             + state.settings.windowMicros()
             + state.settings.maxUncertaintyMicros()
             + state.settings.withinMicros();
-    return counting ? Math.min(state.settledBeforeMicros, due) : state.settledBeforeMicros;
+    return counting || partly != null
+        ? Math.min(state.settledBeforeMicros, due)
+        : state.settledBeforeMicros;
   }
 
   public long syncedBeforeMicros() {

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.owner.archive.DecodedBatch;
 import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.result.KeyFilter;
-import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
@@ -23,7 +23,7 @@ public final class WindowState {
   @Nullable WindowTotals totals;
 
   /** Set once the window is final, and dropped again a little after it has been stored. */
-  @Nullable ResultBlock finals;
+  @Nullable WindowFinals finals;
 
   /** The checksum of the finals, if this process computed them. It outlasts them in memory. */
   long digest;
@@ -53,7 +53,7 @@ public final class WindowState {
     this.endMicros = endMicros;
   }
 
-  public @Nullable ResultBlock finals() {
+  public @Nullable WindowFinals finals() {
     return finals;
   }
 

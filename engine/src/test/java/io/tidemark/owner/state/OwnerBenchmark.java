@@ -6,6 +6,7 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.owner.pairs.WindowJoin;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
@@ -95,7 +96,9 @@ final class OwnerBenchmark {
       byte[] bytes =
           window.totals.encode(
               KeyFilter.ALL, join.count(window.totals, state.scopeOf(window.startMicros), none));
-      state.finish(window, new ResultBlock(0, window.startMicros, Stage.FINAL, true, bytes));
+      state.finish(
+          window,
+          WindowFinals.of(new ResultBlock(0, window.startMicros, Stage.FINAL, true, bytes)));
     }
     Digests.of(window.finals);
     nanos[1] += encoded - start;

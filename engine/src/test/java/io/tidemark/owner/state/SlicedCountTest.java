@@ -58,7 +58,10 @@ class SlicedCountTest {
     ResultBlock atOnce = block(count(state, new WindowJoin(state.settings, hash), Long.MAX_VALUE));
 
     ResultBlock inRounds =
-        block(new WindowRecount(state.settings, archive, 0, pages(state)).ofAll(0));
+        block(
+            new WindowRecount(state.settings, archive, 0, pages(state))
+                .ofMany(new WindowRecount.Wanted(KeyFilter.ALL, true, false), 0, Long.MAX_VALUE)
+                .orElseThrow());
 
     assertThat(inRounds.bytes()).hasSameSizeAs(atOnce.bytes());
     assertThat(Digests.of(inRounds)).isEqualTo(Digests.of(atOnce));
