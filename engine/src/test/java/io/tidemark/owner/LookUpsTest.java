@@ -92,6 +92,40 @@ class LookUpsTest {
     assertThat(find(fixture, ms(1000))).isInstanceOf(Answer.Removed.class);
   }
 
+  @Test
+  void aFileThatKeepDeletesDuringTheSearchDoesNotHideAnEventThatIsKept() {
+    Event kept = authorization("a", 100, 130_000, 130_000);
+
+    assertFinal(findWhileKeepPasses(kept, ms(129_000)), kept);
+    assertThat(findWhileKeepPasses(kept, ms(131_000))).isEqualTo(new Answer.Removed(ms(131_000)));
+    assertThat(findWhileKeepPasses(kept, ms(250_000))).isEqualTo(new Answer.Removed(ms(250_000)));
+  }
+
+  private static Answer findWhileKeepPasses(Event wanted, long keptFromMicros) {
+    List<Event> events = new ArrayList<>(List.of(wanted));
+    for (long at = 1000; at < 400_000; at += 10_000) {
+      events.add(authorization("other" + at, 1, at, at));
+    }
+    OwnerFixture fixture = new OwnerFixture(events);
+    fixture.settle(ms(400_000));
+    fixture.settle(ms(401_000));
+    int partition = fixture.partitionOf(KEY);
+    Runnable goOn = fixture.machine.disk().stall("owner-search-" + partition);
+    long sent = wanted.savedStamp().earliest() - fixture.settings.horizonMicros();
+    List<Answer> answers =
+        fixture.askLater(new Query.FindEvent(partition, KEY, Kind.AUTHORIZATION, "a", sent), 0);
+    fixture.world.runFor(100_000);
+
+    fixture.owner.removeBefore(keptFromMicros);
+    fixture.settle(ms(401_000));
+    assertThat(answers).isEmpty();
+    goOn.run();
+    fixture.world.runFor(1_000_000);
+
+    assertThat(answers).hasSize(1);
+    return answers.get(0);
+  }
+
   private static Answer find(OwnerFixture fixture, Long sent) {
     return fixture.ask(
         new Query.FindEvent(fixture.partitionOf(KEY), KEY, Kind.AUTHORIZATION, "a", sent), 0);

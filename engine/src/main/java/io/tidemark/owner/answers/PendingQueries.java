@@ -610,7 +610,7 @@ public final class PendingQueries {
             over,
             damage -> {
               if (damage.window() < state.neededFromMicros()) {
-                pending.answer(new Answer.Removed(state.oldestMicros()));
+                metRemoved(pending, damage.window());
               } else if (gaps.contains(damage.window())) {
                 pending.answer(missing(gaps, damage.window()));
               } else if (state.gaps().contains(damage.window())) {
@@ -629,6 +629,19 @@ public final class PendingQueries {
                         "This owner could not read its disk: "
                             + error.getMessage()
                             + ". Ask another."))));
+  }
+
+  /**
+   * A job has come to a window that {@code keep} has removed, perhaps while it ran. What a search
+   * looks for may still be kept, so the question starts again from what is left.
+   */
+  private void metRemoved(PendingQuery pending, long window) {
+    if (window < pending.knownRemovedBeforeMicros) {
+      pending.answer(new Answer.Removed(state.oldestMicros()));
+    } else if (!pending.hasEnded()) {
+      pending.knownRemovedBeforeMicros = state.neededFromMicros();
+      enqueue(pending);
+    }
   }
 
   int size(SizeLimit size) {

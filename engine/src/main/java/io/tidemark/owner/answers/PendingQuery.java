@@ -49,6 +49,9 @@ public final class PendingQuery {
   /** What a search that it shared with other look-ups has shown. Null until it has been in one. */
   @Nullable SharedSearch searched;
 
+  /** It has started again since {@code keep} removed the earlier windows. */
+  long knownRemovedBeforeMicros = Long.MIN_VALUE;
+
   Cancellable timer = Cancellable.NOTHING;
   Runnable onEnd = () -> {};
   Consumer<Answer> afterAnswer = answer -> {};
