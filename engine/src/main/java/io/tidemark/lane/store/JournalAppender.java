@@ -27,6 +27,7 @@ final class JournalAppender {
   private final Worker maintenance;
   private final SegmentWriter writer;
   private final HeldFile clusterFile;
+  private final int salt;
   private final Runnable onBatch;
   private final Runnable onCheckpointNeeded;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
@@ -73,6 +74,7 @@ final class JournalAppender {
     this.onCheckpointNeeded = onCheckpointNeeded;
     writing = host.worker("journal", host.loop());
     segment = replay.segment();
+    salt = JournalSalt.choose(host, segment);
     end = replay.scan().end();
     writer =
         new SegmentWriter(clusterFile, replay, host.tuning().get(SizeLimit.JOURNAL_WRITE_BYTES));
@@ -93,6 +95,7 @@ final class JournalAppender {
         new RecordHeader(
             segment,
             end,
+            salt,
             type,
             lane,
             number,
@@ -149,6 +152,11 @@ final class JournalAppender {
     return unsoundSegment < syncedUpTo.segment()
         ? Optional.empty()
         : Optional.of(JournalSegment.path(unsoundSegment) + " " + fault);
+  }
+
+  /** Any thread may ask. */
+  int salt() {
+    return salt;
   }
 
   SyncedMark syncedUpTo() {

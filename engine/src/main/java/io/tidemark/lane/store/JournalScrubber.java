@@ -87,7 +87,8 @@ final class JournalScrubber {
       file.read(from, bytes, 0, bytes.length);
       int at = 0;
       while (at + RecordHeader.BYTES <= bytes.length) {
-        RecordHeader header = RecordHeader.parse(bytes, at, synced.segment(), from + at);
+        RecordHeader header =
+            RecordHeader.parse(bytes, at, synced.segment(), from + at, appender.salt());
         if (header == null) {
           return DAMAGED;
         }

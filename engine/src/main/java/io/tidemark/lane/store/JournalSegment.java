@@ -48,7 +48,9 @@ final class JournalSegment implements Closeable {
   }
 
   private final long number;
+  private final Disk disk;
   private final Disk.File file;
+  private @Nullable Integer salt;
 
   JournalSegment(Disk disk, long number) throws IOException {
     this(disk, number, path(number));
@@ -57,6 +59,7 @@ final class JournalSegment implements Closeable {
   /** For a segment that has been given another name. */
   JournalSegment(Disk disk, long number, String path) throws IOException {
     this.number = number;
+    this.disk = disk;
     this.file = disk.open(path);
   }
 
@@ -181,11 +184,12 @@ final class JournalSegment implements Closeable {
   /** Tests each sound header from a position on, whatever lies between them, until one passes. */
   boolean findHeader(long position, Predicate<RecordHeader> wanted) throws IOException {
     long size = file.sizeBytes();
+    int known = salt();
     for (long start = position; start < size; start += SEARCH_BYTES) {
       byte[] bytes = new byte[(int) Math.min(SEARCH_BYTES + RecordHeader.BYTES, size - start)];
       file.read(start, bytes, 0, bytes.length);
       for (int at = 0; at < Math.min(bytes.length, SEARCH_BYTES); at++) {
-        RecordHeader header = RecordHeader.parse(bytes, at, number, start + at);
+        RecordHeader header = RecordHeader.parse(bytes, at, number, start + at, known);
         if (header != null && wanted.test(header)) {
           return true;
         }
@@ -217,15 +221,42 @@ final class JournalSegment implements Closeable {
     file.close();
   }
 
+  int salt() throws IOException {
+    if (salt == null) {
+      Optional<Integer> own = saltOfFirstHeaders();
+      salt = own.isPresent() ? own.get() : JournalSalt.named(disk).orElse(0);
+    }
+    return salt;
+  }
+
+  /** Any first header fits some salt, so only the second shows that it is the right one. */
+  Optional<Integer> saltOfFirstHeaders() throws IOException {
+    byte[] bytes = headerBytesAt(0);
+    int candidate = RecordHeader.saltOfFirst(bytes, number);
+    RecordHeader first = RecordHeader.parse(bytes, 0, number, 0, candidate);
+    return first != null && headerAt(first.end(), candidate) != null
+        ? Optional.of(candidate)
+        : Optional.empty();
+  }
+
   /** Null if there is none. */
   private @Nullable RecordHeader headerAt(long offset) throws IOException {
+    return headerAt(offset, salt());
+  }
+
+  private @Nullable RecordHeader headerAt(long offset, int withSalt) throws IOException {
+    return RecordHeader.parse(headerBytesAt(offset), 0, number, offset, withSalt);
+  }
+
+  /** Zeros, which are no header, if the file ends first. */
+  private byte[] headerBytesAt(long offset) throws IOException {
     byte[] bytes = new byte[RecordHeader.BYTES];
     try {
       file.read(offset, bytes, 0, bytes.length);
+      return bytes;
     } catch (EOFException e) {
-      return null;
+      return new byte[RecordHeader.BYTES];
     }
-    return RecordHeader.parse(bytes, 0, number, offset);
   }
 
   private boolean isSyncedBeyond(long position) throws IOException {

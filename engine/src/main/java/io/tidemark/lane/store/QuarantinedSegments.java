@@ -65,19 +65,13 @@ public final class QuarantinedSegments {
         at = Math.max(at, last.end());
         for (Map.Entry<Integer, TermEnd> end : endsByMark(disk, records, synced).entrySet()) {
           long offset = at + fromMark.size();
-          bare(
-                  segment,
-                  offset,
-                  last.batchStart(),
-                  RecordHeader.Type.END,
-                  end.getKey(),
-                  end.getValue())
+          bare(last, offset, last.batchStart(), RecordHeader.Type.END, end.getKey(), end.getValue())
               .writeTo(fromMark);
         }
         if (synced.isBeyond(segment, last.offset())) {
           // As a write of its own, it shows all before it as synced.
           long offset = at + fromMark.size();
-          bare(segment, offset, offset, RecordHeader.Type.MARK, 0, new TermEnd(0, 0))
+          bare(last, offset, offset, RecordHeader.Type.MARK, 0, new TermEnd(0, 0))
               .writeTo(fromMark);
         }
       }
@@ -103,13 +97,28 @@ public final class QuarantinedSegments {
     return ends;
   }
 
-  /** A record without a body. */
+  /** A record without a body, for the segment that has {@code last}. */
   private static RecordHeader bare(
-      long segment, long offset, long batchStart, RecordHeader.Type type, int lane, TermEnd end) {
+      RecordHeader last,
+      long offset,
+      long batchStart,
+      RecordHeader.Type type,
+      int lane,
+      TermEnd end) {
     int checksum = Checksums.of(JournalRecord.NO_BODY, 0, 0);
     int intoBatch = Math.toIntExact(offset - batchStart);
     return new RecordHeader(
-        segment, offset, type, lane, end.number(), end.term(), 0, intoBatch, 0, checksum);
+        last.segment(),
+        offset,
+        last.salt(),
+        type,
+        lane,
+        end.number(),
+        end.term(),
+        0,
+        intoBatch,
+        0,
+        checksum);
   }
 
   /** False if the disk has no room for it, or fails otherwise. */

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * What stands before each record's body in a segment. The header's checksum covers its place as
  * well, so it is valid nowhere else.
  *
+ * @param salt the {@link JournalSalt}, which is in its checksum too
  * @param committed the lane's committed number when the record was made
  * @param intoBatch bytes since the start of its write. All before those had been synced
  */
 record RecordHeader(
     long segment,
     long offset,
+    int salt,
     Type type,
     int lane,
     long number,
@@ -62,7 +64,7 @@ record RecordHeader(
   private static final Type[] TYPES = Type.values();
 
   /** The header that belongs at that place, or null if these bytes are none. */
-  static @Nullable RecordHeader parse(byte[] bytes, int at, long segment, long offset) {
+  static @Nullable RecordHeader parse(byte[] bytes, int at, long segment, long offset, int salt) {
     if (bytes.length - at < BYTES || bytes[at] != VERSION) {
       return null;
     }
@@ -75,6 +77,7 @@ record RecordHeader(
         new RecordHeader(
             segment,
             offset,
+            salt,
             TYPES[type],
             in.int32(),
             in.int64(),
@@ -83,7 +86,14 @@ record RecordHeader(
             in.int32(),
             in.int32(),
             in.int32());
-    return in.int32() == header.checksum(bytes, at) && header.isPossible() ? header : null;
+    return in.int32() == (unsalted(bytes, at, segment, offset) ^ salt) && header.isPossible()
+        ? header
+        : null;
+  }
+
+  /** The only salt with which those bytes can be the first header of that segment. */
+  static int saltOfFirst(byte[] bytes, long segment) {
+    return new WireReader(bytes, BYTES - 4, 4).int32() ^ unsalted(bytes, 0, segment, 0);
   }
 
   private boolean isPossible() {
@@ -104,7 +114,7 @@ record RecordHeader(
     int start = out.size();
     out.int8(VERSION).int8(type.ordinal()).int32(lane).int64(number).int64(term).int64(committed);
     out.int32(intoBatch).int32(lengthBytes).int32(bodyChecksum);
-    return out.int32(checksum(out.array(), start));
+    return out.int32(unsalted(out.array(), start, segment, offset) ^ salt);
   }
 
   boolean describes(byte[] body) {
@@ -119,7 +129,7 @@ record RecordHeader(
     return offset - intoBatch;
   }
 
-  private int checksum(byte[] bytes, int at) {
+  private static int unsalted(byte[] bytes, int at, long segment, long offset) {
     return Checksums.of(bytes, at, BYTES - 4)
         ^ Long.hashCode((segment << 32 ^ offset) * 0x9E3779B97F4A7C15L);
   }

@@ -477,15 +477,31 @@ class JournalTest {
   void aHeaderThatIsForgedInsideAnEntryIsNotBelievedOnceTheRealOneIsDamaged() {
     startWithAForgedHeaderAndDamageAt(RecordHeader.BYTES + entry(1).bytes().length + 5);
 
-    KnownBug.expectFailure(
-        "forged-header-stops-lane", () -> assertThat(log().committedInSetAsideData()).isEmpty());
+    assertThat(log().committedInSetAsideData()).isEmpty();
+  }
+
+  @Test
+  void eitherPlaceOfTheSaltIsEnough() {
+    startWithOneLongSegment();
+    LongStream.rangeClosed(1, 3).forEach(number -> log().append(1, entry(number)));
+    journals[0].sync(() -> {});
+    world.runFor(10 * MILLI);
+    disk().lose("lanes/salt-");
+    restart();
+    assertThat(readAll()).containsExactly(1L, 2L, 3L);
+    assertThat(journals[0].hasSetAsideData()).isFalse();
+
+    disk().corrupt(FIRST_SEGMENT, RecordHeader.BYTES - 1);
+    disk().lose(SyncedMark.PATH);
+    restart();
+    assertThat(log().endBeforeDamage(node -> false)).contains(new TermEnd(3, 1));
   }
 
   /** The second entry has the header of a skip in it. Ids in hexadecimal can spell any bytes. */
   private void startWithAForgedHeaderAndDamageAt(long position) {
     startWithOneLongSegment();
     long offset = 2L * RecordHeader.BYTES + entry(1).bytes().length + LaneEntry.HEADER_BYTES;
-    var forged = new RecordHeader(1, offset, RecordHeader.Type.SKIP, 0, 999, 999, 0, 0, 0, 0);
+    var forged = new RecordHeader(1, offset, 0, RecordHeader.Type.SKIP, 0, 999, 999, 0, 0, 0, 0);
     log().append(1, entry(1));
     log().append(1, new LaneEntry(forged.writeTo(LaneEntry.header(2, 2, 0)).toBytes()));
     journals[0].sync(() -> {});
