@@ -8,6 +8,6 @@
 
 **Tests.** `HistoryTest.aWindowWhoseFinalsWouldFillHalfOfTheLargestMessageIsCopied` fails without the fix. `blocksThatComeInPartsComeWhollyFromOneOwnerToo` has sources that keep failing.
 
-**Cost.** A fetch and an excerpt each have one more field. The source reads such a block twice. As when it was computed, all of a window's finals must fit into the heap, a few times over.
+**Cost.** A fetch and an excerpt each have one more field. The source reads such a block twice. As when it was computed, all of a window's finals had to fit into the heap, a few times over.
 
-**Ten times the input** fails for that reason: see [finals-of-one-window-exhaust-heap](bug-finals-of-one-window-exhaust-heap.md).
+**Ten times the input** failed for that reason, until that was fixed too: see [finals-of-one-window-exhaust-heap](bug-finals-of-one-window-exhaust-heap.md).

@@ -13,4 +13,4 @@ The frontier that answers go by stays before the end of such a window until it i
 
 **Ten times the input.** One node with the same heap took 655,360 such keys, with `grace=30s`. It stayed up, and the window was final and right 80 s after its stamps.
 
-**What is left.** One window's finals are [still one array on the heap](bug-finals-of-one-window-exhaust-heap.md).
+**What was left.** One window's finals were [still one array on the heap](bug-finals-of-one-window-exhaust-heap.md), which has since been fixed.
