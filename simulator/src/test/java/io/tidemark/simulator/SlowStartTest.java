@@ -124,6 +124,7 @@ class SlowStartTest {
     assertThat(IntStream.of(region)).allMatch(this::hasAllItsLanes);
   }
 
+  @Tag("slow")
   @Test
   void aLongAwayAfterDelaysNoReturn() {
     boot(4, Settings.of(Map.of("away_after", "36500d")));
