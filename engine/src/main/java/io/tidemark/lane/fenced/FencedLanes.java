@@ -206,6 +206,7 @@ public final class FencedLanes {
   /** What keeps lanes from going on after an operator has accepted a loss, in words. */
   public List<String> blockersToForcing() {
     return byNumber.values().stream()
+        .filter(lane -> !isAbandoned(lane.id()))
         .flatMap(lane -> lane.forcedChange.blocker().stream())
         .toList();
   }
@@ -276,6 +277,7 @@ public final class FencedLanes {
       }
     }
     return byNumber.values().stream()
+        .filter(lane -> !isAbandoned(lane.id()))
         .filter(lane -> lane.forcedChange.risksLossWithout(nodes, held.contains(lane.id())))
         .map(lane -> layout.cluster().name(lane.id()))
         .toList();
@@ -352,6 +354,7 @@ public final class FencedLanes {
     for (FencedLane lane : byNumber.values()) {
       if (isAbandoned(lane.id())) {
         store.log(lane.id()).heldBy(new int[0]);
+        lane.forcedChange.lapse();
       } else if (!lane.isAheadOfLayout()) {
         seen.lastRead(lane.id()).ifPresent(lane::check);
         seen.lastReadBeforeStart(lane.id()).ifPresent(lane::check);
