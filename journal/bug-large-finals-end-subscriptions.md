@@ -10,5 +10,8 @@ An HTTP stream or listing holds one page at a time, and does the same whenever t
 
 **Tests.** `LargeWindowTest` for owners and subscriptions, and `PagedReadsTest` for HTTP. On three real nodes, the Java client and the listing then each got all two million keys in 6 s, and a stream got them too.
 
+**A fault in that fix.** A stream that found no room read only its first incomplete window in pages, and then tried again. If that one was empty, it fetched the large window once for each empty one before it,
+so from `from=0` it never arrived. It now first finds the next window that has results, keeping no block. `ResultQueueTest` shows it, and also holds random changes between pages and subscriptions against what is stored.
+
 **Cost.** A new query and two new answers, between nodes and in the binary protocol: another client must learn them to get blocks of over 16 MiB. For each page the owner reads the whole block.
 Totals of such a size come only with their pairs. An HTTP stream gives no provisional results while it reads pages. The Java client still needs room for the whole block, twice.

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +116,14 @@ final class ResultQueue implements Cancellable {
     unsubscribe();
     pagedUntilMicros = lastWindow + 1;
     pages = new PageCursor(engine.layout(), keys, completeBeforeMicros);
+  }
+
+  /** Or else each of them would be read in pages, after another try that finds no room. */
+  private void skipEmptyWindows() {
+    unsubscribe();
+    Interest finals = new Interest(Stage.FINAL, keys, false);
+    Position start = Position.at(completeBeforeMicros);
+    subscriptions.add(new Subscription(engine.reads(caller), finals, start, new Scout()));
   }
 
   private void onPage(PageCursor cursor, Answer answer) {
@@ -211,12 +220,19 @@ final class ResultQueue implements Cancellable {
     try {
       lease.resize(Resource.REPLY_BYTES, bytes);
     } catch (LimitException full) {
+      boolean hasFirstWindow =
+          Stream.concat(ready.stream(), incomplete.stream())
+              .anyMatch(each -> each.block().window() == takenBeforeMicros);
       ready.clear();
       readyBytes = 0;
       lease.resize(Resource.REPLY_BYTES, takenBytes);
       if (!subscriptions.isEmpty() && bytes > PAGE_BYTES + ResultChunks.workingBytes(PAGE_BYTES)) {
         completeBeforeMicros = takenBeforeMicros;
-        readInPages(completeBeforeMicros);
+        if (hasFirstWindow) {
+          readInPages(completeBeforeMicros);
+        } else {
+          skipEmptyWindows();
+        }
       } else {
         cancel();
         failure = Problem.of(full);
@@ -279,6 +295,35 @@ final class ResultQueue implements Cancellable {
         incompleteBytes -= incomplete.peek().block().bytes().length;
         add(incomplete.remove());
       }
+      handOver();
+    }
+
+    @Override
+    public void onEnd(Answer why) {
+      failure = EngineGateway.problemOf(why);
+      handOver();
+    }
+  }
+
+  /** Keeps no block. It only finds the first window that may have one, for the pages to begin. */
+  private final class Scout implements Subscription.Listener {
+    private long firstMicros = Micros.NEVER;
+
+    @Override
+    public void onFinal(ResultBlock block, int owner) {
+      firstMicros = Math.min(firstMicros, block.window());
+    }
+
+    @Override
+    public void onCompleteBefore(long window) {
+      completeBeforeMicros = Math.min(firstMicros, window);
+      onLarge(completeBeforeMicros);
+    }
+
+    @Override
+    public void onLarge(long window) {
+      waitingSinceMicros = engine.loop().nowMicros();
+      readInPages(window);
       handOver();
     }
 

@@ -1,0 +1,222 @@
+package io.tidemark.server.http.read;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.node.NodeService;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Query;
+import io.tidemark.query.QuerySender;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.server.http.call.EngineGateway;
+import io.tidemark.server.http.call.HttpCall;
+import io.tidemark.server.http.call.RequestBody;
+import io.tidemark.server.limits.ClientCapacity;
+import io.tidemark.server.limits.ClientConnection;
+import io.tidemark.server.limits.ClientLimits;
+import io.tidemark.server.limits.Lease;
+import io.tidemark.server.runtime.Caller;
+import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A stream with 64 MiB for replies, against owners whose blocks have only a size. */
+class ResultQueueTest {
+  private static final int PARTITIONS = 6;
+  private static final long START = 1_800_000_000L * SECOND;
+  private static final byte[] SMALL = new byte[100];
+  private static final byte[] WHOLE_PAGE = new byte[SizeLimit.RESULT_PAGE_BYTES.usual()];
+  private static final List<List<byte[]>> SIZES =
+      List.of(List.of(), List.of(SMALL), List.of(WHOLE_PAGE), List.of(WHOLE_PAGE, SMALL));
+
+  private record Final(long window, int partition, int bytes) {}
+
+  @Test
+  void aWindowWithoutRoomIsReachedAtOnceAfterAnyNumberOfEmptyOnes() {
+    for (long from : new long[] {0, START - 3_600 * SECOND, START}) {
+      Story story = new Story(1);
+      for (int partition = 0; partition < PARTITIONS; partition++) {
+        story.stored.get(partition).put(START, List.of(WHOLE_PAGE));
+      }
+
+      assertThat(story.read(from, false)).as("from %d", from).isEqualTo(story.all());
+      assertThat(story.wholePagesSent).isLessThanOrEqualTo(3 * PARTITIONS);
+    }
+  }
+
+  @Test
+  void goingToPagesAndBackMissesAndRepeatsNoFinal() {
+    for (int seed = 0; seed < 100; seed++) {
+      Story story = new Story(seed);
+      Random random = story.random;
+      for (long window = START; window < Story.END; window += (1 + random.nextInt(3)) * SECOND) {
+        int sizes = 2 + random.nextInt(3);
+        for (var windows : story.stored) {
+          windows.put(window, SIZES.get(random.nextInt(sizes)));
+          windows.remove(window, List.of());
+        }
+      }
+
+      assertThat(story.read(START - 5 * SECOND, seed % 2 == 0))
+          .as("seed %d", seed)
+          .isEqualTo(story.all());
+    }
+  }
+
+  private static final class Story implements Loop {
+    static final long END = START + 30 * SECOND;
+
+    final Random random;
+
+    /** For each partition, the pages of each window that has any. */
+    final List<NavigableMap<Long, List<byte[]>>> stored = new ArrayList<>();
+
+    int wholePagesSent;
+    private final NavigableMap<Long, Runnable> tasks = new TreeMap<>();
+    private long nowMicros;
+
+    Story(int seed) {
+      random = new Random(seed);
+      for (int partition = 0; partition < PARTITIONS; partition++) {
+        stored.add(new TreeMap<>());
+      }
+    }
+
+    List<Final> all() {
+      List<Final> all = new ArrayList<>();
+      for (long window = START; window < END; window += SECOND) {
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+          for (byte[] page : stored.get(partition).getOrDefault(window, List.of())) {
+            all.add(new Final(window, partition, page.length));
+          }
+        }
+      }
+      return all;
+    }
+
+    /** What a reader that is slow now and then gets in a minute. */
+    List<Final> read(long fromMicros, boolean provisional) {
+      Interest interest = new Interest(Stage.FINAL, KeyFilter.ALL, provisional);
+      ResultQueue queue = new ResultQueue(gateway(), interest, fromMicros, call());
+      List<Final> finals = new ArrayList<>();
+      for (long place = fromMicros; place < END && nowMicros < 60 * SECOND; ) {
+        CompletableFuture<ResultQueue.Taken> taken = queue.take();
+        CompletableFuture<Void> rested = new CompletableFuture<>();
+        schedule(random.nextInt(2) * 20 * MILLI, () -> rested.complete(null));
+        while (!taken.isDone() || !rested.isDone()) {
+          assertThat(nowMicros).isLessThan(120 * SECOND);
+          var task = tasks.pollFirstEntry();
+          nowMicros = task.getKey();
+          task.getValue().run();
+        }
+        for (ComputedBlock computed : taken.join().blocks()) {
+          ResultBlock block = computed.block();
+          assertThat(block.window()).isGreaterThanOrEqualTo(place);
+          if (block.bytes().length > 0) {
+            finals.add(new Final(block.window(), block.partition(), block.bytes().length));
+          }
+        }
+        place = taken.join().completeBeforeMicros();
+      }
+      return finals;
+    }
+
+    private Answer answer(Query query) {
+      var windows = stored.get(query.partition());
+      if (query instanceof Query.Page page) {
+        List<byte[]> pages = windows.getOrDefault(page.window(), List.of(new byte[0]));
+        int index = page.after().length();
+        ResultBlock block = block(query, page.window(), pages.get(index));
+        return new Answer.Page(0, block, index + 1 < pages.size() ? page.after() + "k" : null);
+      } else if (query instanceof Query.Finals finals) {
+        List<ResultBlock> blocks = new ArrayList<>();
+        for (var window : windows.tailMap(finals.fromMicros()).entrySet()) {
+          boolean isLarge = window.getValue().size() > 1;
+          if (isLarge && window.getKey() == finals.fromMicros()) {
+            return new Answer.Large(window.getKey());
+          } else if (isLarge || ResultBlock.bytesOf(blocks) > WHOLE_PAGE.length) {
+            return new Answer.Blocks(0, blocks, window.getKey());
+          }
+          blocks.add(block(query, window.getKey(), window.getValue().get(0)));
+        }
+        return new Answer.Blocks(0, blocks, Math.max(END, finals.fromMicros()));
+      }
+      return new Answer.Changes(0, List.of(), 0);
+    }
+
+    private ResultBlock block(Query query, long window, byte[] bytes) {
+      wholePagesSent += bytes.length == WHOLE_PAGE.length ? 1 : 0;
+      return new ResultBlock(query.partition(), window, Stage.FINAL, true, bytes);
+    }
+
+    private EngineGateway gateway() {
+      Settings settings = Settings.of(Map.of("partitions", "" + PARTITIONS));
+      Layout layout = new Layout(Cluster.standard(1, settings));
+      QuerySender owners =
+          (node, query, wait, reply) ->
+              schedule(random.nextInt(10) * MILLI, () -> reply.accept(answer(query)));
+      Host host = fake(Host.class, Map.of("layout", layout, "self", 0, "loop", this));
+      NodeService service = fake(NodeService.class, Map.of("querySender", owners));
+      return new EngineGateway(fake(NodeContext.class, Map.of("host", host, "service", service)));
+    }
+
+    private static HttpCall call() {
+      var channel = new EmbeddedChannel();
+      new ClientLimits(ClientCapacity.of(0, 1 << 20)).admitClient(channel);
+      ClientConnection.of(channel).identify(Caller.ANYONE);
+      Lease lease = ClientConnection.of(channel).newLease();
+      RequestBody body = new RequestBody(0, 0, lease);
+      return new HttpCall(
+          Caller.ANYONE, Map.of(), Map.of(), EmptyHttpHeaders.INSTANCE, body, lease);
+    }
+
+    @Override
+    public long nowMicros() {
+      return nowMicros;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      schedule(0, task);
+    }
+
+    @Override
+    public Cancellable schedule(long delayMicros, Runnable task) {
+      long atMicros = nowMicros + Math.max(0, delayMicros);
+      while (tasks.putIfAbsent(atMicros, task) != null) {
+        atMicros++;
+      }
+      long takenMicros = atMicros;
+      return () -> tasks.remove(takenMicros, task);
+    }
+  }
+
+  /** What is not listed gives null. */
+  private static <T> T fake(Class<T> type, Map<String, Object> results) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (self, method, args) -> results.get(method.getName())));
+  }
+}
