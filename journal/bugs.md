@@ -163,7 +163,7 @@
 | With noise in every file, a node took its whole log for one torn write, and overwrote it | `check/`, promise 85 | even a garbled mark shows that something was synced; `UnreadableLogsTest` |
 | **Safety.** After an accepted loss, an owner that was catching up rejoined its relay's shared feed too soon and missed saved events, also from long before the loss. Stream positions hold the count of losses above the entry number, and were compared as plain numbers | the simulation: `RIGHT_ANSWERS` in 8 of the first 355 seeds that destroy most of a lane's disks, with the next row | at first, counts and numbers were compared apart. Now an owner rejoins by its frontier, and positions are not compared at all ([relay-backlog.md](relay-backlog.md)) |
 | **Safety.** A relay that had asked two holders to start at the present took the later start for a continuation of the earlier, if a loss was accepted in between, and skipped the entries between the two | the same | such a stream is opened again, by position; `StreamPositionsTest` |
-| A forced lane never got a leader: two voters with short logs were a quorum and chose one of themselves again and again, while its first leader needs the third voter too | the simulation: `RECOVERY` in 4 of 710 such seeds | in a forced lane, the successor is chosen among all voters. No test of its own yet: with the fix taken out, later seeds did not find it again |
+| A forced lane never got a leader: two voters with short logs were a quorum and chose one of themselves again and again, while its first leader needs the third voter too | the simulation: `RECOVERY` in 4 of 710 such seeds | in a forced lane, the successor is chosen among all voters. Test: `SuccessorTest.aForcedLaneChoosesAmongAllItsVoters`, with the plant `forced-successor-from-a-quorum` |
 | A node halted when a forced change made it drop entries whose sync it had already noted, and it then tried to commit one of them | the simulation: `NO_HALTS` in 1 of 355 such seeds | it commits only what it still has |
 | A repeated `--gone` silenced the new process of a named node that had come back empty, since a forced change had just made it a voter and it had not yet reported | the simulation: `NO_HALTS` in 2 of 710 such seeds | no voter is marked in the first second after another has joined |
 | A leaving node that had left its own lane restarted, and fenced its earlier process in three lanes in which it still voted. To claim above a fence it must be admitted to its own lane, to which nobody invited it any more, so those lanes waited for it for ever | the simulation: `RECOVERY` in 1 of 4,000 seeds | a leaving node claims in its own lane uninvited |

@@ -43,6 +43,11 @@ final class LaneHistory {
     return entries.size() >= committedAt.size();
   }
 
+  /** The number of the last entry that any holder has committed. */
+  int lastCommitted() {
+    return committedAt.size();
+  }
+
   List<Event> events() {
     return events;
   }

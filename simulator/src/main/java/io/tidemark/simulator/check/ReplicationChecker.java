@@ -36,6 +36,11 @@ public final class ReplicationChecker {
   private final Map<Long, Long> closedAt = new HashMap<>();
   private final Map<SimulatedDisk, SyncedJournal> journals = new HashMap<>();
 
+  private record EntryId(int lane, long number) {}
+
+  /** For each committed entry that has not been read yet, what its voters had synced by then. */
+  private final Map<EntryId, Map<SimulatedDisk, SimulatedDisk>> syncedAtCommit = new HashMap<>();
+
   public ReplicationChecker(World world, FaultAllowances allowances) {
     this.world = world;
     this.allowances = allowances;
@@ -51,16 +56,16 @@ public final class ReplicationChecker {
 
   /** Follows what a node that has just started commits from now on. */
   public void watch(Host host, FencedLanes lanes) {
-    lanes.onOpen(
-        lane -> {
-          HolderReader follower =
-              new HolderReader(
-                  host, lane, Math.min(lane.committed(), histories.get(lane.id()).size()));
-          histories.get(lane.id()).watch(host.self(), lane);
-          lane.onCommit(follower::follow);
-          follower.follow();
-          host.loop().every(READ_AGAIN_MICROS, follower::noteHolders);
-        });
+    lanes.onOpen(lane -> watch(host, lane));
+  }
+
+  void watch(Host host, Lane lane) {
+    HolderReader follower =
+        new HolderReader(host, lane, Math.min(lane.committed(), histories.get(lane.id()).size()));
+    histories.get(lane.id()).watch(host.self(), lane);
+    lane.onCommit(follower::follow);
+    follower.follow();
+    host.loop().every(READ_AGAIN_MICROS, follower::noteHolders);
   }
 
   /** The holders that the lane's latest leader has named. */
@@ -139,8 +144,28 @@ public final class ReplicationChecker {
   private boolean wasRemovedAfterCommit(int lane, Event copy) {
     LaneHistory history = histories.get(lane);
     int number = history.entryNumber(copy);
-    return number > 0
-        && history.copies().values().stream().anyMatch(held -> number <= removed(held));
+    return number > 0 && isRemoved(history, number);
+  }
+
+  private boolean isRemoved(LaneHistory history, long number) {
+    return history.copies().values().stream().anyMatch(held -> number <= removed(held));
+  }
+
+  /** A read may be slow, and {@code keep} may remove its entries before it has returned. */
+  private void keepEvidenceOfUnread(int lane, int committedBefore) {
+    LaneHistory history = histories.get(lane);
+    if (world.layout().settings().keepMicros() == 0) {
+      return;
+    }
+    Map<SimulatedDisk, SimulatedDisk> synced = new HashMap<>();
+    int first = Math.max(committedBefore, history.size()) + 1;
+    for (int number = first; number <= history.lastCommitted(); number++) {
+      for (int voter : history.votersOf(number)) {
+        synced.computeIfAbsent(
+            diskOfVoter(lane, voter), disk -> disk.snapshot(SyncedJournal.filesOf(lane)));
+      }
+      syncedAtCommit.put(new EntryId(lane, number), synced);
+    }
   }
 
   /** Whether every committed entry of every lane is also on some other disk than these. */
@@ -172,9 +197,10 @@ public final class ReplicationChecker {
 
   /**
    * An entry may have moved to a chunk by now, and is then read back from a copy of the synced
-   * files.
+   * files. One that {@code keep} has removed must have been in those files when it was committed.
    */
   void requireSynced(int lane, long number, LaneEntry entry) {
+    Map<SimulatedDisk, SimulatedDisk> then = syncedAtCommit.remove(new EntryId(lane, number));
     requireSynced(
         lane,
         histories.get(lane).votersOf(number),
@@ -182,7 +208,13 @@ public final class ReplicationChecker {
         List.of(
             disk -> disk.hasSyncedLately(entry.bytes()),
             disk -> journal(disk).has(lane, number, entry),
-            disk -> disk.hasSynced(entry.bytes())),
+            disk -> disk.hasSynced(entry.bytes()),
+            disk ->
+                then != null
+                    && then.containsKey(disk)
+                    && isRemoved(histories.get(lane), number)
+                    && (then.get(disk).hasSynced(entry.bytes())
+                        || new SyncedJournal(then.get(disk)).has(lane, number, entry))),
         "entry " + number);
   }
 
@@ -404,11 +436,13 @@ public final class ReplicationChecker {
       Promise.FORCED_ONLY_ON_REQUEST.require(
           lane.loss().count() == 0 || allowances.isLossAccepted(), "lane %d was forced", lane.id());
       noteHolders();
+      int committedBefore = history.lastCommitted();
       history.committed(lane, world.nowMicros());
       if (!reading && after < lane.committed()) {
         reading = true;
         read(host, lane, after, this::reached);
       }
+      keepEvidenceOfUnread(lane.id(), committedBefore);
     }
 
     private void reached(long number) {

@@ -91,10 +91,15 @@ final class SyncedJournal {
     return new String(bytes, StandardCharsets.ISO_8859_1);
   }
 
+  /** The paths of the files in which a lane's entries can be. */
+  static Predicate<String> filesOf(int lane) {
+    String chunks = SeriesId.lane(lane).folder() + "/";
+    return path -> path.startsWith("lanes/") || path.startsWith(chunks);
+  }
+
   /** Empty if the disk has been emptied. */
   private Optional<SavedLane> read(int lane) throws IOException {
-    String chunks = SeriesId.lane(lane).folder() + "/";
-    Predicate<String> isOfLane = path -> path.startsWith("lanes/") || path.startsWith(chunks);
+    Predicate<String> isOfLane = filesOf(lane);
     List<SimulatedDisk.FileVersion> versions = disk.syncedVersions(isOfLane);
     if (versions.stream().noneMatch(file -> file.path().equals("lanes/cluster"))) {
       return Optional.empty();
