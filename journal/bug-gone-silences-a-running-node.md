@@ -24,3 +24,4 @@ Each run of the command sends a number, so that a holder knows when a new word b
 **Cost.** A node that comes back and is lost again while the command runs takes a second run, and the command says so. `POST /v1/members/gone` has two more members, both optional.
 
 **Left.** A node that has never answered the command, and that a holder has not heard since it was first told, is marked. That is what the word asks for.
+A repeated `--accept-loss` had [the same fault](bug-repeated-accept-loss-forces-again.md).

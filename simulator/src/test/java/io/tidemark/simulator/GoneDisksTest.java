@@ -140,6 +140,72 @@ class GoneDisksTest {
     assertThat(nodes[2].status().ready()).isTrue();
   }
 
+  /** The word is true. What the new disks then save is no part of the loss that it accepts. */
+  @Test
+  void aRepeatedWordGivesUpNothingThatWasSavedOnTheNewDisks() {
+    boot(5);
+    int[] holders = world.layout().holders(0);
+    Set<Integer> named = Set.of(holders[0], holders[1]);
+    named.forEach(this::empty);
+    world.runFor(3 * SECOND);
+    acceptTheLossOf(named, 7, Set.of());
+    awaitWhole();
+    world.runFor(10 * SECOND);
+
+    world.network().isolate(holders[0], holders[1]);
+    long window = save(0, "new", 9);
+    world.runFor(2 * SECOND);
+    acceptTheLossOf(named, 7, named);
+    world.runFor(10 * SECOND);
+    world.network().heal();
+    awaitWhole();
+
+    assertThat(finalSum(window)).isEqualTo(9);
+    assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::timesForced).containsOnly(1);
+  }
+
+  @Test
+  void onlyANewWordForcesALaneWithoutNodesThatCameBackAndWereLostAgain() {
+    boot(5);
+    int[] holders = world.layout().holders(0);
+    Set<Integer> named = Set.of(holders[0], holders[1]);
+    world.runFor(10 * SECOND);
+    named.forEach(node -> world.machine(node).crash());
+    world.runFor(3 * SECOND);
+
+    acceptTheLossOf(named, 7, named);
+    world.runFor(10 * SECOND);
+    assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::timesForced).containsOnly(0);
+    assertThat(nodes).anyMatch(node -> node.status().toString().contains("run the command again"));
+
+    acceptTheLossOf(named, 8, Set.of());
+    world.runFor(10 * SECOND);
+    assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::timesForced).containsOnly(1);
+  }
+
+  @Test
+  void noHistoryIsGivenUpWhileANodeThatCameBackIsSilent() {
+    world.runFor(5 * SECOND);
+    loseTheOnlyCopiesOfEntriesUpTo(Long.MAX_VALUE);
+
+    acceptTheLossOf(Set.of(0), 7, Set.of(0));
+    world.runFor(5 * SECOND);
+    assertThat(consider(1, Set.of(0), Declaration.DRY_RUN).history()).isNotEmpty();
+
+    acceptTheLossOf(Set.of(0), 8, Set.of());
+    world.runFor(5 * SECOND);
+    assertThat(consider(1, Set.of(0), Declaration.DRY_RUN).history()).isEmpty();
+  }
+
+  /** All others are told, as by one run of the command. */
+  private void acceptTheLossOf(Set<Integer> named, int run, Set<Integer> back) {
+    var telling = new DiskLoss.Telling(true, run, back);
+    IntStream.range(0, nodes.length)
+        .filter(node -> !named.contains(node))
+        .forEach(
+            node -> nodes[node].considerGone(named, Declaration.ACCEPT_LOSS, telling, l -> {}));
+  }
+
   private void tellThatTheFirstIsGone(int run) {
     var telling = new DiskLoss.Telling(true, run, Set.of());
     List.of(1, 2)

@@ -250,6 +250,10 @@ public final class FencedLanes {
     heardSinceWord.clear();
   }
 
+  public boolean hasHeardSinceWord(int node) {
+    return heardSinceWord.get(node);
+  }
+
   /**
    * The same, for the word that was begun last.
    *
