@@ -13,3 +13,5 @@ The search for committed entries also steps over the body of each record whose h
 `eitherPlaceOfTheSaltIsEnough` guards the salt.
 
 **Cost.** The folder's format changes. If `lanes/salt-N` is deleted and the start of the segment is damaged too, none of the segment can be read, and it counts as a lost disk.
+At first, if `lanes/synced` was gone as well, the first segment then passed for one torn write, and was cut off without a copy. It is now set aside:
+`JournalDamageTest.aJournalWhoseSaltIsLostInBothPlacesIsSetAsideAndNotCutOff`.

@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import io.tidemark.cluster.Cluster;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
@@ -8,7 +9,10 @@ import io.tidemark.host.DiskUnavailableException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,9 +21,10 @@ import org.slf4j.LoggerFactory;
  * Turns bad sectors that keep a node from starting into plain damage, which every reader of a data
  * folder copes with. The file is replaced by a copy that has garbage in their place, and is itself
  * kept as {@code *.bad}. One failed start is no proof of a bad sector, so only the next does this.
- * Its calls block.
+ * An error that is widespread may pass, and may have struck all holders, so it changes nothing. Its
+ * calls block.
  */
-final class BadSectors {
+public final class BadSectors {
   private static final Logger LOG = LoggerFactory.getLogger(BadSectors.class);
 
   private static final String FAILED_START = "mending/due";
@@ -33,10 +38,21 @@ final class BadSectors {
 
   private static final int SECTOR_BYTES = 4 << 10;
   private static final int TRIES = 16;
+  private static final int MAX_FILES = 2;
+  private static final int MAX_JOURNAL_SECTORS = 4;
+
+  /** A file, and the offsets of the sectors that the disk has refused. */
+  private record BadFile(String path, Set<Long> sectors) {
+    /** The journal is not cached, so it may be the only file in which a failing disk shows. */
+    boolean isMuchOfTheJournal() {
+      return path.startsWith("lanes/") && sectors.size() > MAX_JOURNAL_SECTORS;
+    }
+  }
 
   private BadSectors() {}
 
-  static void noteFailedStart(Disk disk) throws IOException {
+  /** For a start that the disk has refused. */
+  public static void noteFailedStart(Disk disk) throws IOException {
     try {
       disk.open(FAILED_START).close();
     } catch (DiskUnavailableException e) {
@@ -44,16 +60,36 @@ final class BadSectors {
     }
   }
 
-  static void mendIfLastStartFailed(Disk disk) throws IOException {
-    if (!disk.exists(FAILED_START)) {
+  /** For the process that has locked the folder, before it opens any file for good. */
+  public static void mendIfLastStartFailed(Disk disk, Cluster cluster) throws IOException {
+    // The only copy is left as it is, since it may yet be read.
+    if (cluster.replicas() == 1 || !disk.exists(FAILED_START)) {
       return;
     }
+    List<BadFile> found = survey(disk);
+    if (found.size() > MAX_FILES || found.stream().anyMatch(BadFile::isMuchOfTheJournal)) {
+      LOG.warn(
+          "The disk refuses to read too much for a few bad sectors, so nothing is given up: {}. If that lasts, replace the disk.",
+          found.stream().map(BadFile::path).toList());
+    } else {
+      for (BadFile file : found) {
+        if (tryToCopy(disk, file)) {
+          replaceByCopy(disk, file.path());
+        }
+      }
+    }
+    disk.delete(FAILED_START);
+  }
+
+  /** It ends once it has found more than {@link #MAX_FILES}. */
+  private static List<BadFile> survey(Disk disk) throws IOException {
     List<String> folders = new ArrayList<>(FOLDERS);
     for (SeriesId id : Catalog.list(disk)) {
       if (id.kind() == SeriesKind.LANE) {
         folders.add(id.folder());
       }
     }
+    List<BadFile> found = new ArrayList<>();
     for (String folder : folders) {
       for (String name : disk.list(folder)) {
         String path = folder + "/" + name;
@@ -62,12 +98,12 @@ final class BadSectors {
         }
       }
       for (String name : disk.list(folder)) {
-        if (!SKIPPED.matcher(name).matches() && tryToCopyIfBad(disk, folder + "/" + name)) {
-          replaceByCopy(disk, folder + "/" + name);
+        if (found.size() <= MAX_FILES && !SKIPPED.matcher(name).matches()) {
+          examine(disk, folder + "/" + name).ifPresent(found::add);
         }
       }
     }
-    disk.delete(FAILED_START);
+    return found;
   }
 
   /** The original is moved away only once its copy is complete. */
@@ -80,38 +116,42 @@ final class BadSectors {
   }
 
   /** Any other trouble with a file is left to the start, which may not need that file. */
-  private static boolean tryToCopyIfBad(Disk disk, String path) throws IOException {
-    try {
-      boolean isBad = hasBadSector(disk, path);
-      if (isBad) {
-        copy(disk, path);
-      }
-      return isBad;
-    } catch (DiskUnavailableException e) {
-      disk.delete(path + COPY_SUFFIX);
-      return false;
-    }
-  }
-
-  private static boolean hasBadSector(Disk disk, String path) throws IOException {
+  private static Optional<BadFile> examine(Disk disk, String path) throws IOException {
+    BadFile bad = new BadFile(path, new HashSet<>());
     try (Disk.File file = disk.openExisting(path).orElseThrow()) {
       byte[] sector = new byte[SECTOR_BYTES];
-      for (long at = 0, size = file.sizeBytes(); at < size; at += SECTOR_BYTES) {
+      long size = file.sizeBytes();
+      for (long at = 0; at < size && !bad.isMuchOfTheJournal(); at += SECTOR_BYTES) {
         if (!tryToRead(file, at, sector, (int) Math.min(SECTOR_BYTES, size - at))) {
-          return true;
+          bad.sectors().add(at);
         }
       }
+    } catch (DiskUnavailableException e) {
+      return Optional.empty();
+    }
+    return bad.sectors().isEmpty() ? Optional.empty() : Optional.of(bad);
+  }
+
+  private static boolean tryToCopy(Disk disk, BadFile bad) throws IOException {
+    try {
+      copy(disk, bad);
+      return true;
+    } catch (DiskUnavailableException e) {
+      disk.delete(bad.path() + COPY_SUFFIX);
       return false;
     }
   }
 
-  private static void copy(Disk disk, String path) throws IOException {
-    try (Disk.File from = disk.openExisting(path).orElseThrow();
-        Disk.File to = disk.open(path + COPY_SUFFIX)) {
+  /** It fails if a sector that could be read a moment ago is refused now. */
+  private static void copy(Disk disk, BadFile bad) throws IOException {
+    try (Disk.File from = disk.openExisting(bad.path()).orElseThrow();
+        Disk.File to = disk.open(bad.path() + COPY_SUFFIX)) {
       byte[] sector = new byte[SECTOR_BYTES];
       for (long at = 0, size = from.sizeBytes(); at < size; at += SECTOR_BYTES) {
         int length = (int) Math.min(SECTOR_BYTES, size - at);
-        if (!tryToRead(from, at, sector, length)) {
+        if (!bad.sectors().contains(at)) {
+          from.read(at, sector, 0, length);
+        } else if (!tryToRead(from, at, sector, length)) {
           // Zeros would pass for bytes that were never written.
           Arrays.fill(sector, (byte) -1);
         }
@@ -122,12 +162,16 @@ final class BadSectors {
   }
 
   private static void replaceByCopy(Disk disk, String path) throws IOException {
-    disk.rename(path, path + ORIGINAL_SUFFIX);
+    String original = path + ORIGINAL_SUFFIX;
+    for (int number = 2; disk.exists(original); number++) {
+      original = path + "." + number + ORIGINAL_SUFFIX;
+    }
+    disk.rename(path, original);
     disk.rename(path + COPY_SUFFIX, path);
     LOG.warn(
-        "The disk keeps refusing to read part of {}. That part counts as damaged, and the file is kept as *{}.",
+        "The disk keeps refusing to read part of {}. That part counts as damaged, and the file is kept as {}.",
         path,
-        ORIGINAL_SUFFIX);
+        original);
   }
 
   private static boolean tryToRead(Disk.File file, long at, byte[] into, int length)

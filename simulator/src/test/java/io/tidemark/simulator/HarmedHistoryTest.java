@@ -15,6 +15,7 @@ import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
@@ -128,6 +129,27 @@ class HarmedHistoryTest {
     assertThat(world.machine(0).isUp()).isTrue();
     awaitWhole();
     assertThat(disk(0).paths()).contains(path, path + ".bad");
+  }
+
+  /** Without {@code coverage}, a start reads the closed chunks to learn what they have. */
+  @Test
+  void aNodeStartsThoughAClosedChunkThatItReadsCannotBeRead() {
+    start(Map.of(), SizeLimit::usual, 16 << 10);
+    send(1, 10 * SECOND);
+    String oldest = oldestChunk(0);
+    world.machine(0).kill();
+    disk(0).lose("history/lane-0/coverage");
+    disk(0).spoilSectors(oldest, 0, Long.MAX_VALUE);
+    world.onHalt((node, reason, cause) -> {});
+    for (int start = 0; start < 5; start++) {
+      world.machine(0).start();
+    }
+
+    boolean runs = world.machine(0).isUp();
+    KnownBug.expectFailure("unreadable-chunk-blocks-start", () -> assertThat(runs).isTrue());
+    disk(0).lose(oldest);
+    world.machine(0).start();
+    awaitWhole();
   }
 
   @Test

@@ -108,6 +108,69 @@ class JournalDamageTest {
     assertThat(sumOfFinals(window)).isEqualTo(1_200);
   }
 
+  /** For a while the disks take writes, but refuse to read all files or all of the journal. */
+  @Tag("slow")
+  @ParameterizedTest
+  @ValueSource(strings = {"", LOG})
+  void aReadErrorThatPassesAfterSomeStartsOfAllNodesLosesNothing(String prefix) {
+    long window = saveWithoutNodeTwoAndCutPower();
+    world.runFor(5 * SECOND);
+    List<Runnable> cures = new ArrayList<>();
+    for (int node = 0; node < nodes.length; node++) {
+      for (String path : disk(node).paths()) {
+        if (path.startsWith(prefix) && !path.equals("lanes/cluster")) {
+          cures.add(disk(node).spoilSectors(path, 0, Long.MAX_VALUE));
+        }
+      }
+    }
+    world.onHalt((node, reason, cause) -> {});
+    for (int start = 1; start <= 3; start++) {
+      startAll();
+      world.runFor(SECOND);
+      world.machines().forEach(SimulatedMachine::kill);
+    }
+    cures.forEach(Runnable::run);
+
+    startAll();
+    world.runFor(20 * SECOND);
+    assertThat(finalSum(window)).isEqualTo(1_200);
+    awaitWhole();
+  }
+
+  /** The first error has passed by then, so that original has all that the journal had. */
+  @Tag("slow")
+  @Test
+  void aSecondBadSectorDoesNotReplaceTheOriginalThatWasKept() throws IOException {
+    world.machine(0).kill();
+    world.onHalt((node, reason, cause) -> {});
+    String original = journal(0);
+    for (int time = 1; time <= 2; time++) {
+      Runnable cure = disk(0).spoilSectors(LOG, 0, 1);
+      world.machine(0).start();
+      world.machine(0).start();
+      world.machine(0).kill();
+      cure.run();
+    }
+
+    assertThat(text(0, LOG + ".bad").equals(original)).isTrue();
+    assertThat(disk(0).paths()).contains(LOG + ".2.bad");
+  }
+
+  /** With no mark either, only the lack of a salt tells this from a first write that was torn. */
+  @Tag("slow")
+  @Test
+  void aJournalWhoseSaltIsLostInBothPlacesIsSetAsideAndNotCutOff() throws IOException {
+    world.machine(0).kill();
+    disk(0).lose("lanes/s");
+    disk(0).corrupt(LOG, 5);
+    String original = journal(0);
+    world.machine(0).start();
+
+    assertThat(disk(0).paths()).contains(LOG + ".damaged");
+    assertThat(text(0, LOG + ".damaged").equals(original)).isTrue();
+    awaitWhole();
+  }
+
   /** The two holders that lack the event are a majority, and neither is blank. */
   @Test
   void theLastReceiptOutlivesABadSectorAndARestoredBackup() throws IOException {
@@ -415,9 +478,13 @@ class JournalDamageTest {
   }
 
   private String journal(int node) throws IOException {
-    byte[] log = new byte[(int) disk(node).size(LOG)];
-    disk(node).open(LOG).read(0, log, 0, log.length);
-    return new String(log, StandardCharsets.ISO_8859_1);
+    return text(node, LOG);
+  }
+
+  private String text(int node, String path) throws IOException {
+    byte[] bytes = new byte[(int) disk(node).size(path)];
+    disk(node).open(path).read(0, bytes, 0, bytes.length);
+    return new String(bytes, StandardCharsets.ISO_8859_1);
   }
 
   /** Every write that was not synced is lost. */

@@ -31,6 +31,7 @@ record JournalReplay(
     for (long number : segments.descendingSet()) {
       JournalSegment.Scan scan;
       List<JournalRecord> later;
+      boolean hasLostItsSalt;
       try (JournalSegment segment = new JournalSegment(disk, number)) {
         scan = segment.scan(secondCopy);
         later =
@@ -40,10 +41,12 @@ record JournalReplay(
         if (segment.isEmpty() && segments.contains(number - 1)) {
           continue;
         }
+        // A later segment shows that by its lack of a checkpoint.
+        hasLostItsSalt = number == 1 && segment.hasLostItsSalt();
       }
       boolean complete = number == 1 || scan.hasCheckpoint();
       // Without the mark, a log of which nothing can be read would pass for one torn write.
-      boolean damaged = scan.damaged() || synced.isBeyond(number, scan.end());
+      boolean damaged = scan.damaged() || hasLostItsSalt || synced.isBeyond(number, scan.end());
       if (complete || damaged || !segments.contains(number - 1)) {
         return new JournalReplay(number, scan, damaged || !complete, later);
       }

@@ -229,6 +229,11 @@ final class JournalSegment implements Closeable {
     return salt;
   }
 
+  /** Whether it has bytes of which none can be checked. No crash brings that about. */
+  boolean hasLostItsSalt() throws IOException {
+    return !isEmpty() && saltOfFirstHeaders().isEmpty() && JournalSalt.named(disk).isEmpty();
+  }
+
   /** Any first header fits some salt, so only the second shows that it is the right one. */
   Optional<Integer> saltOfFirstHeaders() throws IOException {
     byte[] bytes = headerBytesAt(0);

@@ -1,5 +1,6 @@
 package io.tidemark.server.launch;
 
+import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
 import io.tidemark.host.Disk;
@@ -7,6 +8,7 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.membership.SavedChanges;
+import io.tidemark.node.BadSectors;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.FolderDisk;
@@ -17,6 +19,7 @@ import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.security.Tls;
 import io.tidemark.server.transport.LayoutRequest;
 import io.tidemark.wire.MalformedException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +63,7 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
           "The cluster file says that this node has been removed. To use the machine again, add it under a new name.");
     }
     boolean listed = file.entry(name).isPresent();
-    Optional<Layout> saved = saved(shared, name);
+    Optional<Layout> saved = saved(file, shared.founding(), name);
     Layout layout = saved.orElse(shared.founding());
     if (layout.cluster().numberOf(name) < 0) {
       LOG.info("{}: Asking its peers for its place in the cluster.", name);
@@ -90,30 +93,41 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
   }
 
   /** Empty if the folder holds nothing of this cluster. */
-  private static Optional<Layout> saved(ProcessContext shared, String name) {
-    Path folder = shared.file().dataFolderFor(name);
+  static Optional<Layout> saved(ClusterFile file, Layout founding, String name) {
+    Path folder = file.dataFolderFor(name);
     try {
       Disk disk = FolderDisk.forReading(folder);
       // Another cluster's changes must not reach our peers. The engine refuses such a folder.
       boolean ours =
           Files.isDirectory(folder)
               && SavedCluster.readBeforeStart(disk)
-                  .filter(saved -> saved.clusterId().equals(shared.file().id()))
+                  .filter(saved -> saved.clusterId().equals(file.id()))
                   .isPresent();
       if (!ours) {
         return Optional.empty();
       }
       return SavedChanges.read(disk)
-          .filter(
-              saved ->
-                  saved.layout().founding().members().equals(shared.file().cluster().members()))
-          .map(saved -> shared.founding().upTo(saved.layout().history()))
-          .or(() -> Optional.of(shared.founding()));
-    } catch (IOException
-        | DiskUnavailableException
-        | UnusableFolderException
-        | MalformedException e) {
+          .filter(saved -> saved.layout().founding().members().equals(file.cluster().members()))
+          .map(saved -> founding.upTo(saved.layout().history()))
+          .or(() -> Optional.of(founding));
+    } catch (DiskUnavailableException e) {
+      mendForNextStart(folder, file.cluster());
       throw failedStart(folder, e);
+    } catch (IOException | UnusableFolderException | MalformedException e) {
+      throw failedStart(folder, e);
+    }
+  }
+
+  /** The engine would do this, but a start that fails here never opens it. */
+  private static void mendForNextStart(Path folder, Cluster cluster) {
+    FolderDisk disk = new FolderDisk(folder);
+    try (Closeable lock = disk.lock()) {
+      if (lock != null) {
+        BadSectors.mendIfLastStartFailed(disk, cluster);
+        BadSectors.noteFailedStart(disk);
+      }
+    } catch (IOException | DiskUnavailableException e) {
+      LOG.info("Can't look for bad sectors in {}: {}", folder, e.toString());
     }
   }
 
