@@ -216,12 +216,21 @@ public final class TidemarkClient implements AutoCloseable {
         .thenApply(answer -> expect(Answer.OneResult.class, answer).result());
   }
 
-  /** A page of a key's pairs. {@code cursor} is null, or the {@code next} of the page before. */
+  /**
+   * A page of a key's pairs. {@code cursor} is null, or the {@code next} of the page before. Only a
+   * null {@code next} ends the list: a page may be short, or empty.
+   */
   public CompletableFuture<Answer.PairPage> pairs(
       String key, long window, Grade grade, @Nullable String cursor, int limit) {
+    return pairs(key, window, grade, cursor, limit, Duration.ZERO);
+  }
+
+  /** The same, with a wait for it to be final, and for the work among millions of events. */
+  public CompletableFuture<Answer.PairPage> pairs(
+      String key, long window, Grade grade, @Nullable String cursor, int limit, Duration wait) {
     return ask(
             new Query.Pairs(layout().partitionOf(key), key, window, grade, null, cursor, limit),
-            Duration.ZERO)
+            wait)
         .thenApply(answer -> expect(Answer.PairPage.class, answer));
   }
 

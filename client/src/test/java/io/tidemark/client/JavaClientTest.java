@@ -252,7 +252,9 @@ class JavaClientTest {
       assertThat(List.of(authorization.get(), signal.get())).containsOnly(new Receipt.Saved(stamp));
       assertThat(client.liftHold(client.homeNode(), "late").get()).isTrue();
 
+      var waited = client.pairs("held", window, Grade.POSSIBLE, null, 10, WAIT);
       assertThat(client.result("held", window, WAIT).get().stage()).isEqualTo(Stage.FINAL);
+      assertThat(waited.get().isFinal()).isTrue();
       assertThat(client.pairs("held", window, Grade.POSSIBLE, null, 10).get().pairs())
           .containsExactly(new Pair("a", "s", Grade.CERTAIN));
     }

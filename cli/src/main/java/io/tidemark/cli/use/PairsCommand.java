@@ -59,10 +59,12 @@ public final class PairsCommand implements Callable<Integer> {
       print(page.get("pairs"), listed == 0);
       listed += page.get("pairs").size();
       isFinal &= page.get("status").asText().equals("final");
+      // The wait is also the time for an owner's work. A provisional page would use all of it up.
+      String wait = isFinal ? "&" + window.waitParameter() : "";
       next =
           page.get("next").isNull()
               ? null
-              : "&cursor=" + NodeHttp.encode(page.get("next").asText());
+              : wait + "&cursor=" + NodeHttp.encode(page.get("next").asText());
       progress.tick(listed, "pairs");
     }
     options
