@@ -13,3 +13,16 @@ or the delay that its latest answers had. Only that time is passed on, and only 
 **Cost.** A node behind a link that is slow by seconds can count as away sooner, for nodes that hear of it only through others.
 
 **Left.** The node that got the news late may itself count the dead one as back for some seconds, which only moves work. A delay that no clock of the receiver shows, as in a suspended machine, is not taken off.
+
+## The fix made working nodes count as away in a slow cluster
+
+**How it showed.** In simulated clusters that ran only gossip, for 20 s. With 48 nodes that each stood still for 1 s in every 1.3 s, a working node was counted as away 459 times.
+With 200 nodes and 700 ms more on every message, 212 times. Before the fix it never was.
+
+**Cause.** Each node takes off the longest time for which news may have waited. If all nodes are slow, that adds up along the way, and news looked twice as old as it had before.
+
+**Fix.** A node whose own pause or delay is over 300 ms waits three times that much longer before it counts another as away, and at most twice as long in all. Both counts are 0 again.
+
+**Test.** `SlowClusterTest`.
+
+**Cost.** Such a node notices a dead one up to `away_after` later. A node that is away needs news as fresh as ever to return, which is rarer while all are that slow.
