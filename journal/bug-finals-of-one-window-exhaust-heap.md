@@ -17,6 +17,7 @@ Ranges of hashes would have been simpler to count. But hashes differ between pro
 with parts in memory, spilled and stored, and with a full disk, failed calls, power cuts and a damaged part. `DeletedMeanwhileTest` has the audit. The simulator draws parts of a few results in a sixth of its seeds.
 
 **The same ten million keys**, with the same heap, were final 110 s after the window had closed. A key was read in 0.03 s, and a listing had each key once. The node started again in 4 s, and the audit matched all of them.
+With four million keys on three nodes, one that had lost its disk became `whole` again. It was not tried with ten million on three.
 
 **Cost.** A window's record has a list of parts, so the format of a data folder changed. Finals in parts are sorted, and a live subscriber gets them from a job, so they come a little later.
 On a full disk, a window whose finals outgrow a quarter of the budget waits on that node. Each round reads all of the window's events, as before, so the time grows with the square of the keys.
