@@ -31,7 +31,7 @@ def huge_sum(v):
         line.sendall(frame(SUBMIT, 1, bytes([events[0] | SPELLED_OUT]) + struct.pack("<q", window) + b"\0" + events[1:]))
         while (reply := read_frame(line))[0] not in (ERROR, RECEIPTS):
             pass
-        return reply[0] == RECEIPTS and reply[1].startswith(b"\1\0" + struct.pack("<q", window) + b"\0\0")  # saved, with no exceptions
+        return reply[0] == RECEIPTS and reply[1].count(b"\0" + struct.pack("<q", window) + b"\0") == BATCH  # each is saved, with that stamp
 
     with v.held([v.node], 200 * MS) as window, dial(v.cluster.urls[v.node]) as line:
         line.sendall(MAGIC + frame(HELLO, 0, number(1) + b"\0"))

@@ -25,10 +25,19 @@ def frame(kind, call, body):
     return struct.pack("<i", len(rest)) + rest
 
 
+def read_bytes(line, count):
+    data = b""
+    while len(data) < count:
+        if not (more := line.recv(count - len(data))):
+            raise ConnectionError("The node has closed the connection.")
+        data += more
+    return data
+
+
 def read_frame(line):
     """(its type, what follows that)"""
-    (length,) = struct.unpack("<i", line.recv(4, socket.MSG_WAITALL))
-    rest = line.recv(length, socket.MSG_WAITALL)
+    (length,) = struct.unpack("<i", read_bytes(line, 4))
+    rest = read_bytes(line, length)
     return rest[0], rest[1:]
 
 
