@@ -148,7 +148,7 @@ FORGERIES = [
     (20, "closed a window without a lane", *fails("finals wait")),
     (21, "trusted a bad clock", *fails("clock-untrusted")),
     (22, "lost a node", *fails("survived")),
-    (23, "failed without saying why", "result", lambda line: (line["status"] or 0) >= 400, lambda line: line.update(body="")),
+    (23, "failed without saying why", "result", bool, lambda line: line.update(status=503, body="")),
     (24, "replayed another sum", "audit", bool, lambda line: add(("totals", "sum"), 1)(next(r for r in line["results"] if not is_flood(r["key"])))),
     (27, "missed a pair in the flood", "streamed", lambda line: about_flood(line) and final(line), add(("body", "pairs", "likely"), 1)),
     (27, "skipped a final in the flood", "streamed", lambda line: about_flood(line) and final(line), remove),

@@ -1,83 +1,79 @@
 # The promises, checked after the fixes
 
-Of the 120 promises in [ALL-PROMISES.md](../check/ALL-PROMISES.md), **108 were kept, 0 are broken, and 12 were not judged.** Two runs broke P115, which was then fixed, and one failure is not settled.
-"Kept" means only that the evidence below showed no breach. The checker wrote none of the code. Fixes were still coming in, so **this is not a check of the final code**, and it is not a whole one. For the final code, see [the second run](#a-second-run-on-the-final-code).
+All 120 promises in [ALL-PROMISES.md](../check/ALL-PROMISES.md) were judged. **117 were kept. P38 and P42 were broken, and so was P94, which was then fixed.**
+No saved event was lost, and no final was wrong. "Kept" means only that the evidence below showed no breach. These runs do not make the faults of the README's known issues, which still stand against the promises.
+The checker wrote none of the code. Fixes were still coming in, so most of this ran at 95de744a and some at 13d03029. **Neither is the final code.**
 
 ## What ran
 
-Every node was its own process. The machine was busy, with a load of 60 to 250 on 32 cores, so `--timed` was not used.
+Every node was its own process, but in the clauses that ask for `--per-process`. Up to eight clusters shared eight cores, which were seldom idle, so `--timed` was not used.
 
-| Commit | `check/run --seed 7100` | An independent check with real power cuts: scenario and seed |
+| Commit | `check/run --seed 9400` | The outside check, with its seeds |
 |---|---|---|
-| 04ea2bab | `files` 0, `stalls` | `journals3` 7101, `one_disk3` 7102, `disk4` 7103, `archives3` 7104, `all_disks3` 7105, `smeared3` 7106, `power3` 7107 |
-| d699daf6 | the whole contract; `harms`, `warming`; part 0 of `failures`, `members`, `no-spare`, `gone`, `machines` | `spill` 7108, `journals_apart5` 7109, `keep_real` 7110, `gone_mix` 7111, `journals_apart3` 7121, `frenzy` 7123, `checkpoints` 7125 |
-| 968632cd | `moves` 0, `backup`, `growth`, `replay` (see below); clause 110 | `disk4` 7103 |
+| 95de744a | The whole contract, and every part of every trial but the four below | `keep_power` 9401, `terms` 9402, `audits_keep` 9403, `members_old` 9404, `single_disks_a` 9405, `single_disks_b` 9406, `single_node4` 9407, `flood_blackout` 9408, `graceful` 8206, `holds_mix` 8211 |
+| 13d03029 | `no-spare` 0, `files` 0, `fleet`, `keep`; clauses 30 to 35, 107 to 111, 119 to 123, 126 and 127 | `frenzy` 9421, `journals3` 9422, `one_disk3` 9423, `disk3` 9424, `power1` 9425, `keep_tiny` 9426, `wide_within` 9427, `every5` 9428 |
 
-There was no time for the other parts of those trials, nor for `fleet`, `stale` and `keep`. `check/run` judged 4,136,437 saved copies one by one, and 1,702,108 finals.
-The independent check gives each node its own ext4 file system, drops what was not synced, and makes disk calls fail. It judged 827,989 events through 1,571 faults, on clusters without TLS.
+So each part of `check/run` ran once. To fit the cores, `failures` 0 and 2, `members` 0 and 2, `machines`, `no-spare` and `fleet` had `--flood 10000` in place of 100,000. That was chosen before they ran.
+It judged 9,474,075 saved copies one by one, and 198 million more by their sums.
+
+The *outside* check was written from the documents alone, and is not in this repository. It gives each node its own ext4 file system, drops what was not synced, and makes disk calls fail.
+It judged 968,322 events through 1,349 faults, 434 of them power cuts. All 18 scenarios held. None of them had TLS.
 
 ## What failed
 
-| Run | What happened | Whose fault |
+| Run | What happened | Verdict |
 |---|---|---|
-| Clause 110, twice | On six nodes two holders were rolled back, and nothing noticed. 40 saved events were in no log, and an owner gave the final 0 for some | The system's: only a lane's own holders had read it. [Fixed](bug-two-rolled-back-drops-new-events.md) |
-| Clause 110, after that fix | Finals of the lost events differed after `--accept-loss` | The new clause's: that gives up Agreement for the named times. It now requires that they are named, and that the audit fails |
-| Clause 49 | The token `hold` could read | Stale: it has that right now. The clause also tries a token that may only hold |
-| Clause 109; trial `harms` | The first misread a receipt, and the second chose an empty file to damage | The new checks' own code. Both were corrected, and run with the same seed |
-| Trial `replay`, 95 | Finals did not wait, and the final was right. By its status, a stand-in had copied the lane's whole past when the second holder died | **Not settled.** The fault's premise, that no running node has those entries, did not hold. Why it copied them was not traced, and the trial was not changed or run again |
-| `disk4` | A start under failing disk calls exited with 75 | Stale: 75 is now allowed there in place of 78. It held with the same seed |
-| `journals_apart5` | 404 for ids whose only saved copy was over a horizon from the `sent` that was asked | Stale. A copy within a horizon must now be found at any age. The same record then held |
+| `machines` 0, check 94 | A busy node was silent for about 0.7 s. Another holder took its lane and moved the frontier to the present, so its held events got `frontier-passed`. A pause of 0.7 s does the same at 13d03029, and status still lists the hold | **P38 is broken.** The documents say only that a hold dies with its node. The refusals are explicit, and nothing saved is lost |
+| Clause 124 | 92 million events of one key with one stamp took about 9 minutes to become final. After a restart that final was a 503, though the node said `ready` and `whole`. At a later start it came again, exact, after about 7 minutes | **P42 is broken** for that time, in which the node reads two horizons (an hour here) again. No document bounds it. The clause allows 60 s, and was not changed |
+| Clause 119 | One token's forwarded asks kept an owner from taking anybody's events | **P94 was broken.** [Fixed](bug-forwarded-asks-cost-owner-its-lane.md), and the same clause held at 13d03029 |
+| Clause 108 | Its first step, a hold just after `up`, got `unavailable` | Nothing was judged. The node did not lead its lane just then, probably for want of a core. It held at 13d03029 |
+| The reproduction of [sink-stuck-on-late-backlog](bug-sink-stuck-on-late-backlog.md) | The sink committed no offset in 70 s | Nothing was lost or doubled. [With spare processors it catches up](suspects/clients.md) |
+| `no-spare` 0 | Every promise was kept, but one forgery found no failed read to alter | The check's fault. That forgery now makes its own. The same record then passed |
+| Clauses 124 and 126, at first | One misread a receipt, and the other wrote too large an offset | The new clauses' own code. Both were corrected, and run with the same seed |
 
-Clauses 107, 108, 109 and 116 fail at b356b388, as they should. The other new checks were not tried there.
+## Checks that were wrong, and what replaced them
 
-Eleven known bugs of P94, P95, P98, P102 and P103, about large reads and about subscribers, had no fix at these commits, and this check does not make their requests. At eeee1d93 the reproductions of
-[forwarded-asks](bug-forwarded-asks.md), [subscriber-on-slow-link-stalls](bug-subscriber-on-slow-link-stalls.md) and [subscription-ends-through-stale-node](bug-subscription-ends-through-stale-node.md) passed. The others were not run here.
+Each had failed in an earlier check, and now passes with the same seed.
 
-## A second run, on the final code
-
-Another checker, who wrote none of the code, ran these at a313a9e8, once each, and changed no check. Every node was its own process. The load was 20 to 160, and after the first 11 minutes four clusters shared 12 to 14 cores, so `--timed` was not used. No time limit was missed.
-**No saved event was lost, and no final was wrong. Two of the 14 independent scenarios failed**, as told below.
-
-| | Ran | Verdict |
+| Check | Why it was wrong | Now |
 |---|---|---|
-| `check/run --seed 8200` | the whole contract; `fleet`, `stale`, `keep`, `harms`, `gone` 1; of `failures`, the long cut, the lost quorum and the start of all but one | All kept: 90 numbered checks, on 1,614,906 saved copies beside the floods |
-| The independent check | `net_tls` 8201, `journals3` 8202, `frenzy` 8203, `clocks` 8204, `single_links3` 8205, `members_tls` 8207, `net4` 8208, `hot` 8209, `journals4` 8210, `stale_blocks` 8212, `nofiles` 8213, `single_links6` 8214 | Held |
-| The same | `graceful` 8206, `holds_mix` 8211 | **Failed.** All 14 together judged 794,877 events through 1,255 faults, 259 of them power cuts |
+| 95, seed 7100 | A stand-in that is also a relay may copy a lane's whole past, so finals had no need to wait | Such chunks are deleted first. A run with that seed had one, on the same node as before |
+| Outside, `graceful` 8206 | It wanted the copy that counts even from a provisional look-up at a node that was cut off | A provisional answer may be a saved repeat only while that node's own frontier has not passed the first copy. A final one must be exact at once |
+| Outside, `holds_mix` 8211 | It allowed no `unknown` from a stopping node, even if its lane had no majority | That is excused only if the record shows most of the lane's holders dead, from the signal until the answer |
 
-Checks 20, 61, 62, 73, 82, 84, 86 and 92 ran for the first time since the fixes. So P50, P56 and P85, which the table below has as not judged, were kept.
-Not run: the rest of `failures`, `gone` 0, `members`, `machines`, `no-spare`, `files`, `moves`, `stalls`, `warming`, `replay`, `backup`, `growth`, and the other independent scenarios. Check 95 has passed in neither run.
+The last two also hold on the old records, and catch four forgeries of them. Clause 110 now shows too that nothing but the named lanes and times differs after `--accept-loss`.
+Clauses 119 to 127 are new. Only 119 and 124 have been seen to fail for the system's fault.
 
-| Failure | What happened | Verdict |
-|---|---|---|
-| `graceful` | A node that was cut off answered 10 look-ups with a saved repeat, though an earlier copy counts. Each answer was marked `provisional`, and other nodes gave that batch's earlier copies as `final` | P45 is kept: while a look-up is provisional, another copy may yet count. That mark came with the fixes. The check is older, and goes by the furthest node's frontier |
-| `holds_mix` | Two of four nodes lost power 0.2 s before a third got SIGTERM. Its lane had no majority, so it answered `unknown` for six batches | That is the only true answer, and P60's receipts were given. But "none is left in doubt" in members.md at this commit is **untrue for a lane without a majority** |
-| `replay`, 95, in the first run | Read from its record and the code, and not run again. Two stand-ins copied three lanes whole: just those in which they replaced the first follower, which is the relay. A feed that is asked of a still empty copy can only start where its gap does, and notes all from there as awaited (`LaneFeed.startAt`, as at b356b388) | No bug: [history.md](../docs/history.md#when-a-gap-is-filled) lets a stand-in copy what a relay asks for. The fault does not make sure of its premise, and **can fail again**. No log shows the request itself |
+## Earlier checks
+
+Two partial checks came before, with seeds from 7100 (04ea2bab to 968632cd) and from 8200 (a313a9e8). The first found that two rollbacks on six nodes went unnoticed and lost 40 events, against P115. That was [fixed](bug-two-rolled-back-drops-new-events.md).
+They also ended with the three failures above. In the first, clause 49 and the scenarios `disk4` and `journals_apart5` expected what the fixes had changed, and new code in 109, 110 and `harms` was wrong. Each was corrected, and held with the same seed or record.
 
 ## Each promise
 
-Plain numbers are those of [check/PROMISES.md](../check/PROMISES.md) that had evidence, and were kept. "Outside" is the independent check.
+Plain numbers are those of [check/PROMISES.md](../check/PROMISES.md) that had evidence, and were kept. [Where the documents disagreed](suspects/disagreements.md) says which of two promises stands.
 
 | | Verdict | Evidence |
 |---|---|---|
-| P1 | kept | 1, 19; outside: 840,470 receipts |
-| P2 | kept | 1, 3, 5, 77; outside: 827,989 events |
-| P3 | kept | 4, 10, 11, 27; outside: 1,139,184 finals |
-| P4 | kept | 9, 108 |
-| P5 | kept | 4, 18; not run: 20 |
-| P6 | kept | 2, 8, 31; events without a time are refused |
+| P1 | kept | 1, 19; outside |
+| P2 | kept | 1, 3, 5, 77; outside |
+| P3 | kept | 4, 10, 11, 27; outside |
+| P4 | kept | 9; 108 at 13d03029 |
+| P5 | kept | 4, 18, 20 |
+| P6 | kept | 2, 8, 31 |
 | P7 | kept | 24, 42; outside: every audit |
 | P8 | kept | 3, 32 |
-| P9 | kept | 9, 18, 21 |
-| P10 | kept | outside: `spill`: floods with `memory_mb=2`. Gossip was not judged; hot keys were not tried |
-| P11 | kept | 19, 104; outside: 375 power cuts |
-| P12 | kept | 1; outside: 375 power cuts |
-| P13 | kept | 1, 22, 51, 75, 80, 103; outside: `one_disk3`, `smeared3` |
-| P14 | kept | 85, 103; outside: `journals3`, `journals_apart3`, `journals_apart5` |
+| P9 | kept | 9, 18, 21, 125 |
+| P10 | kept | 119, at 13d03029: 400,000 events of one key, all in reach of each other, on 384 MB. In the simulation a node sent 10 gossip messages a second among 24 nodes, and 10 among 96 |
+| P11 | kept | 19, 104; outside: power cuts |
+| P12 | kept | 1; outside: power cuts |
+| P13 | kept | 1, 22, 51, 75, 80, 103; outside: `one_disk3`, `members_old` |
+| P14 | kept | 85, 103; outside: `journals3` |
 | P15 | kept | 12 |
-| P16 | kept | 46, 55, 64; outside: 6,813 answers of 410; not run: 86 |
-| P17 | kept | 46; outside: `keep_real` |
+| P16 | kept | 46, 55, 64, 86; outside: `keep_power`, `audits_keep` |
+| P17 | kept | 46; outside: `keep_power` |
 | P18 | kept | 65, 68 |
-| P19 | kept | 3, 5, 106; not run: 93 |
+| P19 | kept | 3, 5, 93, 106 |
 | P20 | kept | 38; now as P107 |
 | P21 | kept | 34, 53 |
 | P22 | kept | 1, 3, 6 |
@@ -86,9 +82,9 @@ Plain numbers are those of [check/PROMISES.md](../check/PROMISES.md) that had ev
 | P25 | kept | 10, 54 |
 | P26 | kept | 4, 106 |
 | P27 | kept | 15 |
-| P28 | kept | 96; the alarm rose, rightly, in the failed runs of 110 |
-| P29 | kept | 12, 108 |
-| P30 | kept | 32, 106, 107; outside: 8,636 lists |
+| P28 | kept | 96; no alarm was provoked |
+| P29 | kept | 12; 108 at 13d03029 |
+| P30 | kept | 32, 106, 107; outside |
 | P31 | kept | 43, 59, 90 |
 | P32 | kept | 2, 31 |
 | P33 | kept | 6, 8 |
@@ -96,86 +92,86 @@ Plain numbers are those of [check/PROMISES.md](../check/PROMISES.md) that had ev
 | P35 | kept | 31 |
 | P36 | kept | 8 |
 | P37 | kept | 30, 35, 45 |
-| P38 | kept | 17, 37, 38, 52 |
+| P38 | **broken** | 17, 37, 38, 52; 94 failed: see above |
 | P39 | kept | 9, 16, 33 |
-| P40 | kept | 9; outside: 87,655 results; not run: 20 |
-| P41 | kept | 12, 64, 75; outside: 1,604 answers of 503 |
-| P42 | kept | 12, 35 |
+| P40 | kept | 9, 20; outside |
+| P41 | kept | 12, 64, 75; outside |
+| P42 | **broken** | 12, 35; 124 failed after a restart: see above |
 | P43 | kept | 35 |
 | P44 | kept | 60, 107 |
 | P45 | kept | 13, 107 |
 | P46 | kept | 13, 38, 46, 107 |
 | P47 | kept | 14 |
 | P48 | kept | 14 |
-| P49 | kept | 14; outside: 1,835 streams |
-| P50 | not judged | not run: 61 |
+| P49 | kept | 14; outside: streams from where `keep` removes |
+| P50 | kept | 61 |
 | P51 | kept | outside: one subscriber in each run |
 | P52 | kept | 18 |
 | P53 | kept | 18 |
-| P54 | kept | 29; not run: 62 |
-| P55 | kept | 28, 100, 101; reads and copies only |
-| P56 | not judged | not run: 20 |
-| P57 | kept | 22, 79; not run: 20 |
-| P58 | kept | outside: floods in `spill` and `all_disks3` |
+| P54 | kept | 29, 62 |
+| P55 | kept | 28, 100, 101; one way only: outside `single_node4` |
+| P56 | kept | 20 |
+| P57 | kept | 20, 22, 79 |
+| P58 | kept | outside: `flood_blackout`; the floods of `check/run`, and 124, were refused in part and saved in the end |
 | P59 | kept | 63 |
-| P60 | kept | 66 |
+| P60 | kept | 66; outside: `terms`, `holds_mix` |
 | P61 | kept | 50, 66, 112 |
 | P62 | kept | 22, 104; outside: no other exit |
-| P63 | kept | 22, 64; not run: 93 |
-| P64 | kept | 75, 103, 104, 105; outside: 11,136 old windows |
-| P65 | kept | 24; outside: `one_disk3`, `archives3`; not run: 98 |
-| P66 | kept | 59; outside: `archives3` |
-| P67 | kept | outside: 33,975 failed or delayed calls |
-| P68 | kept | 25; outside: 80,820 refusals |
-| P69 | kept | outside: `power3`, `frenzy`; that finals go on meanwhile was not required |
-| P70 | kept | 85; outside: 153 comparisons |
-| P71 | kept | 47, 83, 110, 111; see P115 |
+| P63 | kept | 22, 64, 93 |
+| P64 | kept | 75, 103, 104, 105; outside: old windows asked of whole nodes |
+| P65 | kept | 24, 98 |
+| P66 | kept | 59 |
+| P67 | kept | outside: `single_disks_a`, `single_disks_b`, `disk3` |
+| P68 | kept | 25; outside: `terms` |
+| P69 | kept | outside: `single_disks_a` and `single_disks_b`, which require that finals go on |
+| P70 | kept | 85; outside: `journals3` |
+| P71 | kept | 47, 83, 110, 111 |
 | P72 | kept | 99 |
-| P73 | kept | 46, 114; not run: 86 |
+| P73 | kept | 46, 86, 114 |
 | P74 | kept | 67, 68 |
 | P75 | kept | 68 |
 | P76 | kept | 69 |
 | P77 | kept | 56, 67, 89 |
-| P78 | kept | 58, 81; not run: 82 |
-| P79 | kept | 70; outside: `gone_mix`; not run: 84, 92 |
+| P78 | kept | 58, 81, 82 |
+| P79 | kept | 70, 84, 92 |
 | P80 | kept | 58, 83, 111 |
-| P81 | kept | 56; not run: 20; 95 failed for want of its premise: see above |
-| P82 | kept | 7, 72; not run: 73 |
+| P81 | kept, with a doubt | 20, 56, 95; in 124 a node said `ready` while it gave no finals |
+| P82 | kept | 7, 72, 73 |
 | P83 | kept | it follows from P23, P24 and P82 |
 | P84 | kept | 21, 41 |
-| P85 | not judged | not run: 84 |
+| P85 | kept | 84, 126 |
 | P86 | kept | 55, 71 |
 | P87 | kept | 4, 41, 74 |
-| P88 | kept | 24, 42, 48; outside: 21 running clusters |
-| P89 | kept | 42, 59; not run: 102 |
+| P88 | kept | 24, 42, 48; outside: `audits_keep`. Not run on folders as a power cut left them ([W18](suspects/disagreements.md)) |
+| P89 | kept | 42, 59, 102 |
 | P90 | kept | 1, 2, 24, 42 |
 | P91 | kept | 115 |
 | P92 | kept | 49 |
 | P93 | kept | 59, 117 |
-| P94 | not judged | 57, 87, 118; these held, but its known bugs were open at these commits: see above |
-| P95 | not judged | 57, 118; as P94 |
+| P94 | **broken**, then fixed | 57, 87, 118; 119 failed, and held at 13d03029 |
+| P95 | kept | 57, 118, 119; 119 stayed within its heap at both commits |
 | P96 | kept | 23, 30, 35, 109 |
 | P97 | kept | outside: the Java client in each run |
-| P98 | not judged | outside: 195,474 finals; as P94 |
+| P98 | kept | 120; outside; the reproduction `subscriber-on-slow-link-stalls` |
 | P99 | kept | 116 |
 | P100 | kept | 109; outside: through the Java client |
-| P101 | not judged | no Kafka here; `ConnectorsTest` has one |
-| P102 | not judged | as P101 |
-| P103 | kept | 45, 113; not `tail` with `keep`: see above |
+| P101 | kept, with a doubt | `ConnectorsTest` with a real broker and worker, `TasksTest`, `MovingHoldTest`, and five of six reproductions with real Kafka. For the sixth, see above |
+| P102 | kept | `ConnectorsTest`, `SourceStartTest`, and the reproduction `source-never-starts-with-keep` |
+| P103 | kept | 45, 113; the reproduction `tail-of-quiet-key-ends-with-keep` |
 | P104 | kept | 40, 41 |
 | P105 | kept | 50, 89, 91 |
 | P106 | kept | 44; `bench` was given no wrong answer, and the README was not followed |
-| P107 | kept | 8, 30, 107, 109; outside: 14,170 malformed copies |
-| P108 | kept | 45; `unknown` was not judged |
-| P109 | not judged | it takes 92 million events in one window |
+| P107 | kept | 8, 30, 107, 109; outside |
+| P108 | kept | 45, 121 |
+| P109 | kept | 124: every read that was answered had the exact sum. The audit was not run on it |
 | P110 | kept | 107 |
-| P111 | kept | 106, 108 |
+| P111 | kept | 106; 108 at 13d03029 |
 | P112 | kept | 103 |
-| P113 | kept | 104; outside: exits with 75 under failing calls |
-| P114 | kept | 105; outside: failing reads in `archives3` and `all_disks3` |
-| P115 | kept | 110; **broken at 04ea2bab and d699daf6**, kept at 968632cd |
+| P113 | kept | 104; outside: failing calls |
+| P114 | kept | 105; outside: failing reads |
+| P115 | kept | 110 |
 | P116 | kept | 111 |
-| P117 | not judged | 21 covers only a wrong clock among running nodes |
-| P118 | kept | 116; another cluster was not tried |
-| P119 | not judged | only its own tests |
-| P120 | not judged | only its own tests |
+| P117 | kept | 21, 125 |
+| P118 | kept | 116, 122 |
+| P119 | kept | 123 |
+| P120 | kept | 127 |

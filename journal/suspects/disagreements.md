@@ -10,9 +10,9 @@ The stronger promise is still not kept in W5, W6, W8, W11 and W18. No fix was tr
 | W1 | An event with no time of its own can count twice | Already fixed. The brief stands: such an event is refused (P107). OpenAPI now says why a retry is safe | [resend-without-sent-counts-twice](../bug-resend-without-sent-counts-twice.md); 8, 30, 109 |
 | W2 | A program that repeats a call of our clients gets a new `sent`, and counts twice | Already fixed as far as it can be. "Never twice" stands for an event, which includes its `sent` (P108). A program that drops `sent` and repeats an id after two horizons makes a new event, since owners can't remember every id for ever | [unknown-hides-its-sent](../bug-unknown-hides-its-sent.md); 121, 45, 107 |
 | W3 | An old event with no time is stamped on arrival, and so is never late | Already fixed. The brief stands: every event has a time, and one over a horizon ago is refused. The brief's retention horizon is `horizon`, and `keep` only deletes | as W1; 31 |
-| W4 | An own stamp inside the horizon can be refused | Dismissed. The brief asks for an explicit error, and `frontier-passed` is one. A final window can't take another event, so accepting the whole horizon means waiting for it. A hold or `grace` does that | 31, 33, 37 |
+| W4 | An own stamp inside the horizon can be refused | Dismissed. The brief asks for an explicit error, and `frontier-passed` is one. A final window can't take another event, so accepting the whole horizon means waiting for it. `grace` does that, and so does a hold, [unless its node falls silent for a moment](../promise-check.md#what-failed) | 31, 33, 37 |
 | W5 | Two disks that are rolled back together, or three that are emptied, lose events silently | Mostly fixed: the lane stops (P115, P116). **Open** where no node or disk has any trace of the lost events, which is beyond assumption 1 | [two-rolled-back-drops-new-events](../bug-two-rolled-back-drops-new-events.md), with its expected failure; 110, 111 |
-| W6 | Assumption 1 allows one damaged disk, but two guides promise that damage on all holders is mended | The guides stand (P14, P65), on top of the assumption. **Open** for one entry of the last write before a power cut, if it is damaged on all that have it: finals should wait, and don't | [rot-in-last-write-loses-event](../bug-rot-in-last-write-loses-event.md), with its expected failure; 85, 98, 103 |
+| W6 | Assumption 1 allows one damaged disk, but two guides promise that damage on all holders is mended | The guides stand (P14, P65), on top of the assumption. Damage to the last write before a power cut was the exception, and has been fixed since. **Open** if one copy is damaged and the other is restored from a backup of the second before | [rot-in-last-write-loses-event](../bug-rot-in-last-write-loses-event.md); [rot-and-backup-lose-event](../bug-rot-and-backup-lose-event.md), with its expected failure; 85, 98, 103 |
 | W7 | Moving `*.damaged` files away accepts a loss without `--accept-loss` naming it | Mostly fixed. guarantees.md stands: the lane has then gone back, and waits for `--accept-loss`. What is left needs damage on every holder, no node that remembers the entries, and an operator who removes the last copies. That is W5's open case | `UnreadableLogsTest.anOperatorAcceptsTheLossOfTheLogsEndsByTakingAwayWhatWasSetAside` |
 | W8 | OpenAPI says that equal digests mean equal lists, and the contract excepts ids that were chosen to collide | The contract stands, and OpenAPI now agrees. A digest is a sum of 64-bit hashes (`Join`), so collisions can be made. P3 does not rest on it: the lists are equal, and the audit compares the events. A cryptographic digest **could keep the stronger words**, at the price of a new format and a slower hash for every event | By reading; 10, 11, 24 |
 | W9 | Finals stall in cases that "one node away" seems to cover | Dismissed. P52 stands. Each case has two nodes away, or all stopped, and the brief allows a delay. A node that starts can't know whether its disk is old, so going on would risk P2. A hold needs a right of its own, and lasts at most a horizon | 18, 20, 38, 49, 51, 79 |
