@@ -142,7 +142,7 @@ Plain numbers are those of [check/PROMISES.md](../check/PROMISES.md) that had ev
 | P85 | kept | 84, 126 |
 | P86 | kept | 55, 71 |
 | P87 | kept | 4, 41, 74 |
-| P88 | kept | 24, 42, 48; outside: `audits_keep`. Not run on folders as a power cut left them ([W18](suspects/disagreements.md)) |
+| P88 | kept, with a doubt | 24, 42, 48; outside: `audits_keep`. Not run on folders as a power cut left them ([W18](suspects/disagreements.md)) |
 | P89 | kept | 42, 59, 102 |
 | P90 | kept | 1, 2, 24, 42 |
 | P91 | kept | 115 |
