@@ -16,8 +16,8 @@ One in 1,000 was stamped an hour ahead. Each key's count and sum in the finals w
 No record counted twice, and none both counted and was a dead letter. All 1,052 records from the future were dead letters, two of them twice, after the workers were killed.
 At the end of each step in the first run, the frontier was 2 to 5 s behind the present, and once 8 s.
 
-The 62,765 were refused with `frontier-passed`. [A hold dies with its node](../docs/guarantees.md#nodes), so the restarted nodes' frontiers went straight to the present, past all that had come during the outage.
-The sink can't prevent that, since it can place a hold only on a node that already runs. `grace` does.
+The 62,765 were refused with `frontier-passed`. A hold died with its node, so the restarted nodes' frontiers went straight to the present, past all that had come during the outage.
+The sink could not prevent that, since it can place a hold only on a node that already runs. [Holds now outlive a restart](bug-sink-loses-backlog-with-its-holds-node.md).
 
 ## Do the tests notice?
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One task's holds, which follow its records. Each partition has one of its own, which is never
  * lifted but left to lapse. Whichever task gets the partition next looks for that hold, and goes on
- * at the node that has it. So it covers the records of a rebalance or a short outage.
+ * at the node that has it. So it covers the records of a rebalance or a short outage. The other
+ * holders of that node's lane have the same holds, as {@link SpareHolds}.
  */
 final class MovingHold {
   private static final Logger LOG = LoggerFactory.getLogger(MovingHold.class);
@@ -41,6 +43,7 @@ final class MovingHold {
   private final TidemarkClient client;
   private final String connector;
   private final Set<String> names = new HashSet<>();
+  private final SpareHolds spares = new SpareHolds();
   private int node;
   private long fromMicros = Micros.NEVER;
   private long triedAtMicros = Micros.BEGINNING;
@@ -60,10 +63,12 @@ final class MovingHold {
     this.client = client;
     this.connector = connector;
     this.node = usualNode();
+    spares.add(client.layout().holders(node));
   }
 
   void assigned(TopicPartition partition) {
     names.add(nameOf(partition));
+    spares.forgetAnswers();
     fromMicros = Micros.NEVER;
     searchingSinceMicros = Micros.NEVER;
   }
@@ -72,7 +77,7 @@ final class MovingHold {
     names.remove(nameOf(partition));
   }
 
-  private String nameOf(TopicPartition partition) {
+  String nameOf(TopicPartition partition) {
     long topic = KeyHash.hash(connector + "/" + partition.topic());
     return "kafka/" + Long.toHexString(topic) + "-" + partition.partition();
   }
@@ -84,6 +89,19 @@ final class MovingHold {
   /** Whether {@link #node} should still take the event, whatever other nodes have said. */
   boolean covers(Event event) {
     return event.stamp() != null && event.stamp().earliest() >= fromMicros;
+  }
+
+  /** Whether a spare should still take the event. If so, that is {@link #node} from now on. */
+  boolean turnsToSpareFor(Event event) {
+    if (event.stamp() == null) {
+      return false;
+    }
+    Optional<Integer> spare = spares.takeOneThatReaches(event.stamp().earliest());
+    if (spare.isPresent()) {
+      node = spare.get();
+      fromMicros = Micros.NEVER;
+    }
+    return spare.isPresent();
   }
 
   boolean stands() {
@@ -118,22 +136,44 @@ final class MovingHold {
     triedAtMicros = nowMicros;
     if (client.layout().state(node) != MemberState.ACTIVE) {
       node = usualNode();
+      spares.add(client.layout().holders(node));
       fromMicros = Micros.NEVER;
     }
     if (stands()) {
+      int usual = usualNode();
+      node = spares.isKnownToReach(usual, wantedMicros) ? usual : node;
+      moveSpares(wantedMicros);
       place(wantedMicros);
     } else {
       search(nowMicros);
+      // Also while no node stands: those that restart get their holds back as soon as they can.
+      moveSpares(Micros.BEGINNING);
     }
+  }
+
+  private void moveSpares(long wantedMicros) {
+    if (stands()) {
+      spares.add(client.layout().holders(node));
+    }
+    spares.move(
+        client.layout(),
+        node,
+        spare ->
+            forAll(name -> client.holdAsFarAs(spare, name, wantedMicros))
+                .thenApply(MovingHold::reachedByAll));
+  }
+
+  private static long reachedByAll(List<Held> answers) {
+    return answers.stream()
+        .mapToLong(held -> held instanceof Held.At at ? at.from() : Micros.NEVER)
+        .max()
+        .orElse(Micros.NEVER);
   }
 
   /** The holds go where they reach furthest back. A node that may have them is waited for. */
   private void search(long nowMicros) {
     int[] active = client.layout().nodes(MemberState.ACTIVE);
-    Map<Integer, Found> answers = ask(node);
-    if (!hasAll(answers) || passedOver.contains(node)) {
-      answers = ask(active);
-    }
+    Map<Integer, Found> answers = ask(active);
     if (answers.isEmpty()) {
       // This worker is cut off, or the cluster is down. Neither is a reason to leave the node.
       searchingSinceMicros = Micros.NEVER;
@@ -144,7 +184,22 @@ final class MovingHold {
     if (!waitIsOver && !hasAll(answers) && answers.size() < active.length) {
       return;
     }
-    int chosen = best(answers);
+    answers.forEach(
+        (each, found) -> {
+          if (found.count() > 0) {
+            spares.add(each);
+          }
+        });
+    // Any other node has let its frontier go. But records without stamps must not grow too old.
+    if (nowMicros - searchingSinceMicros < client.layout().settings().horizonMicros() / 2) {
+      answers.keySet().removeIf(each -> !spares.includes(each));
+      if (answers.isEmpty()) {
+        return;
+      }
+    }
+    Found here = answers.get(node);
+    boolean stays = here != null && here.count() == names.size() && !passedOver.contains(node);
+    int chosen = stays ? node : best(answers);
     if (chosen != node && !trouble.isEmpty()) {
       LOG.warn("The hold moves to {}. {}", client.layout().cluster().name(chosen), trouble);
     }

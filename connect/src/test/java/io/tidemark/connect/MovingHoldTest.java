@@ -64,6 +64,12 @@ class MovingHoldTest {
       var first = new MovingHold(here, "connector");
       first.assigned(new TopicPartition("events", 0));
       follow(first, first::stands);
+      // Only one node is to have that hold.
+      for (int spare : cluster.nodes()) {
+        if (spare != first.node()) {
+          here.liftHold(spare, first.nameOf(new TopicPartition("events", 0))).get();
+        }
+      }
       var second = new MovingHold(there, "connector");
       second.assigned(new TopicPartition("events", 1));
       follow(second, second::stands);

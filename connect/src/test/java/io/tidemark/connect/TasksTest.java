@@ -5,12 +5,14 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -190,6 +192,72 @@ class TasksTest {
     put(after, stamped(0, start));
 
     assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  @Test
+  void aBacklogOutlivesTheNodeThatItWasBeingSentTo() throws Exception {
+    startCluster(spec(3).perProcess(1));
+    EventsTask sink = sink(0, holdNear(0), 0);
+    long start = beginABacklog(sink);
+
+    cluster.kill(0);
+    Thread.sleep(2_000);
+    put(sink, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
+  }
+
+  @Test
+  void aBacklogOutlivesANodeThatHasLostItsHoldsUnnoticed() throws Exception {
+    startCluster(3);
+    EventsTask sink = sink(0, holdNear(0), 0);
+    long start = beginABacklog(sink);
+
+    var name = new MovingHold(client(), "kafka/test").nameOf(partition(0));
+    assertThat(client().liftHold(0, name).get()).isTrue();
+    Thread.sleep(2_000);
+    put(sink, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
+  }
+
+  @Test
+  void whatIsStampedWhileAllNodesAreDownCounts() throws Exception {
+    startCluster(3);
+    EventsTask sink = sink(0, HOLD, 0);
+    beginABacklog(sink);
+    while (!cluster.nodes().stream()
+        .allMatch(node -> Files.exists(cluster.dataFolder(node).resolve("holds/placed")))) {
+      Thread.sleep(100);
+    }
+
+    cluster.kill(0);
+    long outage = now();
+    cluster.startNode(0);
+    cluster.awaitReady();
+    put(sink, stamped(0, outage));
+
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
+  }
+
+  /** Returns a time that the holds cover on every node. They stay where they are from then on. */
+  private long beginABacklog(EventsTask sink) throws Exception {
+    unread.add(partition(0));
+    put(sink, plain(0, now()));
+    var name = new MovingHold(client(), "kafka/test").nameOf(partition(0));
+    for (int node : cluster.nodes()) {
+      while (client().findHold(node, name).get().isEmpty()) {
+        Thread.sleep(100);
+        put(sink);
+      }
+    }
+    return now();
+  }
+
+  private TidemarkClient client() {
+    var client = new ConnectorOptions(ConnectorOptions.SINK, settings(HOLD)).tryToConnect();
+    stops.add(client::close);
+    return client;
   }
 
   @Test

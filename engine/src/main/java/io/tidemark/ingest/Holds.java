@@ -1,11 +1,15 @@
 package io.tidemark.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Producers' requests to keep this node's frontier back. Each lapses a horizon after it was set.
+ * Producers' requests to keep the frontier back, in every lane that this node leads. Each lapses a
+ * horizon after it was set. One from before a restart gets a new horizon once the node leads again.
  */
 public final class Holds {
   private static final Logger LOG = LoggerFactory.getLogger(Holds.class);
@@ -26,12 +31,17 @@ public final class Holds {
    */
   private static final int MAX_LOG_LINES_BY_TOKEN = 100;
 
+  /** Allows for the last moves, which were not saved, and for other holders' clocks. */
+  private static final long OVERTAKEN_BY_MICROS = Timing.REFRESH_MICROS;
+
   /**
    * One hold on the frontier.
    *
    * @param token the name of the token that placed it, or last moved it
+   * @param setAtMicros a time that had then passed
+   * @param lapsesAtMicros by the loop's clock
    */
-  public record Hold(long fromMicros, String token, long lapsesAtMicros) {}
+  public record Hold(long fromMicros, String token, long setAtMicros, long lapsesAtMicros) {}
 
   private final String node;
   private final Loop loop;
@@ -44,6 +54,12 @@ public final class Holds {
   private final TreeMap<Long, Integer> countByFrom = new TreeMap<>();
   private final Map<String, Integer> logLines = new TreeMap<>();
   private long logLinesResetAtMicros = Long.MIN_VALUE;
+  private Runnable onChange = () -> {};
+
+  /** Those from before the restart, until they have been held against the home lane. */
+  private List<SavedHolds.Entry> restored = List.of();
+
+  private boolean lapsingSuspended;
 
   Holds(String node, Loop loop, long horizonMicros) {
     this.node = node;
@@ -51,8 +67,46 @@ public final class Holds {
     this.horizonMicros = horizonMicros;
   }
 
+  /** Takes the holds that the last process left, before any other is placed. */
+  void restore(List<SavedHolds.Entry> saved, Runnable onChange) {
+    this.onChange = onChange;
+    restored = saved;
+    lapsingSuspended = !saved.isEmpty();
+    for (SavedHolds.Entry old : saved) {
+      Hold hold = new Hold(old.fromMicros(), old.token(), old.setAtMicros(), Micros.NEVER);
+      holds.put(old.name(), hold);
+      count(hold, 1);
+    }
+  }
+
+  List<SavedHolds.Entry> toSave() {
+    return holds.keySet().stream().map(this::entry).toList();
+  }
+
+  private SavedHolds.Entry entry(String name) {
+    Hold hold = requireNonNull(holds.get(name));
+    return new SavedHolds.Entry(name, hold.fromMicros(), hold.token(), hold.setAtMicros());
+  }
+
+  /**
+   * Drops the restored holds that the home lane has left behind while this node was away. Their
+   * producers have had to go elsewhere, so they would only stall finals.
+   */
+  void dropOvertaken(long homeFrontierMicros, long passedMicros) {
+    for (SavedHolds.Entry old : restored) {
+      long furthest =
+          Math.max(Math.max(old.fromMicros(), old.setAtMicros()), passedMicros - horizonMicros);
+      if (homeFrontierMicros - OVERTAKEN_BY_MICROS > furthest
+          && holds.containsKey(old.name())
+          && entry(old.name()).equals(old)) {
+        remove(old.name());
+      }
+    }
+    restored = List.of();
+  }
+
   /** Returns null once the hold is in place. */
-  Receipt.@Nullable Refused place(String name, long fromMicros, String token) {
+  Receipt.@Nullable Refused place(String name, long fromMicros, String token, long passedMicros) {
     dropLapsed();
     Hold old = holds.get(name);
     if (old == null && holds.size() >= MAX) {
@@ -67,9 +121,10 @@ public final class Holds {
           "placed the hold '" + name + "' at " + fromMicros + ", and all finals wait for it");
     }
     remove(name);
-    Hold hold = new Hold(fromMicros, token, loop.nowMicros() + horizonMicros);
+    Hold hold = new Hold(fromMicros, token, passedMicros, loop.nowMicros() + horizonMicros);
     holds.put(name, hold);
     count(hold, 1);
+    onChange.run();
     return null;
   }
 
@@ -94,6 +149,12 @@ public final class Holds {
 
   /** The furthest that the frontier may go. No hold keeps it more than a horizon back. */
   long limitMicros(long passedMicros) {
+    if (lapsingSuspended) {
+      lapsingSuspended = false;
+      long lapsesAt = loop.nowMicros() + horizonMicros;
+      holds.replaceAll(
+          (name, hold) -> new Hold(hold.fromMicros(), hold.token(), hold.setAtMicros(), lapsesAt));
+    }
     dropLapsed();
     return holds.isEmpty()
         ? Micros.NEVER
@@ -114,6 +175,7 @@ public final class Holds {
     Hold removed = holds.remove(name);
     if (removed != null) {
       count(removed, -1);
+      onChange.run();
     }
     return removed != null;
   }

@@ -83,6 +83,7 @@ public final class Ingest {
     Settings settings = host.layout().settings();
     holds =
         new Holds(host.layout().cluster().name(host.self()), host.loop(), settings.horizonMicros());
+    holds.restore(SavedHolds.read(host.disk()), new SavedHolds(host, holds::toSave)::changed);
     entryBuilder = new EntryBuilder(host.layout().partitions());
     writer = new LaneWriter(host, clock, activity, home, entryBuilder, this::wantedFrontier);
     throttle =
@@ -97,10 +98,7 @@ public final class Ingest {
                 activity,
                 lane,
                 new EntryBuilder(0),
-                () ->
-                    isLeaving(lane.id())
-                        ? Micros.NEVER
-                        : clock.passedMicros() - settings.graceMicros());
+                () -> isLeaving(lane.id()) ? Micros.NEVER : frontierAt(clock.passedMicros()));
           }
         });
   }
@@ -180,7 +178,7 @@ public final class Ingest {
       return rules.frontierPassed(
           "from", Math.max(fromMicros, Micros.BEGINNING), home.promisedMicros());
     }
-    Receipt.Refused refused = holds.place(name, fromMicros, token);
+    Receipt.Refused refused = holds.place(name, fromMicros, token, clock.passedMicros());
     if (refused != null) {
       host.counters().add(Counter.HOLDS_REFUSED, 1);
     }
@@ -293,7 +291,19 @@ public final class Ingest {
         && (furthest == null || now.narrowed().earliest() > furthest.narrowed().earliest())) {
       furthest = now;
     }
-    return Math.min(passed - host.layout().settings().graceMicros(), holds.limitMicros(passed));
+    if (passed != Micros.BEGINNING) {
+      holds.dropOvertaken(home.promisedMicros(), passed);
+    }
+    return frontierAt(passed);
+  }
+
+  /**
+   * Holds count in another node's lane too, so one that is placed on all of a lane's holders keeps
+   * that lane back whoever leads it. A leaving node's don't, since nobody can move them.
+   */
+  private long frontierAt(long passedMicros) {
+    long limit = isLeaving(host.self()) ? Micros.NEVER : holds.limitMicros(passedMicros);
+    return Math.min(passedMicros - host.layout().settings().graceMicros(), limit);
   }
 
   /** Without a stamp the clock is not trusted, and then no time rule is applied. */

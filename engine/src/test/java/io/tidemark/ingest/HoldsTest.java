@@ -21,20 +21,20 @@ class HoldsTest {
   @Test
   void oneTokenCannotTakeAllHolds() {
     for (int i = 0; i < Holds.MAX; i++) {
-      holds.place("h" + i, 5, "greedy");
+      holds.place("h" + i, 5, "greedy", 0);
     }
 
     assertThat(holds.byName()).hasSize(Holds.MAX_BY_TOKEN);
-    assertThat(holds.place("more", 5, "greedy").detail()).contains("'greedy'", "1024");
-    assertThat(holds.place("h0", 6, "greedy")).as("a move").isNull();
-    assertThat(holds.place("other", 5, "modest")).isNull();
-    assertThat(holds.place("other", 5, "greedy")).as("taking over another's").isNotNull();
+    assertThat(holds.place("more", 5, "greedy", 0).detail()).contains("'greedy'", "1024");
+    assertThat(holds.place("h0", 6, "greedy", 0)).as("a move").isNull();
+    assertThat(holds.place("other", 5, "modest", 0)).isNull();
+    assertThat(holds.place("other", 5, "greedy", 0)).as("taking over another's").isNotNull();
   }
 
   @Test
   void neitherPlacingAHoldNorMovingTheFrontierLooksAtEveryHold() {
     for (int i = 0; i < Holds.MAX; i++) {
-      holds.place("h" + i, 5 + i, "token" + i % 4);
+      holds.place("h" + i, 5 + i, "token" + i % 4, 0);
       assertThat(holds.limitMicros(0)).isEqualTo(5);
     }
 
@@ -43,12 +43,12 @@ class HoldsTest {
 
   @Test
   void theLimitFollowsHoldsThatAreMovedLiftedOrLapse() {
-    holds.place("moved", 1, "a");
-    holds.place("lapses", 2, "a");
+    holds.place("moved", 1, "a", 0);
+    holds.place("lapses", 2, "a", 0);
     nowMicros = 10 * Micros.SECOND;
-    holds.place("moved", 4, "b");
-    holds.place("lifted", 3, "a");
-    holds.place("twin", 3, "a");
+    holds.place("moved", 4, "b", 0);
+    holds.place("lifted", 3, "a", 0);
+    holds.place("twin", 3, "a", 0);
     assertThat(holds.limitMicros(0)).isEqualTo(2);
 
     nowMicros = 30 * Micros.SECOND;

@@ -1,0 +1,90 @@
+package io.tidemark.connect;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.time.Micros;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/**
+ * The copies of a task's holds on the nodes to which it does not send. They give it somewhere to go
+ * when its node fails, and they keep that node's lane back while another holder leads it. They move
+ * in the background. No member is ever given up, since a hold that is left behind stalls finals.
+ */
+final class SpareHolds {
+  /** One node's copies. Each move gives how far back they reach, or never if it failed. */
+  private static final class Spare {
+    CompletableFuture<Long> move;
+    CompletableFuture<Long> moveBefore;
+
+    Spare(CompletableFuture<Long> first) {
+      move = first;
+      moveBefore = first;
+    }
+
+    /** Waits only for the first move. */
+    long fromMicros() {
+      return (move.isDone() ? move : moveBefore).join();
+    }
+  }
+
+  private final Set<Integer> nodes = new TreeSet<>();
+  private final Map<Integer, Spare> spares = new HashMap<>();
+
+  void add(int... more) {
+    for (int node : more) {
+      nodes.add(node);
+    }
+  }
+
+  /** Whether that node has the holds, or should have them. */
+  boolean includes(int node) {
+    return nodes.contains(node);
+  }
+
+  /** What the nodes have said no longer counts. */
+  void forgetAnswers() {
+    spares.clear();
+  }
+
+  void move(Layout layout, int except, IntFunction<CompletableFuture<Long>> moveAt) {
+    nodes.removeIf(node -> layout.state(node).compareTo(MemberState.ACTIVE) > 0);
+    spares.keySet().removeIf(node -> node == except || !nodes.contains(node));
+    for (int node : nodes) {
+      Spare spare = spares.get(node);
+      if (node != except && (spare == null || spare.move.isDone())) {
+        var move = moveAt.apply(node).exceptionally(failure -> Micros.NEVER);
+        if (spare == null) {
+          spares.put(node, new Spare(move));
+        } else {
+          spare.moveBefore = spare.move;
+          spare.move = move;
+        }
+      }
+    }
+  }
+
+  /** Does not wait. */
+  boolean isKnownToReach(int node, long timeMicros) {
+    Spare spare = spares.get(node);
+    return spare != null && spare.moveBefore.isDone() && spare.fromMicros() <= timeMicros;
+  }
+
+  /** The node that reaches furthest back, if it reaches that time. It is then no longer a spare. */
+  Optional<Integer> takeOneThatReaches(long timeMicros) {
+    Optional<Integer> best =
+        spares.entrySet().stream()
+            .map(each -> Map.entry(each.getKey(), each.getValue().fromMicros()))
+            .filter(each -> each.getValue() <= timeMicros)
+            .min(Comparator.comparingLong(Map.Entry::getValue))
+            .map(Map.Entry::getKey);
+    best.ifPresent(spares::remove);
+    return best;
+  }
+}

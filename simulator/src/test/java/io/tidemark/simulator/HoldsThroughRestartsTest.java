@@ -1,0 +1,139 @@
+package io.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A producer with its own stamps holds node 0's lane back, and nodes restart. */
+@Tag("slow")
+class HoldsThroughRestartsTest {
+  private static final long SECOND = Micros.SECOND;
+
+  private World world;
+  private SimulatedCluster nodes;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6, 7, 8})
+  void aHoldOnAllOfALanesHoldersOutlivesAPowerCut(int size) {
+    boot(size);
+    long from = hold(world.layout().holders(0));
+
+    restartAllAfter(10 * SECOND);
+
+    assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  @Test
+  void afterALongOutageItCoversTheLastHorizonAndThenLapses() {
+    boot(3);
+    hold(0, 1, 2);
+
+    restartAllAfter(100 * SECOND);
+
+    assertThat(send(world.nowMicros() - 25 * SECOND)).isInstanceOf(Receipt.Saved.class);
+    world.runFor(32 * SECOND);
+    assertThat(lagMicros()).isLessThan(2 * SECOND);
+  }
+
+  @Test
+  void theOtherHoldersKeepTheLaneBackWhileItsHomeIsAway() {
+    boot(3);
+    long from = hold(0, 1, 2);
+
+    restartTheHome();
+
+    assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  @Test
+  void aHoldThatTheLaneHasLeftBehindDoesNotComeBack() {
+    boot(3);
+    hold(0);
+
+    restartTheHome();
+
+    world.runFor(3 * SECOND);
+    assertThat(lagMicros()).isLessThan(2 * SECOND);
+  }
+
+  @Test
+  void aLiftedHoldDoesNotComeBack() {
+    boot(1);
+    hold(0);
+    nodes.call(0, node -> node.liftHold("backlog", "token"));
+    world.runFor(SECOND / 2);
+
+    restartAllAfter(10 * SECOND);
+
+    world.runFor(SECOND);
+    assertThat(lagMicros()).isLessThan(2 * SECOND);
+  }
+
+  private void boot(int size) {
+    world = new World(size, Cluster.standard(size, Settings.DEFAULTS));
+    nodes = new SimulatedCluster(world);
+    nodes.boot(Scenario.AMPLE);
+    awaitReady();
+    world.runFor(3 * SECOND);
+  }
+
+  private long hold(int... holders) {
+    long from = world.nowMicros() + SECOND / 10;
+    for (int holder : holders) {
+      nodes.call(holder, node -> assertThat(node.hold("backlog", from, "token")).isNull());
+    }
+    world.runFor(SECOND);
+    return from;
+  }
+
+  private void restartAllAfter(long micros) {
+    world.machines().forEach(SimulatedMachine::crash);
+    world.runFor(micros);
+    world.machines().forEach(SimulatedMachine::start);
+    awaitReady();
+  }
+
+  private void restartTheHome() {
+    world.machine(0).kill();
+    world.runFor(8 * SECOND);
+    world.machine(0).start();
+    awaitReady();
+  }
+
+  private void awaitReady() {
+    world.runFor(SECOND);
+    for (int tenths = 0;
+        !IntStream.range(0, nodes.size()).allMatch(node -> nodes.status(node).ready());
+        tenths++) {
+      assertThat(tenths).as("tenths of a second until all are ready").isLessThan(300);
+      world.runFor(SECOND / 10);
+    }
+  }
+
+  private Receipt send(long timeMicros) {
+    Event event = Event.signal("s", "shop").withStamp(new Stamp(timeMicros, timeMicros));
+    List<Receipt> got = new ArrayList<>();
+    nodes.submit(0, List.of(event), receipts -> got.add(receipts.get(0)));
+    assertThat(world.runUntil(() -> !got.isEmpty(), 10 * SECOND)).isTrue();
+    return got.get(0);
+  }
+
+  private long lagMicros() {
+    return world.nowMicros() - nodes.status(0).frontier();
+  }
+}
