@@ -14,6 +14,9 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -36,6 +39,8 @@ public final class FinalsTask extends SourceTask {
   private static final long MAX_QUIET_MICROS = 60 * Micros.SECOND;
   private static final int PROGRESS_RECORDS_PER_KEEP = 16;
 
+  private final ProgressWatch progressWatch =
+      new ProgressWatch(CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS), LOG::error);
   private ConnectorOptions options;
   private TidemarkClient client;
   private String topic;
@@ -77,6 +82,7 @@ public final class FinalsTask extends SourceTask {
 
   @Override
   public @Nullable List<SourceRecord> poll() throws InterruptedException {
+    progressWatch.done();
     if (client == null) {
       Thread.sleep(ConnectorOptions.CONNECT_AGAIN_MS);
       tryToConnect();
@@ -113,7 +119,16 @@ public final class FinalsTask extends SourceTask {
     }
     lastWindow = window;
     lastKey = "";
+    progressWatch.handedOver(progressTopic);
     return List.of(record(progressTopic, topic, ResultRecords.toProgress(window)));
+  }
+
+  /** A paused task is not polled again. */
+  @Override
+  public void commitRecord(SourceRecord record, @Nullable RecordMetadata metadata) {
+    if (progressTopic.equals(record.topic())) {
+      progressWatch.done();
+    }
   }
 
   private SourceRecord record(String to, String key, Struct value) {
@@ -153,6 +168,7 @@ public final class FinalsTask extends SourceTask {
 
   @Override
   public void stop() {
+    progressWatch.done();
     if (client != null) {
       client.close();
     }

@@ -27,6 +27,10 @@ final class KafkaFixture implements AutoCloseable {
   private Process worker;
 
   KafkaFixture(Path dir) throws IOException {
+    this(dir, "");
+  }
+
+  KafkaFixture(Path dir, String moreBrokerSettings) throws IOException {
     this.dir = Files.createDirectories(dir);
     try (var first = new ServerSocket(0);
         var second = new ServerSocket(0);
@@ -54,7 +58,8 @@ final class KafkaFixture implements AutoCloseable {
         transaction.state.log.num.partitions=1
         group.initial.rebalance.delay.ms=0
         """
-                .formatted(brokerPort, controllerPort));
+                    .formatted(brokerPort, controllerPort)
+                + moreBrokerSettings);
   }
 
   String bootstrap() {

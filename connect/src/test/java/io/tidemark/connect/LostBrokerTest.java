@@ -54,6 +54,8 @@ class LostBrokerTest {
       kafka.setPaused("in", true);
       Thread.sleep(1_000); // A fetch that is under way would still get the record.
       long stranded = produce(producer);
+      Thread.sleep(
+          4_000); // Both brokers answer, and only the consumer's position shows the record.
       kafka.killSecondBroker();
       kafka.setPaused("in", false);
       Thread.sleep(6_000);
