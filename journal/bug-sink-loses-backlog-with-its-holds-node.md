@@ -19,7 +19,7 @@ A hold only keeps a frontier from rising, so none of this can move one back.
 The half horizon has no test.
 
 **Cost.** A new file, `holds/placed`, which a node writes up to five times a second while holds move. The sink makes three times the calls for its holds, and more once it has changed nodes in a large cluster.
-Finals wait for the furthest spare's hold, which moves later by the way there. A task that can't reach a running spare delays them by up to a horizon, and so does a hold that nobody lifted before all nodes stopped.
+Finals wait for the furthest spare's hold, which moves later by the way there. They also wait while a task changes nodes. A task that can't reach a running spare delays them by up to a horizon, and so does a hold that nobody lifted before all nodes stopped.
 The limit of 1,024 holds of a token on a node now bounds all the partitions of a connector, and not those of a task.
 
 **What it does not cover.** A hold is confirmed before it is saved, so one that was first placed just before a power cut may be gone. A stand-in that leads a lane has no spare,

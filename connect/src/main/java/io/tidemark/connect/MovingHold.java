@@ -49,6 +49,9 @@ final class MovingHold {
   private long triedAtMicros = Micros.BEGINNING;
   private String trouble = "";
 
+  /** Whether {@link #node} was chosen because it reaches further back than the one before. */
+  private boolean turned;
+
   /** The node's clock less {@link #monotonicMicros}, as of the holds' last move. */
   private long clockOffsetMicros;
 
@@ -99,6 +102,7 @@ final class MovingHold {
     Optional<Integer> spare = spares.takeOneThatReaches(event.stamp().earliest());
     if (spare.isPresent()) {
       node = spare.get();
+      turned = true;
       fromMicros = Micros.NEVER;
     }
     return spare.isPresent();
@@ -181,7 +185,9 @@ final class MovingHold {
     }
     searchingSinceMicros = Math.min(searchingSinceMicros, nowMicros);
     boolean waitIsOver = nowMicros - searchingSinceMicros >= CHANGE_NODE_AFTER_MICROS;
-    if (!waitIsOver && !hasAll(answers) && answers.size() < active.length) {
+    boolean missed =
+        turned ? !answers.containsKey(node) : !hasAll(answers) && answers.size() < active.length;
+    if (!waitIsOver && missed) {
       return;
     }
     answers.forEach(
@@ -277,6 +283,7 @@ final class MovingHold {
       fromMicros = earliest;
       searchingSinceMicros = Micros.NEVER;
       passedOver.clear();
+      turned = false;
       trouble = "";
     } catch (CompletionException e) {
       noteTrouble(node, String.valueOf(e.getCause()));

@@ -21,16 +21,29 @@ final class SpareHolds {
   /** One node's copies. Each move gives how far back they reach, or never if it failed. */
   private static final class Spare {
     CompletableFuture<Long> move;
-    CompletableFuture<Long> moveBefore;
+    boolean isFirstMove = true;
+    boolean answers;
+
+    /** By the last move that succeeded, so that a slow answer does not make a dead letter. */
+    long fromMicros = Micros.NEVER;
 
     Spare(CompletableFuture<Long> first) {
       move = first;
-      moveBefore = first;
     }
 
-    /** Waits only for the first move. */
-    long fromMicros() {
-      return (move.isDone() ? move : moveBefore).join();
+    /** Waits for the move if that is under way. */
+    void takeAnswer() {
+      long answer = move.join();
+      answers = answer != Micros.NEVER;
+      fromMicros = answers ? answer : fromMicros;
+      isFirstMove = false;
+    }
+
+    long reachMicros() {
+      if (isFirstMove || move.isDone()) {
+        takeAnswer();
+      }
+      return fromMicros;
     }
   }
 
@@ -63,7 +76,7 @@ final class SpareHolds {
         if (spare == null) {
           spares.put(node, new Spare(move));
         } else {
-          spare.moveBefore = spare.move;
+          spare.takeAnswer();
           spare.move = move;
         }
       }
@@ -73,14 +86,14 @@ final class SpareHolds {
   /** Does not wait. */
   boolean isKnownToReach(int node, long timeMicros) {
     Spare spare = spares.get(node);
-    return spare != null && spare.moveBefore.isDone() && spare.fromMicros() <= timeMicros;
+    return spare != null && spare.answers && spare.fromMicros <= timeMicros;
   }
 
   /** The node that reaches furthest back, if it reaches that time. It is then no longer a spare. */
   Optional<Integer> takeOneThatReaches(long timeMicros) {
     Optional<Integer> best =
         spares.entrySet().stream()
-            .map(each -> Map.entry(each.getKey(), each.getValue().fromMicros()))
+            .map(each -> Map.entry(each.getKey(), each.getValue().reachMicros()))
             .filter(each -> each.getValue() <= timeMicros)
             .min(Comparator.comparingLong(Map.Entry::getValue))
             .map(Map.Entry::getKey);

@@ -3,6 +3,7 @@ package io.tidemark.connect;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -21,6 +22,7 @@ class StreamProgressTest {
   private final StreamProgress<TopicPartition> progress = new StreamProgress<>(2 * SECOND);
   private final Map<TopicPartition, Long> ends = new HashMap<>(Map.of(A, 0L, B, 0L));
   private final Map<TopicPartition, Long> positions = new HashMap<>(ends);
+  private final Map<TopicPartition, Long> deposedEnds = new HashMap<>();
   private final Set<TopicPartition> assigned = new HashSet<>(ends.keySet());
   private CompletableFuture<Void> brokers = CompletableFuture.completedFuture(null);
   private long now = 90 * SECOND;
@@ -35,7 +37,12 @@ class StreamProgressTest {
 
             @Override
             public CompletableFuture<Map<TopicPartition, Long>> ends(Set<TopicPartition> asked) {
-              return brokers.thenApply(answered -> Map.copyOf(ends));
+              return brokers.thenApply(
+                  answered -> {
+                    Map<TopicPartition, Long> told = new HashMap<>(ends);
+                    told.putAll(deposedEnds);
+                    return told;
+                  });
             }
 
             @Override
@@ -144,6 +151,20 @@ class StreamProgressTest {
     assertThat(lowWater()).as("and what producers have kept").isEqualTo(98 * SECOND);
     pollUntil(120, time -> pass(A, time));
     assertThat(lowWater()).isEqualTo(118 * SECOND - POLL);
+  }
+
+  /** It still answers the task, with the end that it had, and producers write to its successor. */
+  @Test
+  void aLeaderThatDoesNotKnowThatItIsDeposedHidesNoBacklog() {
+    pollUntil(100, time -> {});
+
+    deposedEnds.put(B, ends.get(B));
+    append(B, 1);
+    pollUntil(110, time -> {});
+
+    KnownBug.expectFailure(
+        "sink-trusts-deposed-leader",
+        () -> assertThat(lowWater()).isLessThanOrEqualTo(100 * SECOND));
   }
 
   @Test
