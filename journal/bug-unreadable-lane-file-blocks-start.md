@@ -15,4 +15,4 @@ For the server, `NodeIdentityTest.aFileThatTwoStartsCouldNotReadCountsAsDamaged`
 
 **Cost.** A start after a failed one reads those files once more, and needs room for a copy if it finds a bad sector. An error that lasts through two starts, on a disk that takes writes, counts as damage, [unless it is widespread](bug-passing-read-error-ruins-files.md).
 
-**What is left.** [A closed chunk](bug-unreadable-chunk-blocks-start.md) is not covered.
+[A closed chunk](bug-unreadable-chunk-blocks-start.md) is dealt with in another way.

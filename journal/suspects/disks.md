@@ -8,7 +8,7 @@
 | An old `*.damaged` file appends entries again after their loss was accepted | fixed | [set-aside-entries-return-after-loss](../bug-set-aside-entries-return-after-loss.md) |
 | A disk that was given up and is put back makes its lanes stop as "gone back" | fixed | [given-up-disk-stops-lane](../bug-given-up-disk-stops-lane.md) |
 | Small state files are never scrubbed, so a node is `whole` without them | fixed | [state-files-never-scrubbed](../bug-state-files-never-scrubbed.md) |
-| A bad sector in a file that a start reads ends every start | fixed | [unreadable-lane-file-blocks-start](../bug-unreadable-lane-file-blocks-start.md). It is open for [a closed chunk](../bug-unreadable-chunk-blocks-start.md) |
+| A bad sector in a file that a start reads ends every start | fixed | [unreadable-lane-file-blocks-start](../bug-unreadable-lane-file-blocks-start.md). Also for [a closed chunk](../bug-unreadable-chunk-blocks-start.md) |
 | A file that lies inside another's range hides the positions before it | fixed | [nested-file-hides-history](../bug-nested-file-hides-history.md). Files in two folders were left until now |
 | A header that is forged inside an event is believed after damage | fixed | [forged-header-stops-lane](../bug-forged-header-stops-lane.md) |
 | A skip drops acknowledged entries of a term that the leader has forgotten, and a former holder can't learn of them | open | [old-terms-are-forgotten](../bug-old-terms-are-forgotten.md) |

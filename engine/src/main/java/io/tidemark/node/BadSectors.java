@@ -2,17 +2,23 @@ package io.tidemark.node;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.history.Catalog;
+import io.tidemark.history.History;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
+import io.tidemark.history.SuspectFile;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.lane.store.LaneExtent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,11 +29,19 @@ import org.slf4j.LoggerFactory;
  * kept as {@code *.bad}. One failed start is no proof of a bad sector, so only the next does this.
  * An error that is widespread may pass, and may have struck all holders, so it changes nothing. Its
  * calls block.
+ *
+ * <p>Of the closed chunks, only those that the failed start could not read are suspected. They are
+ * not copied, but set aside as a running node would, so that they are tried again.
  */
 public final class BadSectors {
   private static final Logger LOG = LoggerFactory.getLogger(BadSectors.class);
 
-  private static final String FAILED_START = "mending/due";
+  private static final String NOTES = "mending";
+  private static final String FAILED_START = NOTES + "/due";
+
+  /** The name of an empty file, which gives a lane and a position in it. */
+  private static final Pattern REFUSED_CHUNK = Pattern.compile("lane-(\\d{1,9})-(\\d{1,18})");
+
   private static final String COPY_SUFFIX = ".mended";
   private static final String ORIGINAL_SUFFIX = ".bad";
   private static final List<String> FOLDERS = List.of("lanes", "members", "progress");
@@ -60,6 +74,21 @@ public final class BadSectors {
     }
   }
 
+  /** For a start that has got as far as the history. */
+  static void noteFailedStart(Disk disk, History history) throws IOException {
+    try {
+      for (int lane : history.numbers(SeriesKind.LANE)) {
+        OptionalLong position = history.catalog(SeriesId.lane(lane)).lastRefused();
+        if (position.isPresent()) {
+          disk.open(NOTES + "/lane-" + lane + "-" + position.getAsLong()).close();
+        }
+      }
+    } catch (DiskUnavailableException e) {
+      // The next start that fails tries again.
+    }
+    noteFailedStart(disk);
+  }
+
   /** For the process that has locked the folder, before it opens any file for good. */
   public static void mendIfLastStartFailed(Disk disk, Cluster cluster) throws IOException {
     // The only copy is left as it is, since it may yet be read.
@@ -67,18 +96,83 @@ public final class BadSectors {
       return;
     }
     List<BadFile> found = survey(disk);
-    if (found.size() > MAX_FILES || found.stream().anyMatch(BadFile::isMuchOfTheJournal)) {
+    List<SuspectFile> chunks = refusedChunks(disk);
+    Set<String> refused = new TreeSet<>(found.stream().map(BadFile::path).toList());
+    for (SuspectFile chunk : chunks) {
+      refused.add(chunk.path());
+      // A start ends at its first failure, so that alone does not show how far the error goes.
+      for (String path : chunk.neighbours(disk, MAX_FILES)) {
+        if (refused.size() <= MAX_FILES && isRefused(disk, path)) {
+          refused.add(path);
+        }
+      }
+    }
+    if (refused.size() > MAX_FILES || found.stream().anyMatch(BadFile::isMuchOfTheJournal)) {
       LOG.warn(
           "The disk refuses to read too much for a few bad sectors, so nothing is given up: {}. If that lasts, replace the disk.",
-          found.stream().map(BadFile::path).toList());
+          refused);
     } else {
       for (BadFile file : found) {
         if (tryToCopy(disk, file)) {
           replaceByCopy(disk, file.path());
         }
       }
+      for (SuspectFile chunk : chunks) {
+        setAsideIfSafe(disk, chunk);
+      }
     }
-    disk.delete(FAILED_START);
+    for (String name : disk.list(NOTES)) {
+      disk.delete(NOTES + "/" + name);
+    }
+  }
+
+  /** The noted chunks that the disk still refuses. It ends after more than {@link #MAX_FILES}. */
+  private static List<SuspectFile> refusedChunks(Disk disk) throws IOException {
+    List<SuspectFile> chunks = new ArrayList<>();
+    for (String name : disk.list(NOTES)) {
+      Matcher note = REFUSED_CHUNK.matcher(name);
+      if (note.matches() && chunks.size() <= MAX_FILES) {
+        SeriesId lane = SeriesId.lane(Integer.parseInt(note.group(1)));
+        Optional<SuspectFile> chunk = SuspectFile.at(disk, lane, Long.parseLong(note.group(2)));
+        if (chunk.isPresent()
+            && !chunks.contains(chunk.get())
+            && isRefused(disk, chunk.get().path())) {
+          chunks.add(chunk.get());
+        }
+      }
+    }
+    return chunks;
+  }
+
+  /** Whether every try to read a file fails, be it in opening it. */
+  private static boolean isRefused(Disk disk, String path) throws IOException {
+    byte[] sector = new byte[SECTOR_BYTES];
+    for (int tried = 0; tried < TRIES; tried++) {
+      try (Disk.File file = disk.openExisting(path).orElseThrow()) {
+        for (long at = 0, size = file.sizeBytes(); at < size; at += SECTOR_BYTES) {
+          if (!tryToRead(file, at, sector, (int) Math.min(SECTOR_BYTES, size - at))) {
+            return true;
+          }
+        }
+        return false;
+      } catch (DiskUnavailableException e) {
+        // Only a failure every time counts.
+      }
+    }
+    return true;
+  }
+
+  private static void setAsideIfSafe(Disk disk, SuspectFile chunk) throws IOException {
+    if (LaneExtent.isKnownToReach(disk, chunk.series().number(), chunk.range().until())) {
+      chunk.setAside(disk);
+      LOG.warn(
+          "The disk keeps refusing to read {}. It is set aside, and its entries are fetched again.",
+          chunk.path());
+    } else {
+      LOG.warn(
+          "The disk keeps refusing to read {}, and nothing else shows how far that lane has got, so it is not given up. If that lasts, replace the disk.",
+          chunk.path());
+    }
   }
 
   /** It ends once it has found more than {@link #MAX_FILES}. */

@@ -15,11 +15,11 @@ import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -141,13 +141,130 @@ class HarmedHistoryTest {
     disk(0).lose("history/lane-0/coverage");
     disk(0).spoilSectors(oldest, 0, Long.MAX_VALUE);
     world.onHalt((node, reason, cause) -> {});
-    for (int start = 0; start < 5; start++) {
-      world.machine(0).start();
-    }
+    world.machine(0).start();
+    assertThat(setAside(0)).as("one failure is no proof").isEmpty();
+    world.machine(0).start();
 
-    boolean runs = world.machine(0).isUp();
-    KnownBug.expectFailure("unreadable-chunk-blocks-start", () -> assertThat(runs).isTrue());
-    disk(0).lose(oldest);
+    assertThat(world.machine(0).isUp()).isTrue();
+    assertThat(setAside(0)).hasSize(1);
+    awaitFirstWhole(0);
+    assertThat(disk(0).paths()).contains(oldest);
+  }
+
+  /** Without a journal, a start searches the chunks for the ends of terms. */
+  @Test
+  void aNodeWithoutAJournalStartsThoughAnOlderChunkCannotBeOpened() {
+    start(Map.of(), SizeLimit::usual, 16 << 10);
+    send(1, 10 * SECOND);
+    String oldest = oldestChunk(0);
+    world.machine(0).kill();
+    loseJournal(0);
+    disk(0).failToOpen(oldest::equals);
+    startRepeatedly(0, 2);
+
+    assertThat(setAside(0)).hasSize(1);
+    assertThat(world.machine(0).isUp()).isTrue();
+    disk(0).failToOpen(path -> false);
+    awaitFirstWhole(0);
+    assertThat(disk(0).paths()).contains(oldest);
+  }
+
+  /** The lane's last closed chunk goes, so only the journal shows that something is missing. */
+  @Test
+  void aNodeThatSetsAsideItsNewestChunkIsWholeOnlyOnceItHasItAgain() {
+    start(Map.of(), SizeLimit::usual, 16 << 10);
+    send(1, 10 * SECOND);
+    world.machine(0).kill();
+    String newest = loseAllButClosedChunks(0);
+    disk(0).spoilSectors(newest, 0, Long.MAX_VALUE);
+    startRepeatedly(0, 2);
+
+    assertThat(world.machine(0).isUp()).isTrue();
+    awaitFirstWhole(0);
+    for (long number = 1; number <= endOf(newest); number++) {
+      assertThat(nodes[0].lanes().get(0).has(number)).as("entry %d", number).isTrue();
+    }
+  }
+
+  /** The journal saves what is committed only in passing, so a start may need the newest chunk. */
+  @Test
+  void aNodeStartsThoughTheChunkThatItHasJustClosedCannotBeRead() {
+    start(Map.of(), SizeLimit::usual, 16 << 10);
+    send(1, 2 * SECOND);
+    int failedStarts = 0;
+    for (int round = 0; round < 4; round++) {
+      List<String> before = chunks(0);
+      for (int batch = 0; before.containsAll(chunks(0)); batch++) {
+        assertThat(batch).isLessThan(1000);
+        submit(20);
+        world.runUntil(() -> !before.containsAll(chunks(0)), 20 * MILLI);
+      }
+      world.machine(0).kill();
+      String newest = newestChunk(0);
+      disk(0).spoilSectors(newest, 0, Long.MAX_VALUE);
+      startRepeatedly(0, 1);
+      if (!world.machine(0).isUp()) {
+        failedStarts++;
+        world.machine(0).start();
+        assertThat(world.machine(0).isUp()).isTrue();
+        awaitFirstWhole(0);
+        for (long number = 1; number <= endOf(newest); number++) {
+          assertThat(nodes[0].lanes().get(0).has(number)).as("entry %d", number).isTrue();
+        }
+      }
+      world.runFor(20 * SECOND);
+      awaitWhole();
+    }
+    assertThat(failedStarts).isPositive();
+  }
+
+  @Test
+  void aChunkThatAllHoldersSetAsideAtAStartComesBackWhenTheErrorPasses() {
+    start(Map.of(), SizeLimit::usual, 16 << 10);
+    send(1, 10 * SECOND);
+    String oldest = oldestChunk(0);
+    world.machines().forEach(machine -> machine.kill());
+    List<Runnable> cures = new ArrayList<>();
+    for (int node = 0; node < 3; node++) {
+      disk(node).lose("history/lane-0/coverage");
+      cures.add(disk(node).spoilSectors(oldest, 0, Long.MAX_VALUE));
+      startRepeatedly(node, 2);
+      assertThat(world.machine(node).isUp()).isTrue();
+    }
+    assertThat(world.runUntil(() -> nodes[0].status().whole(), 20 * SECOND)).isFalse();
+
+    cures.forEach(Runnable::run);
+    awaitWhole();
+    assertThat(disk(0).paths()).contains(oldest);
+  }
+
+  @Test
+  void noChunkIsSetAsideIfAllAreRefused() {
+    start(Map.of(), SizeLimit::usual, 16 << 10);
+    send(1, 10 * SECOND);
+    world.machine(0).kill();
+    List<String> before = chunks(0);
+    disk(0).lose("history/lane-0/coverage");
+    before.forEach(path -> disk(0).spoilSectors(path, 0, Long.MAX_VALUE));
+    startRepeatedly(0, 5);
+
+    assertThat(world.machine(0).isUp()).isFalse();
+    assertThat(chunks(0)).isEqualTo(before);
+  }
+
+  @Test
+  void aChunkThatAloneShowsHowFarItsLaneHasGotIsNotSetAside() {
+    start(Map.of(), SizeLimit::usual, 16 << 10);
+    send(1, 10 * SECOND);
+    world.machine(0).kill();
+    loseJournal(0);
+    String newest = loseAllButClosedChunks(0);
+    Runnable cure = disk(0).spoilSectors(newest, 0, Long.MAX_VALUE);
+    startRepeatedly(0, 5);
+
+    assertThat(world.machine(0).isUp()).isFalse();
+    assertThat(chunks(0)).contains(newest);
+    cure.run();
     world.machine(0).start();
     awaitWhole();
   }
@@ -224,16 +341,20 @@ class HarmedHistoryTest {
   /** Gives node 0 so many events every 20 ms, and lets them settle. */
   private void send(int perBatch, long forMicros) {
     for (long end = world.nowMicros() + forMicros; world.nowMicros() < end; ) {
-      EventWriter events = new EventWriter(64);
-      for (int i = 0; i < perBatch; i++) {
-        String id = "%064d".formatted(sent++);
-        events.add(Event.authorization(id, KEY, 100).withDevice(id).withSent(world.nowMicros()));
-      }
-      nodes[0].submit(events.array(), 0, events.size(), receipts -> {});
+      submit(perBatch);
       world.runFor(20 * MILLI);
     }
     world.runFor(10 * SECOND);
     assertThat(isWhole()).isTrue();
+  }
+
+  private void submit(int count) {
+    EventWriter events = new EventWriter(64);
+    for (int i = 0; i < count; i++) {
+      String id = "%064d".formatted(sent++);
+      events.add(Event.authorization(id, KEY, 100).withDevice(id).withSent(world.nowMicros()));
+    }
+    nodes[0].submit(events.array(), 0, events.size(), receipts -> {});
   }
 
   private void replaceDisk(int node) {
@@ -241,6 +362,48 @@ class HarmedHistoryTest {
     disk(node).wipe();
     world.machine(node).start();
     awaitWhole();
+  }
+
+  private void startRepeatedly(int node, int times) {
+    world.onHalt((halted, reason, cause) -> {});
+    for (int start = 0; start < times; start++) {
+      world.machine(node).start();
+    }
+  }
+
+  private void loseJournal(int node) {
+    disk(node).paths().stream()
+        .filter(path -> path.matches("lanes/(synced|\\d.*)"))
+        .toList()
+        .forEach(disk(node)::lose);
+  }
+
+  /** Returns the newest of them. */
+  private String loseAllButClosedChunks(int node) {
+    disk(node).paths().stream()
+        .filter(path -> path.matches("history/lane-0/[^/]+"))
+        .toList()
+        .forEach(disk(node)::lose);
+    return newestChunk(node);
+  }
+
+  private String newestChunk(int node) {
+    return chunks(node).stream()
+        .max(Comparator.comparingLong(HarmedHistoryTest::endOf))
+        .orElseThrow();
+  }
+
+  private static long endOf(String chunk) {
+    return Long.parseLong(chunk.split("_", -1)[1]);
+  }
+
+  private List<String> setAside(int node) {
+    return disk(node).paths().stream().filter(path -> path.endsWith(".unreadable")).toList();
+  }
+
+  /** Stops at the first moment at which the node says so. */
+  private void awaitFirstWhole(int node) {
+    assertThat(world.runUntil(() -> nodes[node].status().whole(), 120 * SECOND)).isTrue();
   }
 
   private void awaitWhole() {

@@ -66,6 +66,15 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     return saved;
   }
 
+  /**
+   * For one who means to write to a folder in which this file may be unreadable. It reads no file.
+   *
+   * @throws UnusableFolderException unless the names in the folder show that it has this format
+   */
+  public static void requireFormatByNames(Disk disk) throws IOException {
+    FolderFormat.require(disk, Optional.empty());
+  }
+
   /** The setting {@code keep} with which the node last started, given what {@link #read} found. */
   public long lastKeepMicros(Disk disk) throws IOException {
     return PENDING.read(disk).orElse(this).cluster().settings().keepMicros();

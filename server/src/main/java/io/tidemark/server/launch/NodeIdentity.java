@@ -121,12 +121,15 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
   /** The engine would do this, but a start that fails here never opens it. */
   private static void mendForNextStart(Path folder, Cluster cluster) {
     FolderDisk disk = new FolderDisk(folder);
-    try (Closeable lock = disk.lock()) {
-      if (lock != null) {
-        BadSectors.mendIfLastStartFailed(disk, cluster);
-        BadSectors.noteFailedStart(disk);
+    try {
+      SavedCluster.requireFormatByNames(disk);
+      try (Closeable lock = disk.lock()) {
+        if (lock != null) {
+          BadSectors.mendIfLastStartFailed(disk, cluster);
+          BadSectors.noteFailedStart(disk);
+        }
       }
-    } catch (IOException | DiskUnavailableException e) {
+    } catch (IOException | DiskUnavailableException | UnusableFolderException e) {
       LOG.info("Can't look for bad sectors in {}: {}", folder, e.toString());
     }
   }

@@ -41,4 +41,22 @@ class NodeIdentityTest {
     assertThat(NodeIdentity.saved(file, founding, cluster.name(0))).isEmpty();
     assertThat(folder.resolve("lanes/cluster.bad")).exists();
   }
+
+  @Test
+  void aFolderOfAnotherFormatIsNotMended() throws IOException {
+    Files.createDirectories(folder.resolve("lanes/cluster/so-that-it-has-a-size"));
+    Files.createFile(folder.resolve("lanes/format-" + (Disk.FORMAT_VERSION + 1)));
+    Cluster cluster = Cluster.standard(3, Settings.DEFAULTS);
+    HostPort address = HostPort.parse("127.0.0.1:1");
+    var entries = Collections.nCopies(3, new NodeEntry(address, address, null, folder, null));
+    var file = new ClusterFile("id", cluster, entries, true, false, 0, null);
+
+    for (int start = 1; start <= 2; start++) {
+      assertThatThrownBy(() -> NodeIdentity.saved(file, new Layout(cluster), cluster.name(0)))
+          .isInstanceOf(RetriableSetupException.class);
+    }
+
+    assertThat(folder.resolve("lanes/cluster.bad")).doesNotExist();
+    assertThat(folder.toFile().list()).containsExactly("lanes");
+  }
 }
