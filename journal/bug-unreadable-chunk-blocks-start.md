@@ -15,4 +15,4 @@ A copy with garbage in it, as for the other files, was not chosen: the node woul
 **Cost.** A start after such a failure reads up to three chunks of each such lane, lists that lane's files, and reads the journal once more for each chunk that it would set aside. `mending/` has empty files with new names.
 
 **What is left.** If the journal does not reach the chunk's end either, and no later entry can be read, the chunk alone shows how far the lane has got. The node then stays down on purpose, and logs why.
-So it does if the lane's `coverage` is missing and its journal is behind as well, since it can't look for a later entry then.
+So it may if the lane's `coverage` is missing and its journal is behind as well, since it can't look for a later entry then.
