@@ -102,7 +102,16 @@ public final class Holds {
         remove(old.name());
       }
     }
-    restored = List.of();
+    if (!restored.isEmpty()) {
+      restored = List.of();
+      onChange.run();
+    }
+  }
+
+  /** Never if there is none, or while the restored ones may be out of date. */
+  long earliestMicros() {
+    dropLapsed();
+    return holds.isEmpty() || !restored.isEmpty() ? Micros.NEVER : countByFrom.firstKey();
   }
 
   /** Returns null once the hold is in place. */
@@ -142,9 +151,16 @@ public final class Holds {
     return holds.get(name);
   }
 
-  public Map<String, Hold> byName() {
+  /** One that the frontier has passed is shown where it now stops that. */
+  public Map<String, Hold> byName(long frontierMicros) {
     dropLapsed();
-    return new TreeMap<>(holds);
+    Map<String, Hold> shown = new TreeMap<>();
+    holds.forEach(
+        (name, hold) -> {
+          long from = Math.max(hold.fromMicros(), frontierMicros);
+          shown.put(name, new Hold(from, hold.token(), hold.setAtMicros(), hold.lapsesAtMicros()));
+        });
+    return shown;
   }
 
   /** The furthest that the frontier may go. No hold keeps it more than a horizon back. */

@@ -60,6 +60,7 @@ public final class Ingest {
   private final Lane home;
   private final BooleanSupplier ownersOverloaded;
   private final Holds holds;
+  private final HoldNotices notices;
   private final EntryBuilder entryBuilder;
   private final LaneWriter writer;
 
@@ -83,7 +84,18 @@ public final class Ingest {
     Settings settings = host.layout().settings();
     holds =
         new Holds(host.layout().cluster().name(host.self()), host.loop(), settings.horizonMicros());
-    holds.restore(SavedHolds.read(host.disk()), new SavedHolds(host, holds::toSave)::changed);
+    notices =
+        new HoldNotices(
+            host,
+            home,
+            () -> shuttingDown || isLeaving(host.self()) ? Micros.NEVER : holds.earliestMicros());
+    var saved = new SavedHolds(host, holds::toSave);
+    holds.restore(
+        SavedHolds.read(host.disk()),
+        () -> {
+          saved.changed();
+          notices.changed();
+        });
     entryBuilder = new EntryBuilder(host.layout().partitions());
     writer = new LaneWriter(host, clock, activity, home, entryBuilder, this::wantedFrontier);
     throttle =
@@ -98,7 +110,7 @@ public final class Ingest {
                 activity,
                 lane,
                 new EntryBuilder(0),
-                () -> isLeaving(lane.id()) ? Micros.NEVER : frontierAt(clock.passedMicros()));
+                () -> wantedFrontierOf(lane.id()));
           }
         });
   }
@@ -191,6 +203,10 @@ public final class Ingest {
 
   public Holds holds() {
     return holds;
+  }
+
+  public HoldNotices holdNotices() {
+    return notices;
   }
 
   /** Why this node takes no events now, overload apart, or null if it does. */
@@ -295,6 +311,13 @@ public final class Ingest {
       holds.dropOvertaken(home.promisedMicros(), passed);
     }
     return frontierAt(passed);
+  }
+
+  private long wantedFrontierOf(int otherLane) {
+    long passed = clock.passedMicros();
+    return isLeaving(otherLane)
+        ? Micros.NEVER
+        : Math.min(frontierAt(passed), notices.limitMicros(otherLane, passed));
   }
 
   /**

@@ -24,7 +24,7 @@ class HoldsTest {
       holds.place("h" + i, 5, "greedy", 0);
     }
 
-    assertThat(holds.byName()).hasSize(Holds.MAX_BY_TOKEN);
+    assertThat(holds.byName(0)).hasSize(Holds.MAX_BY_TOKEN);
     assertThat(holds.place("more", 5, "greedy", 0).detail()).contains("'greedy'", "1024");
     assertThat(holds.place("h0", 6, "greedy", 0)).as("a move").isNull();
     assertThat(holds.place("other", 5, "modest", 0)).isNull();

@@ -65,6 +65,8 @@ final class PeerMessages implements FuzzTarget {
     world.machine(0).host().network().send(2, MessageTopic.BACKPRESSURE.message().bool(true));
     // No node has left a lane either, so one is made to ask where lane 0's terms end.
     world.machine(0).host().network().send(2, MessageTopic.LANE_TAIL.message().raw(new byte[3]));
+    // And no producer has placed a hold.
+    world.machine(0).host().network().send(2, MessageTopic.HOLDS.message().int64(Micros.NEVER));
     world.runFor(2 * Micros.SECOND);
   }
 

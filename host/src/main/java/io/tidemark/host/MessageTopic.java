@@ -17,6 +17,7 @@ public enum MessageTopic {
   RETENTION,
   CLOCK,
   HISTORY,
+  HOLDS,
   /** For the network itself, which pings peers and forwards messages round broken links. */
   LINK;
 

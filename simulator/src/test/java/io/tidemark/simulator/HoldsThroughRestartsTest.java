@@ -71,6 +71,47 @@ class HoldsThroughRestartsTest {
     assertThat(lagMicros()).isLessThan(2 * SECOND);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void aHoldOnOneNodeOutlivesAPauseInWhichItsLaneIsTakenOver(int size) {
+    boot(size);
+    long from = hold(0);
+
+    world.machine(0).pause();
+    world.runFor(3 * SECOND);
+    world.machine(0).resume();
+    awaitReady();
+    world.runFor(8 * SECOND);
+
+    assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  @Test
+  void finalsDoNotWaitLongForASilentNodesHoldAndStatusSaysWhatIsLeftOfIt() {
+    boot(3);
+    long from = hold(0);
+
+    world.machine(0).pause();
+    world.runFor(7 * SECOND);
+    assertThat(nodes.status(1).frontier()).isGreaterThan(world.nowMicros() - 2 * SECOND);
+    world.machine(0).resume();
+    awaitReady();
+
+    assertThat(nodes.status(0).holds().get("backlog").fromMicros())
+        .isGreaterThan(from + 7 * SECOND);
+  }
+
+  @Test
+  void finalsDoNotWaitForTheHoldOfAKilledProcess() {
+    boot(3);
+    hold(0);
+
+    world.machine(0).kill();
+    world.runFor(2 * SECOND);
+
+    assertThat(nodes.status(1).frontier()).isGreaterThan(world.nowMicros() - 2 * SECOND);
+  }
+
   @Test
   void aLiftedHoldDoesNotComeBack() {
     boot(1);

@@ -1,0 +1,14 @@
+# A live node lost its hold in a short pause
+
+**How it showed.** A node with a hold was stopped for 0.7 s. Afterwards an event at the hold got `frontier-passed`, while status still listed the hold at its old time.
+
+**Cause.** A follower takes a lane after 400 ms of silence. It knew nothing of the home's holds, and moved the frontier to the present.
+
+**Fix.** A home with holds keeps telling its lane's other holders the earliest (`HoldNotices`). Whichever leads the lane keeps its frontier there, until it has had no notice for 5 s or its connection to the home ends.
+Status shows a hold that the frontier has passed at the frontier.
+
+**Tests.** In `HoldsThroughRestartsTest`: `aHoldOnOneNodeOutlivesAPauseInWhichItsLaneIsTakenOver`, and the two that say how long finals wait.
+
+**Cost.** A new message between peers, twice a second and at each change while a node has holds. If such a node hangs, is cut off or loses power, finals wait up to 5 s for it. They don't if only its process is killed.
+
+**What it does not cover.** A longer silence, or a connection that is reset, still counts as the node's failure. A hold on [all of the lane's holders](bug-sink-loses-backlog-with-its-holds-node.md) outlives that too.
