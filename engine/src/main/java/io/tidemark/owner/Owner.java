@@ -204,10 +204,15 @@ public final class Owner {
     return groupOf(partition).flatMap(PartitionGroup::feeds);
   }
 
-  /** Whether it gives finals. A partition that it has taken on since it started does not count. */
+  /** Whether it answers. A partition that it has taken on since it started does not count. */
   public boolean caughtUp() {
     return groups.stream().noneMatch(PartitionGroup::isAwaited)
         && (wasReady || frontierFeed.feeds().map(Feeds::caughtUp).orElse(!groups.isEmpty()));
+  }
+
+  /** Whether it has also counted the windows that had closed by the time it caught up. */
+  public boolean isReady() {
+    return caughtUp() && groups.stream().noneMatch(PartitionGroup::owesFinals);
   }
 
   /** In words, the results that this node should have stored and has not. */

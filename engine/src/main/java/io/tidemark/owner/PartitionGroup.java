@@ -64,6 +64,12 @@ final class PartitionGroup extends ShardGroup {
   private Frontier frontierLastSecond = Frontier.UNKNOWN;
   private boolean stoodStill;
 
+  /**
+   * How far the shards must have counted before the node is ready: the cluster's frontier when the
+   * group caught up. It is {@code NEVER} until then, and {@code BEGINNING} once they have.
+   */
+  private long owedBeforeMicros;
+
   /** {@code neededForReady} is for the partitions that the node owns when it starts. */
   PartitionGroup(Context context, int column, List<ShardContext> contexts, boolean neededForReady) {
     super(context.host(), context.opener());
@@ -77,6 +83,7 @@ final class PartitionGroup extends ShardGroup {
   }
 
   private void start(List<ShardContext> contexts) {
+    owedBeforeMicros = neededForReady ? Micros.NEVER : Micros.BEGINNING;
     long idBudget =
         host.memoryBudget()
             / 2
@@ -183,7 +190,30 @@ final class PartitionGroup extends ShardGroup {
     return state() instanceof CatchUp catchUp ? catchUp.fetch(partition) : Optional.empty();
   }
 
+  @Override
+  public void frontier(Frontier fed) {
+    super.frontier(fed);
+    noteWhatIsOwed();
+  }
+
+  /** A preview's feeds start at the present, so they say nothing of the shards' own backlog. */
+  private void noteWhatIsOwed() {
+    if (!owesFinals()) {
+      owedBeforeMicros = Micros.BEGINNING;
+    } else if (feedsCaughtUp()) {
+      owedBeforeMicros = Math.min(owedBeforeMicros, frontier().micros());
+    } else if (owedBeforeMicros == Micros.NEVER && caughtUp()) {
+      owedBeforeMicros = Math.max(frontier().micros(), context.progress().frontier());
+    }
+  }
+
+  /** Whether windows that had closed before it caught up have still to be counted. */
+  boolean owesFinals() {
+    return owedBeforeMicros > Micros.BEGINNING && workedBeforeMicros() < owedBeforeMicros;
+  }
+
   void everySecond() {
+    noteWhatIsOwed();
     Frontier frontier = frontier();
     long dueMicros = clock.passedMicros() - settings.graceMicros();
     boolean heldBack = !frontier.hasReached(dueMicros - leadMicros());
@@ -261,6 +291,7 @@ final class PartitionGroup extends ShardGroup {
     closePreview();
     other.closePreview();
     neededForReady |= other.neededForReady;
+    owedBeforeMicros = Math.max(owedBeforeMicros, other.owedBeforeMicros);
     super.absorb(other);
   }
 

@@ -213,6 +213,10 @@ final class OwnerFixture implements Clock {
   final class Feed implements Feeds {
     final long from;
     final FeedSink sink;
+
+    /** Whether this one has not caught up, whatever the others have. */
+    boolean lags;
+
     private final BitSet delivered = new BitSet();
     private long frontier = Micros.BEGINNING;
 
@@ -268,7 +272,7 @@ final class OwnerFixture implements Clock {
 
     @Override
     public boolean caughtUp() {
-      return caughtUp;
+      return caughtUp && !lags;
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.tidemark.owner.archive.PageView;
 import io.tidemark.result.PairCounts;
 import io.tidemark.time.Micros;
 import io.tidemark.window.WindowTotals;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -124,14 +125,14 @@ public final class WindowJoin {
       addAuthorizations(totals, view, archive.load(view), true, fits);
       next += fits ? 1 : 0;
     }
-    countSlice(totals, views, archive, true, limitBytes);
+    List<PageView> withSignals = countSlice(totals, views, archive, true, limitBytes);
 
-    while (next < homes.size()) {
+    while (next < homes.size() && !withSignals.isEmpty()) {
       startSlice();
       for (; next < homes.size() && sliceHasRoom(limitBytes); next++) {
         addAuthorizations(totals, homes.get(next), archive.load(homes.get(next)), false, true);
       }
-      countSlice(totals, views, archive, false, limitBytes);
+      countSlice(totals, withSignals, archive, false, limitBytes);
     }
     return join::write;
   }
@@ -141,14 +142,18 @@ public final class WindowJoin {
         || join.authorizationBytes() + devices.memoryBytes() < limitBytes / 2;
   }
 
-  private void countSlice(
+  /** Returns the pages that had a signal in reach: with {@code digests}, of any slice. */
+  private List<PageView> countSlice(
       WindowTotals totals, List<PageView> views, Archive archive, boolean digests, long limitBytes)
       throws DamagedException {
     Reach reach = digests ? ofAll : ofSlice;
     certainToAll = null;
+    List<PageView> withSignals = new ArrayList<>();
     for (PageView view : views) {
       if (reach.touches(view.earliest(), view.latest())) {
-        addSignals(totals, view, archive.load(view), reach, digests);
+        if (addSignals(totals, view, archive.load(view), reach, digests)) {
+          withSignals.add(view);
+        }
         if (join.signalBytes() > limitBytes / 2) {
           countSignalsSoFar(totals);
         }
@@ -158,6 +163,7 @@ public final class WindowJoin {
     if (certainToAll != null) {
       join.countCertain(certainToAll);
     }
+    return withSignals;
   }
 
   private void countSignalsSoFar(WindowTotals totals) {
@@ -224,14 +230,17 @@ public final class WindowJoin {
     }
   }
 
-  private void addSignals(
+  /** Returns whether any was in reach of its key's authorizations. */
+  private boolean addSignals(
       WindowTotals totals, PageView view, EventPage page, Reach reach, boolean digests) {
+    boolean any = false;
     for (int n = 0, count = choose(view, page, 1); n < count; n++) {
       int i = chosen[n];
       long earliest = page.earliest[i];
       long latest = page.latest[i];
       int row = reach.touches(earliest, latest) ? row(totals, view, page, i) : -1;
       if (row >= 0 && join.reaches(row, earliest, latest)) {
+        any = true;
         if (digests) {
           join.digestSignal(row, earliest, latest, devices.hash(page, i));
         }
@@ -246,6 +255,7 @@ public final class WindowJoin {
         }
       }
     }
+    return any;
   }
 
   private boolean isCertainToAll(long earliest, long latest) {

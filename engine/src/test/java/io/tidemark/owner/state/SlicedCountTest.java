@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A window that is counted in little memory has the finals of one that is counted at once. */
@@ -50,6 +51,26 @@ class SlicedCountTest {
     WindowJoin join = new WindowJoin(state.settings, hash);
 
     assertThat(count(state, join, 0)).isEqualTo(count(state, join, Long.MAX_VALUE));
+  }
+
+  @Test
+  void pagesWithoutSignalsAreNotReadAgainForEachSlice() throws IOException {
+    for (int signals : List.of(0, 1)) {
+      PartitionState state = new PartitionState(Settings.DEFAULTS, 0, hash);
+      EventWriter run = new EventWriter(1 << 20);
+      for (int i = 0; i < 30_000; i++) {
+        Event event = i < signals ? Event.signal("s", "m") : Event.authorization("a" + i, "m", 1);
+        run.add(event.withStamp(new Stamp(5, 5)));
+      }
+      take(state, run);
+      WindowJoin join = new WindowJoin(state.settings, hash);
+      byte[] atOnce = count(state, join, Long.MAX_VALUE);
+      AtomicInteger reads = new AtomicInteger();
+      archive.beforeEachStep(events -> reads.incrementAndGet());
+
+      assertThat(count(state, join, 0)).isEqualTo(atOnce);
+      assertThat(reads.get()).isLessThanOrEqualTo((2 + 2 * signals) * pages(state).size());
+    }
   }
 
   @Test
@@ -94,8 +115,12 @@ class SlicedCountTest {
               .withDevice("d" + random.nextInt(3))
               .withStamp(new Stamp(earliest, earliest + random.nextLong(30 * Micros.MILLI))));
     }
+    take(state, run);
+    return state;
+  }
+
+  private static void take(PartitionState state, EventWriter run) {
     new Deduplicator(state, (reading, done) -> {}, new Counters(), () -> {})
         .take(run.array(), 0, run.size(), Micros.BEGINNING);
-    return state;
   }
 }
