@@ -151,7 +151,7 @@ final class Chunks {
     Optional<SkipPoint> last = lastReadable(catalog, after, upTo);
     List<TermEnd> ends = new ArrayList<>();
     for (Optional<SkipPoint> end = last;
-        end.isPresent() && ends.size() < LaneState.MAX_TERM_ENDS;
+        end.isPresent();
         end = endOfTermBefore(catalog, after, end.get())) {
       ends.addAll(0, end.get().terms());
     }

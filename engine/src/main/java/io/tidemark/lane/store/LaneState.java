@@ -22,9 +22,6 @@ import java.util.TreeMap;
  * </pre>
  */
 final class LaneState {
-  /** A copy that has missed more leaders than this can't learn which of its entries they kept. */
-  static final int MAX_TERM_ENDS = 256;
-
   /** Committed entries, and the boundary before the first of them. */
   record Run(Boundary start, List<StoredEntry> entries) {}
 
@@ -68,6 +65,11 @@ final class LaneState {
       case MEMBERSHIP -> {
         membership = record.body();
         givenUpBelowTerm = header.term();
+      }
+      case TERM_END -> {
+        if (isUnknownOldTerm(new TermEnd(header.number(), header.term()))) {
+          lastCommittedByTerm.put(header.term(), header.number());
+        }
       }
       case MARK, CHECKPOINT, END, SYNCED_BY_PEER -> {}
     }
@@ -116,7 +118,22 @@ final class LaneState {
 
   private void noteCommitted(TermEnd end) {
     lastCommittedByTerm.put(end.term(), end.number());
-    if (lastCommittedByTerm.size() > MAX_TERM_ENDS) {
+  }
+
+  /** Whether that is news, and lies before all the terms that this copy knows without a hole. */
+  boolean isUnknownOldTerm(TermEnd end) {
+    return end.number() < termsKnownFrom
+        && end.number() > lastCommittedByTerm.getOrDefault(end.term(), 0L)
+        && end.term() < termAt(termsKnownFrom);
+  }
+
+  int rememberedTerms() {
+    return lastCommittedByTerm.size();
+  }
+
+  /** Forgets the terms that end before that entry, but never the newest {@code kept}. */
+  void forgetTermsBefore(long number, int kept) {
+    while (rememberedTerms() > kept && lastCommittedByTerm.firstEntry().getValue() < number) {
       termsKnownFrom =
           Math.max(termsKnownFrom, lastCommittedByTerm.pollFirstEntry().getValue() + 1);
     }

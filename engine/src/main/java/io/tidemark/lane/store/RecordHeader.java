@@ -58,7 +58,9 @@ record RecordHeader(
      */
     END,
     /** The node whose number is {@code term} has synced the committed entry {@code number}. */
-    SYNCED_BY_PEER
+    SYNCED_BY_PEER,
+    /** Another holder has said that the old {@code term} is committed up to {@code number}. */
+    TERM_END
   }
 
   private static final Type[] TYPES = Type.values();

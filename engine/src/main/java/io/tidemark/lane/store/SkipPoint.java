@@ -5,6 +5,7 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * All that a copy needs to go on after a committed entry without having the entries up to it. It
@@ -35,6 +36,13 @@ public record SkipPoint(Boundary boundary, List<TermEnd> terms) {
 
   public long number() {
     return boundary.position();
+  }
+
+  /** For a point that has only its own term: adds those of that list which end before it. */
+  SkipPoint withEarlierTerms(List<TermEnd> ends) {
+    Stream<TermEnd> earlier =
+        ends.stream().filter(end -> end.number() < number() && end.term() < term());
+    return new SkipPoint(boundary, Stream.concat(earlier, terms.stream()).toList());
   }
 
   long term() {

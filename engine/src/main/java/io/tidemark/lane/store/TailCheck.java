@@ -12,13 +12,17 @@ import java.util.function.Consumer;
  * Lets a former holder learn what became of its last entries. It may have acknowledged them, and
  * left before it heard that they were committed. It may then have their only copy, and only
  * committed entries reach its chunks, from where others can fetch them. So it asks the lane's
- * holders where terms end. It also fetches the damaged entries of a {@link SetAsideTail}.
+ * holders where terms end, as does a holder that starts with a gap. It also fetches the damaged
+ * entries of a {@link SetAsideTail}, and asks how far the usual holders are whole, since only that
+ * far may terms be forgotten.
  *
  * <pre>
  * QUESTION  lane  timesForced
  * ANSWER    lane  timesForced  hasAll:bool  {@link TermEnd}*
  * FETCH     lane  timesForced  after
  * ENTRY     lane  timesForced  after  its term+1  the next term+1  bytes, or none  isBlank:bool  last
+ * HOW_WHOLE lane  timesForced
+ * WHOLE     lane  timesForced  upTo
  * </pre>
  */
 final class TailCheck {
@@ -27,7 +31,9 @@ final class TailCheck {
     QUESTION,
     ANSWER,
     FETCH,
-    ENTRY
+    ENTRY,
+    HOW_WHOLE,
+    WHOLE
   }
 
   private final Host host;
@@ -47,7 +53,23 @@ final class TailCheck {
           } else {
             fetch(lane, log);
           }
+          log.otherHolders()
+              .filter(log::needsTermsOf)
+              .forEach(node -> host.network().send(node, message(Kind.QUESTION, lane, log)));
+          if (log.hasTermsToForget() && lane < host.layout().cluster().size()) {
+            forgetTerms(lane, log);
+          }
         });
+  }
+
+  private void forgetTerms(int lane, LaneLog log) {
+    int[] usual = host.layout().holders(lane);
+    log.forgetTermsOnAllOf(usual);
+    for (int node : usual) {
+      if (node != host.self() && log.hasTermsToForget()) {
+        host.network().send(node, message(Kind.HOW_WHOLE, lane, log));
+      }
+    }
   }
 
   private void fetch(int lane, LaneLog log) {
@@ -70,6 +92,10 @@ final class TailCheck {
     if (kind == Kind.QUESTION) {
       WireWriter answer = message(Kind.ANSWER, lane, log).bool(log.missing().isEmpty());
       host.network().send(from, answer.list(log.termEnds(), (to, end) -> end.writeTo(to)));
+    } else if (kind == Kind.HOW_WHOLE) {
+      host.network().send(from, message(Kind.WHOLE, lane, log).varint(log.wholeUpTo()));
+    } else if (kind == Kind.WHOLE) {
+      log.noteWholeOn(from, TermEnd.readNumber(in));
     } else if (kind == Kind.FETCH) {
       answerFetch(from, lane, log, TermEnd.readNumber(in));
     } else if (kind == Kind.ENTRY) {
@@ -87,6 +113,9 @@ final class TailCheck {
       }
     } else if (hasOpenTail(log)) {
       settle(log, in.bool(), in.list(TermEnd::read));
+    } else {
+      in.bool();
+      log.takeTermsOf(from, in.list(TermEnd::read));
     }
   }
 
@@ -107,7 +136,7 @@ final class TailCheck {
   }
 
   /**
-   * What the terms do not vouch for was replaced. But a holder remembers only so many terms, so
+   * What the terms do not vouch for was replaced. But a holder may have forgotten old terms, so
    * such entries are dropped only once it has its own under those numbers.
    */
   private static void settle(LaneLog log, boolean holderHasAll, List<TermEnd> ends) {

@@ -16,10 +16,10 @@ import io.tidemark.history.HistoryReader;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -46,6 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class JournalTest {
   private static final int SEEDS = Integer.getInteger("seeds", 40);
   private static final String FIRST_SEGMENT = "lanes/0000000001.log";
+  private static final int MANY_TERMS = 300;
 
   /** With a longer one, a start wants back what these tests have removed. */
   private static final Settings SHORT_KEEP = Settings.of(Map.of("keep", "1us"));
@@ -512,24 +513,131 @@ class JournalTest {
     assertThat(journals[0].hasSetAsideData()).isTrue();
   }
 
-  /** The leader has committed these entries too, but no longer remembers where their term ended. */
+  /** The leader has committed these entries too, many terms ago. */
   @Test
-  void aSkipKeepsCommittedEntriesOfATermThatTheLeaderHasForgotten() {
-    LaneLog leader = journals[1].log(0);
+  void aSkipKeepsCommittedEntriesOfAnOldTerm() {
+    missManyTerms();
+    stopCopying();
+
+    log().skipTo(journals[1].log(0).skipPoint());
+    world.runFor(SECOND);
+
+    assertThat(readAll()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void aLeaderThatSkippedThemVouchesForTheirLastCopyAfterACheckpoint() {
+    skipThemAndLoseTheOtherCopy(() -> {});
+    String segment = journalOf(2).toString();
+    LaneLog leader = journals[2].log(0);
+    for (int more = 0; more < 100; more++) {
+      commitOn(2, leader.termAt(leader.last()));
+      world.runFor(50 * MILLI);
+    }
+    assertThat(journalOf(2).toString()).isNotEqualTo(segment);
+    world.machine(2).crash();
+    world.machine(2).start();
+
+    assertTheLastCopyIsKept();
+  }
+
+  @Test
+  void aLeaderThatLostItsJournalHasLearntTheTermsOfItsGapAgain() {
+    skipThemAndLoseTheOtherCopy(() -> loseJournalOf(2));
+    world.machine(2).crash();
+    world.machine(2).start();
+
+    assertTheLastCopyIsKept();
+  }
+
+  @Test
+  void aStartWithoutAJournalFindsEveryTermInTheChunks() {
+    missManyTerms();
+    loseJournalOf(1);
+
+    assertThat(journals[1].log(0).termEnds()).startsWith(new TermEnd(3, 1));
+  }
+
+  @Test
+  void anAcceptedLossKeepsTheTermsBeforeIt() {
+    missManyTerms();
+    journals[1].log(0).truncateAfter(5);
+    world.runFor(SECOND);
+
+    assertThat(journals[1].log(0).termEnds())
+        .containsExactly(new TermEnd(3, 1), new TermEnd(4, 2), new TermEnd(5, 3));
+  }
+
+  @Test
+  void oldTermsAreForgottenOnceAllUsualHoldersHaveTheirEntries() {
+    missManyTerms();
+    journals[2].log(0).skipTo(journals[1].log(0).skipPoint());
+    world.runFor(10 * SECOND);
+    assertThat(journals[2].log(0).missing().isEmpty()).isTrue();
+    assertThat(journals[2].log(0).termEnds()).hasSize(MANY_TERMS);
+
+    log().skipTo(journals[1].log(0).skipPoint());
+    world.runFor(10 * SECOND);
+
+    for (Journal journal : journals) {
+      assertThat(journal.log(0).termEnds()).hasSize(SizeLimit.REMEMBERED_TERMS.usual());
+    }
+  }
+
+  /** Node 0 has three entries of term 1, and a fourth that was replaced. Node 1 has gone on. */
+  private void missManyTerms() {
     for (long number = 1; number <= 3; number++) {
       log().append(1, entry(number));
-      leader.append(1, entry(number));
+      commitOn(1, 1);
     }
-    for (long term = 2; term <= 1 + LaneState.MAX_TERM_ENDS; term++) {
-      leader.append(term, entry(leader.last() + 1));
-    }
-    leader.committed(leader.last());
+    log().append(1, entry(1_000));
+    journals[0].sync(() -> {});
+    LongStream.rangeClosed(2, MANY_TERMS).forEach(term -> commitOn(1, term));
+    journals[1].log(0).chunks().flush();
+    world.runFor(5 * SECOND);
+  }
 
-    log().skipTo(leader.skipPoint());
+  /** Node 2 skips all but the last entry, and can copy nothing before node 1 is gone. */
+  private void skipThemAndLoseTheOtherCopy(Runnable meanwhile) {
+    missManyTerms();
+    stopCopying();
+    journals[2].log(0).skipTo(journals[1].log(0).skipPoint());
+    commitOn(2, MANY_TERMS);
+    journals[2].log(0).chunks().flush();
+    world.runFor(5 * SECOND);
+    meanwhile.run();
+    world.runFor(5 * SECOND);
+    world.machine(1).crash();
+  }
 
-    List<Long> kept = readAll();
-    KnownBug.expectFailure(
-        "old-terms-are-forgotten", () -> assertThat(kept).containsExactly(1L, 2L, 3L));
+  private void assertTheLastCopyIsKept() {
+    assertThat(journals[2].log(0).has(1)).isFalse();
+    log().skipTo(journals[2].log(0).skipPoint());
+    world.runFor(SECOND);
+    assertThat(readAll()).containsExactly(1L, 2L, 3L);
+  }
+
+  private void stopCopying() {
+    world.network().drop((from, to, message) -> message[0] == MessageTopic.HISTORY.ordinal());
+  }
+
+  private void commitOn(int node, long term) {
+    LaneLog log = journals[node].log(0);
+    log.append(term, entry(log.last() + 1));
+    log.committed(log.last());
+    journals[node].sync(() -> {});
+  }
+
+  private List<String> journalOf(int node) {
+    return world.machine(node).disk().paths().stream()
+        .filter(path -> path.endsWith(".log"))
+        .toList();
+  }
+
+  private void loseJournalOf(int node) {
+    world.machine(node).kill();
+    journalOf(node).forEach(world.machine(node).disk()::delete);
+    world.machine(node).start();
   }
 
   private void replaceByACopy(String path) throws IOException {
