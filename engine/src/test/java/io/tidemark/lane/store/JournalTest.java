@@ -20,6 +20,7 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -548,6 +549,14 @@ class JournalTest {
     world.machine(2).start();
 
     assertTheLastCopyIsKept();
+  }
+
+  @Test
+  void theLastCopyIsKeptThoughNoOtherDiskKnowsItsTerm() {
+    skipThemAndLoseTheOtherCopy(() -> {});
+    loseJournalOf(2);
+
+    KnownBug.expectFailure("terms-lost-on-every-disk", this::assertTheLastCopyIsKept);
   }
 
   @Test
