@@ -11,6 +11,7 @@ The death of the one node that had the holds did the same to a backlog, and to t
 - The sink places its holds on all holders of its node's lane (`SpareHolds`). If a record is refused as too late and a spare still reaches it, the task goes there.
   For half a horizon it does not go to a node that never had the holds.
 - A node saves its holds within about 200 ms of a change (`SavedHolds`), and takes them back at a start, for a horizon from when it first leads a lane.
+  One that was set only once gets 10 s: with a whole horizon, a simulated run did not recover in time, since a lift is lost while its node is down.
   It drops those that its lane has left behind meanwhile, so they don't stall finals a second time.
 
 A hold only keeps a frontier from rising, so none of this can move one back.

@@ -234,7 +234,6 @@ class TasksTest {
     cluster.kill(0);
     long outage = now();
     cluster.startNode(0);
-    cluster.awaitReady();
     put(sink, stamped(0, outage));
 
     assertThat(deadLettersOnceCommitted(sink)).isEmpty();

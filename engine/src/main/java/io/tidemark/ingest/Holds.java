@@ -7,6 +7,7 @@ import io.tidemark.event.Refusal;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Producers' requests to keep the frontier back, in every lane that this node leads. Each lapses a
- * horizon after it was set. One from before a restart gets a new horizon once the node leads again.
+ * horizon after it was set. One from before a restart gets more time once the node leads again.
  */
 public final class Holds {
   private static final Logger LOG = LoggerFactory.getLogger(Holds.class);
@@ -39,9 +40,11 @@ public final class Holds {
    *
    * @param token the name of the token that placed it, or last moved it
    * @param setAtMicros a time that had then passed
+   * @param renewed whether it has been set more than once
    * @param lapsesAtMicros by the loop's clock
    */
-  public record Hold(long fromMicros, String token, long setAtMicros, long lapsesAtMicros) {}
+  public record Hold(
+      long fromMicros, String token, long setAtMicros, boolean renewed, long lapsesAtMicros) {}
 
   private final String node;
   private final Loop loop;
@@ -72,8 +75,10 @@ public final class Holds {
     this.onChange = onChange;
     restored = saved;
     lapsingSuspended = !saved.isEmpty();
-    for (SavedHolds.Entry old : saved) {
-      Hold hold = new Hold(old.fromMicros(), old.token(), old.setAtMicros(), Micros.NEVER);
+    for (SavedHolds.Entry old :
+        saved.stream().sorted(Comparator.comparing(SavedHolds.Entry::renewed)).toList()) {
+      Hold hold =
+          new Hold(old.fromMicros(), old.token(), old.setAtMicros(), old.renewed(), Micros.NEVER);
       holds.put(old.name(), hold);
       count(hold, 1);
     }
@@ -85,7 +90,8 @@ public final class Holds {
 
   private SavedHolds.Entry entry(String name) {
     Hold hold = requireNonNull(holds.get(name));
-    return new SavedHolds.Entry(name, hold.fromMicros(), hold.token(), hold.setAtMicros());
+    return new SavedHolds.Entry(
+        name, hold.fromMicros(), hold.token(), hold.setAtMicros(), hold.renewed());
   }
 
   /**
@@ -130,7 +136,8 @@ public final class Holds {
           "placed the hold '" + name + "' at " + fromMicros + ", and all finals wait for it");
     }
     remove(name);
-    Hold hold = new Hold(fromMicros, token, passedMicros, loop.nowMicros() + horizonMicros);
+    Hold hold =
+        new Hold(fromMicros, token, passedMicros, old != null, loop.nowMicros() + horizonMicros);
     holds.put(name, hold);
     count(hold, 1);
     onChange.run();
@@ -158,7 +165,10 @@ public final class Holds {
     holds.forEach(
         (name, hold) -> {
           long from = Math.max(hold.fromMicros(), frontierMicros);
-          shown.put(name, new Hold(from, hold.token(), hold.setAtMicros(), hold.lapsesAtMicros()));
+          shown.put(
+              name,
+              new Hold(
+                  from, hold.token(), hold.setAtMicros(), hold.renewed(), hold.lapsesAtMicros()));
         });
     return shown;
   }
@@ -167,14 +177,26 @@ public final class Holds {
   long limitMicros(long passedMicros) {
     if (lapsingSuspended) {
       lapsingSuspended = false;
-      long lapsesAt = loop.nowMicros() + horizonMicros;
-      holds.replaceAll(
-          (name, hold) -> new Hold(hold.fromMicros(), hold.token(), hold.setAtMicros(), lapsesAt));
+      holds.replaceAll((name, hold) -> resumed(hold));
     }
     dropLapsed();
     return holds.isEmpty()
         ? Micros.NEVER
         : Math.min(Micros.NEVER, Math.max(countByFrom.firstKey(), passedMicros - horizonMicros));
+  }
+
+  /**
+   * A hold that is kept up will be renewed again. One that was set just once waits for a lift,
+   * which the outage has probably swallowed, so its producer gets only a short time to set it anew.
+   */
+  private Hold resumed(Hold hold) {
+    long lasts = hold.renewed() ? horizonMicros : Math.min(horizonMicros, Timing.GIVE_UP_MICROS);
+    return new Hold(
+        hold.fromMicros(),
+        hold.token(),
+        hold.setAtMicros(),
+        hold.renewed(),
+        loop.nowMicros() + lasts);
   }
 
   private void dropLapsed() {

@@ -29,13 +29,14 @@ final class SavedHolds {
           "holds/placed", in -> in.list(Entry::read), (all, out) -> out.list(all, Entry::write));
 
   /** {@code setAtMicros} is a time that had passed when the hold was last set. */
-  record Entry(String name, long fromMicros, String token, long setAtMicros) {
+  record Entry(String name, long fromMicros, String token, long setAtMicros, boolean renewed) {
     private static Entry read(WireReader in) {
-      return new Entry(in.string(), in.int64(), in.string(), in.int64());
+      return new Entry(in.string(), in.int64(), in.string(), in.int64(), in.bool());
     }
 
     private static void write(WireWriter out, Entry hold) {
       out.string(hold.name).int64(hold.fromMicros).string(hold.token).int64(hold.setAtMicros);
+      out.bool(hold.renewed);
     }
   }
 

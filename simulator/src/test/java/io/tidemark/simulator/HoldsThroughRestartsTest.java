@@ -42,11 +42,13 @@ class HoldsThroughRestartsTest {
   void afterALongOutageItCoversTheLastHorizonAndThenLapses() {
     boot(3);
     hold(0, 1, 2);
+    hold(0, 1, 2);
 
     restartAllAfter(100 * SECOND);
+    world.runFor(20 * SECOND);
 
     assertThat(send(world.nowMicros() - 25 * SECOND)).isInstanceOf(Receipt.Saved.class);
-    world.runFor(32 * SECOND);
+    world.runFor(12 * SECOND);
     assertThat(lagMicros()).isLessThan(2 * SECOND);
   }
 
@@ -110,6 +112,17 @@ class HoldsThroughRestartsTest {
     world.runFor(2 * SECOND);
 
     assertThat(nodes.status(1).frontier()).isGreaterThan(world.nowMicros() - 2 * SECOND);
+  }
+
+  @Test
+  void aHoldWhoseLiftWasLostInAnOutageSoonLapses() {
+    boot(3);
+    hold(0, 1, 2);
+
+    restartAllAfter(3 * SECOND);
+
+    world.runFor(12 * SECOND);
+    assertThat(lagMicros()).isLessThan(2 * SECOND);
   }
 
   @Test
