@@ -54,6 +54,8 @@ public enum SizeLimit {
   /** An answer with finals ends once it has this many bytes, or this many windows. */
   ANSWER_BYTES(2 << 20, 1),
   ANSWER_WINDOWS(256, 2),
+  /** A window with more finals than this, in one partition, keeps them in parts of this size. */
+  FINALS_PART_BYTES(8 << 20, 1),
 
   /** However many streams a node reads, each gets this much credit. */
   MIN_STREAM_CREDIT_BYTES(512 << 10),
@@ -63,6 +65,8 @@ public enum SizeLimit {
    * While the journal's next segment can't be created, the present one grows no further than this.
    */
   JOURNAL_OVERRUN_BYTES(128 << 20),
+  /** A lane's copy remembers where this many terms end, and more while a holder lacks entries. */
+  REMEMBERED_TERMS(256),
   /** A page of pairs ends early once so many events may have been looked at for it. */
   PAIR_PAGE_EVENTS(100_000_000),
   /** A window with more results than this, in one partition, is read in pages of this size. */

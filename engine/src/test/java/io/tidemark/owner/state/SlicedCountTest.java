@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A window that is counted in little memory has the finals of one that is counted at once. */
@@ -53,12 +54,35 @@ class SlicedCountTest {
   }
 
   @Test
+  void pagesWithoutSignalsAreNotReadAgainForEachSlice() throws IOException {
+    for (int signals : List.of(0, 1)) {
+      PartitionState state = new PartitionState(Settings.DEFAULTS, 0, hash);
+      EventWriter run = new EventWriter(1 << 20);
+      for (int i = 0; i < 30_000; i++) {
+        Event event = i < signals ? Event.signal("s", "m") : Event.authorization("a" + i, "m", 1);
+        run.add(event.withStamp(new Stamp(5, 5)));
+      }
+      take(state, run);
+      WindowJoin join = new WindowJoin(state.settings, hash);
+      byte[] atOnce = count(state, join, Long.MAX_VALUE);
+      AtomicInteger reads = new AtomicInteger();
+      archive.beforeEachStep(events -> reads.incrementAndGet());
+
+      assertThat(count(state, join, 0)).isEqualTo(atOnce);
+      assertThat(reads.get()).isLessThanOrEqualTo((2 + 2 * signals) * pages(state).size());
+    }
+  }
+
+  @Test
   void manyKeysAreCountedFromThePagesInRounds() throws IOException {
     PartitionState state = stateOf(Map.of("match_device", "true"), 3_000);
     ResultBlock atOnce = block(count(state, new WindowJoin(state.settings, hash), Long.MAX_VALUE));
 
     ResultBlock inRounds =
-        block(new WindowRecount(state.settings, archive, 0, pages(state)).ofAll(0));
+        block(
+            new WindowRecount(state.settings, archive, 0, pages(state))
+                .ofMany(new WindowRecount.Wanted(KeyFilter.ALL, true, false), 0, Long.MAX_VALUE)
+                .orElseThrow());
 
     assertThat(inRounds.bytes()).hasSameSizeAs(atOnce.bytes());
     assertThat(Digests.of(inRounds)).isEqualTo(Digests.of(atOnce));
@@ -91,8 +115,12 @@ class SlicedCountTest {
               .withDevice("d" + random.nextInt(3))
               .withStamp(new Stamp(earliest, earliest + random.nextLong(30 * Micros.MILLI))));
     }
+    take(state, run);
+    return state;
+  }
+
+  private static void take(PartitionState state, EventWriter run) {
     new Deduplicator(state, (reading, done) -> {}, new Counters(), () -> {})
         .take(run.array(), 0, run.size(), Micros.BEGINNING);
-    return state;
   }
 }
