@@ -4,7 +4,7 @@
 
 **Cause.** A folder that had just been found was expected to be there still, and its missing files counted as damage.
 
-**Fix.** A journal that can't be opened is a finding, and the audit goes on. What is missing or unreadable in a folder is not held against the cluster if that folder has no logs left at the end.
+**Fix.** A journal that can't be opened is a finding, and the audit goes on. What is missing or unreadable in a folder is not held against the cluster if that folder has neither logs nor history left at the end.
 Differences count in any case, and so does what no other folder has.
 
 **Test.** `DeletedMeanwhileTest` takes away a folder, its `lanes/cluster` or its history, before each of the audit's calls to it in turn.

@@ -172,10 +172,12 @@ public final class DataFolders {
 
   /**
    * A folder that is gone by the end of the audit is no more of a fault than one that was absent.
+   * One that still has logs or history is not gone.
    */
   void excuseDeleted(AuditFindings findings) throws IOException {
     for (var folder : byNode.entrySet()) {
-      if (disks.apply(folder.getValue()).list("lanes").isEmpty()) {
+      Disk disk = disks.apply(folder.getValue());
+      if (disk.list("lanes").isEmpty() && Catalog.list(disk).isEmpty()) {
         findings.forgetDamageInFolder(name(folder.getKey()));
         findings.forgetDamageInFolder(folder.getValue().toString());
         findings.note(

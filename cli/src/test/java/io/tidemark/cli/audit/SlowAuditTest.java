@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
+import io.tidemark.history.SeriesId;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -141,6 +143,25 @@ class SlowAuditTest {
     Audit audit = start("0", 10).prepareAudit(folder);
     Files.delete(folder.resolve("node-0/lanes/cluster"));
     assertThat(audit.run().findings()).singleElement().asString().contains("lanes/cluster");
+  }
+
+  @Test
+  void damagedFinalsAreNotExcusedBecauseTheLogsBesideThemHaveGone() throws IOException {
+    BusyCluster cluster = start("0", 15);
+    SimulatedDisk disk = cluster.world.machine(0).disk();
+    String segment =
+        disk.paths().stream()
+            .filter(path -> path.matches(SeriesId.archive(0).folder() + "/.*\\.(open|history)"))
+            .findFirst()
+            .orElseThrow();
+    disk.corrupt(segment, disk.size(segment) / 2);
+    Runnable loseTheLogs =
+        () -> {
+          disk.lose("lanes/");
+          cluster.export(folder);
+        };
+    assertThat(duringTheSort(cluster, loseTheLogs).findings())
+        .anyMatch(finding -> finding.toString().contains("stored finals are damaged"));
   }
 
   private static BusyCluster start(String keep, int seconds) {

@@ -1,0 +1,116 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Kind;
+import io.tidemark.event.Receipt;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.testkit.KnownBug;
+import io.tidemark.testkit.world.World;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A saved event is held up on its way to the owners, and is looked up while clocks are wrong. */
+@Tag("slow")
+class LookUpClocksTest {
+  private static final String KEY = "shop";
+  private static final String HELD_UP = "the-event-that-is-held-up";
+  private static final int HOME = 1;
+  private static final int OWNER = 0;
+
+  private final BareCluster cluster = new BareCluster(0, 0, 0);
+  private final World world = cluster.world;
+
+  /** The third clock is right but vague, so it backs either of the others. */
+  LookUpClocksTest() {
+    world.machine(HOME).setClock(0, MILLI, 0);
+    world.machine(2).setClock(0, 240 * MILLI, 0);
+    world.machine(OWNER).setClock(0, MILLI, 0);
+    world.runFor(10 * SECOND);
+  }
+
+  @Test
+  void itIsNotDeniedIfAllClocksAreRight() {
+    assertThat(lookUp("unpaid")).isInstanceOf(Answer.NotFound.class);
+    saveAndHoldUp();
+    assertThat(lookUp(HELD_UP)).isInstanceOf(Answer.Unavailable.class);
+  }
+
+  @Test
+  void norIfTheLanesClockIsFast() {
+    world.machine(HOME).clock().jump(220 * MILLI);
+    world.runFor(10 * SECOND);
+    assertThat(lookUp("unpaid")).isInstanceOf(Answer.NotFound.class);
+    saveAndHoldUp();
+    oughtNotToBeDenied(lookUp(HELD_UP));
+  }
+
+  @Test
+  void norIfTheOwnersClockIsSlow() {
+    world.machine(OWNER).clock().jump(-220 * MILLI);
+    world.runFor(10 * SECOND);
+    assertThat(lookUp("unpaid")).isInstanceOf(Answer.NotFound.class);
+    saveAndHoldUp();
+    oughtNotToBeDenied(lookUp(HELD_UP));
+  }
+
+  @Test
+  void norIfTheOwnerWakesWithBothOfItsClocksStale() {
+    world.machine(OWNER).suspend();
+    world.runFor(300 * MILLI);
+    world.machine(OWNER).clock().jump(-300 * MILLI);
+    world.machine(OWNER).resume();
+    saveAndHoldUp();
+    oughtNotToBeDenied(lookUp(HELD_UP));
+  }
+
+  @Test
+  void norIfAllClocksJumpBackTogether() {
+    saveAndHoldUp();
+    world.machines().forEach(machine -> machine.clock().jump(-3 * SECOND));
+    world.runFor(SECOND);
+    oughtNotToBeDenied(lookUp(HELD_UP));
+  }
+
+  private static void oughtNotToBeDenied(Answer answer) {
+    KnownBug.expectFailure(
+        "wrong-clocks-deny-saved-event",
+        () -> assertThat(answer).isNotInstanceOf(Answer.NotFound.class));
+  }
+
+  private void saveAndHoldUp() {
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                message[0] == MessageTopic.ROUTE.ordinal()
+                    && new String(message, StandardCharsets.ISO_8859_1).contains(HELD_UP));
+    EventWriter run = new EventWriter(64);
+    run.add(Event.authorization(HELD_UP, KEY, 42).withSent(world.nowMicros()));
+    List<Receipt> got = new ArrayList<>();
+    cluster.on(HOME, node -> node.submit(run.array(), 0, run.size(), all -> got.add(all.get(0))));
+    assertThat(first(got)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  private Answer lookUp(String id) {
+    Query find =
+        new Query.FindEvent(world.layout().partitionOf(KEY), KEY, Kind.AUTHORIZATION, id, null);
+    List<Answer> got = new ArrayList<>();
+    cluster.on(OWNER, node -> node.querySender().ask(OWNER, find, 0, got::add));
+    return first(got);
+  }
+
+  private <T> T first(List<T> got) {
+    assertThat(world.runUntil(() -> !got.isEmpty(), 10 * SECOND)).isTrue();
+    return got.get(0);
+  }
+}
