@@ -218,7 +218,8 @@ final class PartitionGroup extends ShardGroup {
                   && preview.has(query.partition())
                   && preview.improvesOn(query, answer)) {
                 // A preview can show an event, but knows less about the absence of one.
-                boolean absent = answer instanceof Answer.NotFound;
+                boolean absent =
+                    query instanceof Query.FindEvent && !(answer instanceof Answer.Found);
                 Consumer<Answer> choose =
                     other ->
                         reply.accept(absent && !(other instanceof Answer.Found) ? answer : other);
@@ -278,7 +279,8 @@ final class PartitionGroup extends ShardGroup {
   }
 
   private boolean isShortOfRoom() {
-    return budgetedUsage().unfinishedBytes() > host.memoryBudget() / 4;
+    return budgetedUsage().unfinishedBytes() > host.memoryBudget() / 4
+        || shards().stream().anyMatch(shard -> shard.report().postpones());
   }
 
   @Override

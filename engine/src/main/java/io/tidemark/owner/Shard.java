@@ -16,6 +16,7 @@ import io.tidemark.owner.archive.StoredWindow.Author;
 import io.tidemark.owner.state.Deduplicator;
 import io.tidemark.owner.state.MemoryEvictor;
 import io.tidemark.owner.state.PartitionState;
+import io.tidemark.owner.state.PostponedEvents;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.ShardJobs;
 import io.tidemark.owner.state.ShardMemoryUsage;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes one partition, on that partition's loop: copies in, answers out.
@@ -45,6 +47,7 @@ final class Shard {
    *
    * @param owedBytes work that the shard must get through before it is given more
    * @param exactFromMicros the first window that the shard has the events to compute
+   * @param postpones whether it has no room for the windows of some events
    */
   record ShardStatus(
       ShardMemoryUsage usage,
@@ -53,7 +56,8 @@ final class Shard {
       long storedBeforeMicros,
       long syncedBeforeMicros,
       long oldestMicros,
-      long exactFromMicros) {
+      long exactFromMicros,
+      boolean postpones) {
     static final ShardStatus NONE =
         new ShardStatus(
             ShardMemoryUsage.NONE,
@@ -62,7 +66,8 @@ final class Shard {
             Micros.BEGINNING,
             Micros.BEGINNING,
             Micros.BEGINNING,
-            Micros.BEGINNING);
+            Micros.BEGINNING,
+            false);
   }
 
   /**
@@ -85,7 +90,10 @@ final class Shard {
       implements Stage {}
 
   /** The parts that make windows final, and keep them on disk. */
-  private record Storage(WindowFinalizer finalizer, SegmentSink sink) {}
+  private record Storage(WindowFinalizer finalizer, SegmentSink sink, PostponedEvents postponed) {}
+
+  /** A task that needs the partition state to have all copies of a range. */
+  private record Wanted(long fromMicros, long untilMicros, Runnable task) {}
 
   private static final int SHORT_RUN_BYTES = 2048;
   private static final long MIN_CHECK_BYTES = 1 << 20;
@@ -109,6 +117,7 @@ final class Shard {
   private boolean leftRuns;
 
   private boolean reportDue;
+  private @Nullable Wanted wanted;
 
   /** {@code incarnation} is a random number that tells this shard's tokens from any other's. */
   Shard(ShardContext context, ShardHandle handle, long incarnation) {
@@ -173,7 +182,18 @@ final class Shard {
             from.syncedBeforeMicros(),
             sink.untilMicros(),
             this::advance);
-    open(state, Optional.of(new Storage(finalizer, sink)), state.frontier(), counters);
+    PostponedEvents postponed =
+        new PostponedEvents(
+            state,
+            jobs,
+            context,
+            spill.ids(),
+            memoryBudgetBytes.getAsLong(),
+            () -> {
+              advance();
+              handle.resume();
+            });
+    open(state, Optional.of(new Storage(finalizer, sink, postponed)), state.frontier(), counters);
   }
 
   private void open(
@@ -189,6 +209,7 @@ final class Shard {
               advance();
               handle.resume();
             });
+    storage.ifPresent(parts -> deduplicator.postponeTo(parts.postponed()));
     PendingQueries queries = new PendingQueries(context, state, jobs, incarnation, this::damaged);
     MemoryEvictor evictor = new MemoryEvictor(state, jobs, context.loop, spill, this::reportSoon);
     stage = new Open(state, deduplicator, queries, evictor, storage);
@@ -204,7 +225,7 @@ final class Shard {
     if (!(stage instanceof Open open)) {
       return List.of();
     }
-    int taken = take(runs, open.state(), open.deduplicator());
+    int taken = take(runs, open);
     this.current = current;
     leftRuns = taken < runs.size();
     if (!leftRuns) {
@@ -219,17 +240,15 @@ final class Shard {
    * it took: an event in a page, or a check that waits for the disk, is many times its size in a
    * run.
    */
-  private int take(List<Run> runs, PartitionState state, Deduplicator deduplicator) {
-    long mostCheckBytes =
-        Math.max(MIN_CHECK_BYTES, context.shareOf(memoryBudgetBytes.getAsLong() / 4));
-    long mostHeldBytes =
-        heldAtReportBytes
-            + Math.max(MIN_GROWTH_BYTES, context.shareOf(memoryBudgetBytes.getAsLong() / 4));
+  private int take(List<Run> runs, Open open) {
+    Deduplicator deduplicator = open.deduplicator();
+    PostponedEvents postponed = open.storage().map(Storage::postponed).orElse(null);
+    long shareBytes = context.shareOf(memoryBudgetBytes.getAsLong());
     long bytes = 0;
     int taken = 0;
     while (taken < runs.size()
-        && deduplicator.pendingCheckBytes() <= mostCheckBytes
-        && state.spillableBytes() <= mostHeldBytes) {
+        && hasRoom(open, shareBytes)
+        && (postponed == null || !postponed.isFull())) {
       Run run = runs.get(taken++);
       bytes += run.length();
       if (run.length() > SHORT_RUN_BYTES) {
@@ -247,6 +266,12 @@ final class Shard {
     return taken;
   }
 
+  private boolean hasRoom(Open open, long shareBytes) {
+    return open.deduplicator().pendingCheckBytes() <= Math.max(MIN_CHECK_BYTES, shareBytes / 4)
+        && open.state().spillableBytes()
+            <= heldAtReportBytes + Math.max(MIN_GROWTH_BYTES, shareBytes / 4);
+  }
+
   private void takeShortRuns(Deduplicator deduplicator) {
     deduplicator.take(shortRuns.array(), 0, shortRuns.size(), fedBeforeMicros);
     shortRuns.clear();
@@ -261,7 +286,13 @@ final class Shard {
     if (open.storage().isEmpty()) {
       state.expireBefore(context.settings.windowOf(fedBeforeMicros));
     } else {
-      state.settleBefore(Math.min(fedBeforeMicros, open.deduplicator().settledBeforeMicros()));
+      takePostponed(open, open.storage().get().postponed());
+      if (stage == Idle.CLOSED) {
+        // Spilled ids were damaged.
+        return;
+      }
+      long takenBefore = Math.min(fedBeforeMicros, state.postponedFromMicros());
+      state.settleBefore(Math.min(takenBefore, open.deduplicator().settledBeforeMicros()));
       open.storage().get().finalizer().advance();
     }
     open.queries().wake();
@@ -269,6 +300,20 @@ final class Shard {
       context.host.reached(Milestone.COMPUTED, state.totalsFinalBeforeMicros());
     }
     reportSoon();
+  }
+
+  private void takePostponed(Open open, PostponedEvents postponed) {
+    if (wanted != null) {
+      postponed.want(wanted.fromMicros(), wanted.untilMicros());
+    }
+    postponed.advance(
+        () -> hasRoom(open, context.shareOf(memoryBudgetBytes.getAsLong())),
+        events -> open.deduplicator().take(events, 0, events.length, Micros.BEGINNING));
+    if (wanted != null && wanted.untilMicros() <= open.state().postponedFromMicros()) {
+      Runnable task = wanted.task();
+      wanted = null;
+      task.run();
+    }
   }
 
   private void reportSoon() {
@@ -297,6 +342,11 @@ final class Shard {
       heldAtReportBytes = state.spillableBytes();
     }
     handle.resume();
+    boolean postpones = state.postponedFromMicros() != Micros.NEVER;
+    if (postpones) {
+      // They may have waited for room, or for empty windows to pass.
+      context.loop.execute(this::advance);
+    }
     Optional<WindowFinalizer> finalizer = open.storage().map(Storage::finalizer);
     ShardMemoryUsage usage = MemoryEvictor.usageOf(state);
     boolean behind =
@@ -317,7 +367,8 @@ final class Shard {
             state.storedBeforeMicros(),
             finalizer.map(WindowFinalizer::syncedBeforeMicros).orElse(Micros.BEGINNING),
             state.oldestMicros(),
-            state.exactFromMicros()),
+            state.exactFromMicros(),
+            postpones),
         leftRuns);
   }
 
@@ -326,6 +377,19 @@ final class Shard {
       open.queries().take(pending);
     } else {
       pending.answer(PendingQueries.CATCHING_UP);
+    }
+  }
+
+  /**
+   * Runs the task once no copy before {@code untilMicros} is postponed. The shard must have been
+   * given a frontier of {@code fromMicros}. Only one task may wait.
+   */
+  void whenTaken(long fromMicros, long untilMicros, Runnable task) {
+    if (stage instanceof Open open && untilMicros > open.state().postponedFromMicros()) {
+      wanted = new Wanted(fromMicros, untilMicros, task);
+      advance();
+    } else {
+      task.run();
     }
   }
 

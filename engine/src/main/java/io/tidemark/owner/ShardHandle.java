@@ -206,6 +206,15 @@ final class ShardHandle {
             shard.readSnapshot(fromMicros, reading, value -> onNodeLoop(() -> done.accept(value))));
   }
 
+  /** The same, once the shard has taken in all that it was given up to {@code untilMicros}. */
+  <T> void readSnapshot(
+      long fromMicros, long untilMicros, Snapshot.Reading<T> reading, Consumer<Optional<T>> done) {
+    Runnable read =
+        () ->
+            shard.readSnapshot(fromMicros, reading, value -> onNodeLoop(() -> done.accept(value)));
+    tell(shard -> shard.whenTaken(fromMicros, untilMicros, read));
+  }
+
   void tell(Consumer<Shard> message) {
     post(() -> message.accept(shard), false);
   }

@@ -257,6 +257,7 @@ final class SnapshotFetch {
       comparing = true;
       shard.readSnapshot(
           from,
+          theirs.untilMicros(),
           (own, archive) -> own.digestOfAll(archive, from, theirs.untilMicros(), reply.id()),
           own -> compare(checker, theirs, own));
     }

@@ -257,8 +257,22 @@ class OwnerMemoryTest {
     }
     long heldBytes = heldBy(fixture.feed());
 
+    assertThat(heldBytes).isLessThan(4 * BUDGET);
+  }
+
+  @Test
+  void theWindowsThatOneStampTouchesStayWithinTheBudget() {
+    Settings settings =
+        Settings.of(
+            Map.of(
+                "window", "10ms", "horizon", "1h", "max_uncertainty", "100s", "partitions", "1"));
+    OwnerFixture fixture =
+        new OwnerFixture(1, settings, BUDGET, List.of(authorization("a", 1, 0, 100_000)));
+    fixture.settle(ms(0), ms(1));
+    long heldBytes = heldBy(fixture.feed());
+
     KnownBug.expectFailure(
-        "many-open-windows-exhaust-heap", () -> assertThat(heldBytes).isLessThan(4 * BUDGET));
+        "long-reach-exhausts-heap", () -> assertThat(heldBytes).isLessThan(4 * BUDGET));
   }
 
   private static List<Event> oneForEachKey(int keys) {

@@ -63,6 +63,8 @@ public enum SizeLimit {
    * While the journal's next segment can't be created, the present one grows no further than this.
    */
   JOURNAL_OVERRUN_BYTES(128 << 20),
+  /** With so many open windows, a partition postpones later events, whatever memory it has. */
+  OPEN_WINDOWS(1 << 20),
   /** A page of pairs ends early once so many events may have been looked at for it. */
   PAIR_PAGE_EVENTS(100_000_000),
   /** A window with more results than this, in one partition, is read in pages of this size. */

@@ -45,6 +45,10 @@ public final class PendingQueries {
       new Answer.Unavailable(
           "This owner waits for its disk to tell whether a copy of the event is a repeat. Ask another, or again soon.");
 
+  public static final Answer.Unavailable POSTPONED =
+      new Answer.Unavailable(
+          "This owner has more open windows than fit in memory_mb, and counts the newest events only when the frontier is near. Ask again then, or raise memory_mb.");
+
   private static final int MAX_QUESTIONS = 20_000;
   private static final int SMALL_ANSWER_BYTES = 4 << 10;
 
@@ -325,7 +329,8 @@ public final class PendingQueries {
 
   private void attempt(PendingQuery pending) {
     Query query = pending.query;
-    if (query instanceof Query.OfWindow one && rejects(pending, one.window())) {
+    if (query instanceof Query.OfWindow one
+        && (rejects(pending, one.window()) || isPostponed(pending, one.window()))) {
       return;
     }
     if (query instanceof Query.Finals finals) {
@@ -349,6 +354,20 @@ public final class PendingQueries {
     } else {
       events.find(pending, (Query.FindEvent) query);
     }
+  }
+
+  /** Returns true, having put it off or answered, if the window would show too few events. */
+  private boolean isPostponed(PendingQuery pending, long window) {
+    long end = window + state.settings.windowMicros();
+    if (state.answersFromFinals(window)
+        || state.frontier() >= end
+        || state.postponedFromMicros() > end + state.influence.neighboursMicros()) {
+      return false;
+    }
+    if (!putOffUntil(pending, frontier, end)) {
+      pending.answer(POSTPONED);
+    }
+    return true;
   }
 
   /** The worker that a query may need. Null for a live stream's, which must wait for no job. */

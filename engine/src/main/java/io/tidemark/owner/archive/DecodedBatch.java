@@ -67,6 +67,11 @@ public final class DecodedBatch {
     return end;
   }
 
+  /** Writes a stretch as it came. */
+  public void copyTo(EventWriter out, int from, int to) {
+    events.copyTo(out, from, ends[to - 1]);
+  }
+
   int bodyEnd(int i) {
     return ends[i];
   }

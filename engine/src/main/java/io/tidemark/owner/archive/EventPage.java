@@ -129,6 +129,11 @@ public final class EventPage {
     count = at;
   }
 
+  /** Writes the stretch whose first copy is {@code from}, and whose bytes end at {@code end}. */
+  void copyTo(EventWriter out, int from, int end) {
+    out.addStretch(flags[from], earliest[from], latest[from], bytes, bodies[from], end);
+  }
+
   public EventPage decode(byte[] archived, int listed) {
     startOver(archived);
     for (EventCursor event = new EventCursor(archived); count < listed; index(event)) {

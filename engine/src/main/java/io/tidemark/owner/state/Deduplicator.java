@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes copies into a partition state so that each event counts once.
@@ -62,6 +63,7 @@ public final class Deduplicator {
   /** The identities that have checks which thin them out. */
   private final LongSet thinning = new LongOpenHashSet();
 
+  private @Nullable PostponedEvents postponed;
   private int checksBeingRead;
   private List<PendingCheck> waiting = new ArrayList<>();
   private long waitingFromMicros = Micros.NEVER;
@@ -77,13 +79,22 @@ public final class Deduplicator {
     this.onSettled = onSettled;
   }
 
+  /** From now on, each stretch is offered there first. */
+  public void postponeTo(PostponedEvents postponed) {
+    this.postponed = postponed;
+  }
+
   /** Takes a run of events. Those before {@code fromMicros} have all been here before. */
   public void take(byte[] bytes, int offset, int length, long fromMicros) {
     state.version++;
     for (EventCursor run = new EventCursor(bytes, offset, length); batch.read(run, fromMicros); ) {
       prefetcher.prepare(batch);
       for (int next = 0; next < batch.count(); ) {
-        for (int end = batch.stretchEnd(next); next < end; ) {
+        int end = batch.stretchEnd(next);
+        if (postponed != null && postponed.keeps(batch, next, end)) {
+          next = end;
+        }
+        while (next < end) {
           next = takeSome(next, end);
         }
       }

@@ -62,6 +62,9 @@ public final class PartitionState {
    */
   long frontier = Micros.BEGINNING;
 
+  /** No copy that waits among the {@link PostponedEvents} has a lower {@code earliest}. */
+  long postponedFromMicros = Micros.NEVER;
+
   long finalBeforeMicros = Micros.BEGINNING;
   long storedBeforeMicros = Micros.BEGINNING;
 
@@ -103,6 +106,7 @@ public final class PartitionState {
   /** What the totals of all open windows take. Beyond the limit, they get no more keys. */
   private long totalsBytes;
 
+  private int openWindows;
   private long totalsLimitBytes = Long.MAX_VALUE;
 
   /** The ends of the open windows that lack keys. */
@@ -223,6 +227,21 @@ public final class PartitionState {
     return settledBeforeMicros;
   }
 
+  /** This state may lack copies from then on that its shard was given. Usually {@code NEVER}. */
+  public long postponedFromMicros() {
+    return postponedFromMicros;
+  }
+
+  int openWindows() {
+    return openWindows;
+  }
+
+  /** The first window that is not final, or has something to store. */
+  long firstUnstoredMicros() {
+    Long next = windows.ceilingKey(storedBeforeMicros);
+    return next == null ? finalBeforeMicros : Math.min(next, finalBeforeMicros);
+  }
+
   void limitTotals(long bytes) {
     totalsLimitBytes = Math.max(MIN_TOTALS_BYTES, bytes);
   }
@@ -334,6 +353,7 @@ public final class PartitionState {
         spareTotals = null;
       }
       totalsBytes += window.totals().memoryBytes();
+      openWindows++;
       windows.put(startMicros, window);
     }
     return window;
@@ -407,6 +427,7 @@ public final class PartitionState {
   private void dropTotals(WindowState window) {
     if (window.totals != null) {
       totalsBytes -= window.totals.memoryBytes();
+      openWindows--;
       incompleteEnds.remove(window.endMicros);
       window.totals = null;
     }

@@ -142,6 +142,10 @@ public final class ShardJobs {
     }
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   /** From now on no job reports back. */
   public void close() {
     closed = true;

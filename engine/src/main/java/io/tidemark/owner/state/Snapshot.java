@@ -30,7 +30,10 @@ public final class Snapshot {
   /** A chunk or a digest ends after this many stored windows, however small they are. */
   private static final int MAX_STORED_WINDOWS = 256;
 
-  /** A chunk has copies of at most this many windows. Each costs its receiver about 2 KB. */
+  /**
+   * A chunk or a digest has copies of at most this many windows. Each costs its receiver about 2
+   * KB.
+   */
   private static final int MAX_WINDOWS = 2_048;
 
   /** A digest ends with the window in which it passes this many copies. */
@@ -52,6 +55,7 @@ public final class Snapshot {
 
   private final InfluenceBounds influence;
   private final long frontierMicros;
+  private final long postponedFromMicros;
   private final long archivedBeforeMicros;
   private final long fedFromMicros;
   private final long incarnation;
@@ -64,7 +68,8 @@ public final class Snapshot {
    */
   public Snapshot(PartitionState state, long incarnation, long fromMicros, long frontierMicros) {
     this.influence = state.influence;
-    this.frontierMicros = frontierMicros;
+    this.postponedFromMicros = state.postponedFromMicros;
+    this.frontierMicros = Math.min(frontierMicros, postponedFromMicros);
     this.archivedBeforeMicros = state.expiredBeforeMicros;
     this.fedFromMicros = state.fedFromMicros();
     this.incarnation = incarnation;
@@ -77,6 +82,9 @@ public final class Snapshot {
    */
   public Optional<SnapshotChunk> chunk(Archive archive, SnapshotCursor cursor, int maxBytes)
       throws DamagedException {
+    if (postponedFromMicros != Micros.NEVER) {
+      return Optional.empty();
+    }
     TreeMap<Long, SnapshotCursor.Copied> copied = new TreeMap<>(cursor.windows());
     EventWriter events = new EventWriter(0);
     long next = startOfWindow(cursor.completeBeforeMicros());
@@ -148,7 +156,9 @@ public final class Snapshot {
    */
   public Optional<Digest> digestOfAll(Archive archive, long fromMicros, long untilMicros, long seed)
       throws DamagedException {
-    return digest(archive, fromMicros, untilMicros, seed, false);
+    return untilMicros > postponedFromMicros
+        ? Optional.empty()
+        : digest(archive, fromMicros, untilMicros, seed, false);
   }
 
   private Optional<Digest> digest(
@@ -158,8 +168,11 @@ public final class Snapshot {
     long checksum = 0;
     long copies = 0;
     long next = startOfWindow(fromMicros);
-    for (int stored = 0; next < untilMicros; next += influence.window()) {
-      if (mayEndEarly && (stored >= MAX_STORED_WINDOWS || copies >= MAX_DIGESTED_COPIES)) {
+    for (int stored = 0, read = 0; next < untilMicros; next += influence.window(), read++) {
+      if (mayEndEarly
+          && (stored >= MAX_STORED_WINDOWS
+              || read >= MAX_WINDOWS
+              || copies >= MAX_DIGESTED_COPIES)) {
         break;
       }
       WindowPages window = firstFrom(archive, next);

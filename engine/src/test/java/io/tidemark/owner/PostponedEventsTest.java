@@ -1,0 +1,183 @@
+package io.tidemark.owner;
+
+import static io.tidemark.owner.EventFixtures.KEY;
+import static io.tidemark.owner.EventFixtures.ms;
+import static io.tidemark.owner.EventFixtures.steady;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.owner.answers.PendingQueries;
+import io.tidemark.owner.state.SnapshotCursor;
+import io.tidemark.owner.state.WindowState;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Result;
+import io.tidemark.testkit.oracle.Oracle;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Events that find no room for their windows wait, and no answer takes them for absent. */
+class PostponedEventsTest {
+  private static final Settings SETTINGS =
+      Settings.of(
+          Map.of("window", "10ms", "horizon", "1h", "max_uncertainty", "10ms", "partitions", "1"));
+  private static final int WINDOWS = 600;
+  private static final long END = 7_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void finalsAreTheContractsInAnyOrderAndThroughRestarts(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Settings settings =
+        Settings.of(
+            Map.of(
+                "window", seed % 2 == 0 ? "10ms" : "70ms",
+                "within", seed % 3 == 0 ? "200ms" : "10ms",
+                "max_uncertainty", seed % 4 < 2 ? "200ms" : "15ms",
+                "horizon", "2s"));
+    List<Event> events = EdgeCases.draw(settings, seed, 2, 80);
+    OwnerFixture fixture = withRoomFor(1 + random.nextInt(16), seed, settings, events);
+    long end = EdgeCases.end(settings, events) + settings.windowMicros();
+    for (long stop :
+        random.ints(20, 0, events.size()).mapToLong(i -> earliest(events, i)).sorted().toArray()) {
+      fixture.feed().deliver(stop, end, 0.5);
+      fixture.world.runFor(random.nextLong(100 * Micros.MILLI));
+      if (random.nextInt(6) == 0) {
+        fixture.machine.crash();
+        fixture.machine.start();
+      }
+    }
+    fixture.settle(end);
+
+    assertAgrees(new Oracle(settings, events), fixture.finals(end));
+  }
+
+  private static long earliest(List<Event> events, int index) {
+    return events.get(index).savedStamp().earliest();
+  }
+
+  @Test
+  void aPostponedEventIsNeitherAbsentNorLeftOutOfAResult() {
+    OwnerFixture fixture = withAllAhead();
+    Query find = new Query.FindEvent(0, KEY, Kind.AUTHORIZATION, "never", null);
+    Query result = new Query.KeyResult(0, KEY, ms(5_000));
+
+    assertThat(fixture.ask(find, 0)).isEqualTo(PendingQueries.POSTPONED);
+    assertThat(fixture.ask(result, 0)).isEqualTo(PendingQueries.POSTPONED);
+
+    List<Answer> waited = fixture.askLater(result, 60 * Micros.SECOND);
+    fixture.settle(ms(END));
+    fixture.finals(ms(END));
+    assertThat(((Answer.OneResult) waited.get(0)).result().totals().count()).isEqualTo(1);
+    assertThat(fixture.ask(find, 0)).isInstanceOf(Answer.NotFound.class);
+  }
+
+  @Test
+  void noSnapshotLeavesThemOutAndTheOwnDigestWaitsForThem() {
+    OwnerFixture fixture = withAllAhead();
+    OwnerFixture roomy = new OwnerFixture(1, SETTINGS, 64 << 20, steady(6, 100));
+    roomy.settle(ms(0), ms(END));
+    List<Optional<?>> chunks = new ArrayList<>();
+    shard(fixture)
+        .readSnapshot(
+            ms(0),
+            (snapshot, archive) -> snapshot.chunk(archive, SnapshotCursor.at(ms(0)), 1 << 20),
+            chunks::add);
+    fixture.world.runFor(Micros.SECOND);
+
+    assertThat(chunks).containsExactly(Optional.empty());
+    assertThat(digestOf(fixture)).isPresent().isEqualTo(digestOf(roomy));
+  }
+
+  private static Optional<?> digestOf(OwnerFixture fixture) {
+    List<Optional<?>> digests = new ArrayList<>();
+    shard(fixture)
+        .readSnapshot(
+            ms(0),
+            ms(3_000),
+            (snapshot, archive) -> snapshot.digestOfAll(archive, ms(0), ms(3_000), 7),
+            digests::add);
+    fixture.world.runFor(5 * Micros.SECOND);
+    return digests.get(0);
+  }
+
+  @Test
+  void aLostWriteOfThemLosesNoEvent() throws IOException {
+    OwnerFixture fixture = withAllAhead();
+    for (String path : fixture.machine.disk().paths()) {
+      if (path.endsWith("-ids")) {
+        int length = (int) fixture.machine.disk().size(path);
+        fixture.machine.disk().open(path).write(0, new byte[length], 0, length);
+      }
+    }
+    fixture.settle(ms(END));
+    assertThat(fixture.feedsOpened).isEqualTo(2);
+    fixture.settle(ms(END));
+
+    assertAgrees(new Oracle(SETTINGS, steady(6, 100)), fixture.finals(ms(END)));
+  }
+
+  @Test
+  void openWindowsStayFewWhileTheFrontierCatchesUp() {
+    OwnerFixture fixture = withAllAhead();
+    for (long time = 0; time <= END; time += 1_000) {
+      fixture.settle(ms(time));
+      assertThat(
+              ReachableBytes.sum(
+                  shard(fixture),
+                  each ->
+                      each instanceof WindowState one && one.startMicros >= frontier(fixture)
+                          ? 1
+                          : 0))
+          .isLessThan(WINDOWS / 10);
+    }
+    assertAgrees(new Oracle(SETTINGS, steady(6, 100)), fixture.finals(ms(END)));
+  }
+
+  private static long frontier(OwnerFixture fixture) {
+    return fixture.feeds.get(0).frontier().micros();
+  }
+
+  private static OwnerFixture withAllAhead() {
+    OwnerFixture fixture = withRoomFor(16, 1, SETTINGS, steady(6, 100));
+    fixture.settle(ms(0), ms(END));
+    return fixture;
+  }
+
+  private static OwnerFixture withRoomFor(
+      int windows, long seed, Settings settings, List<Event> events) {
+    OwnerFixture fixture = new OwnerFixture(seed, settings, 64 << 20, events);
+    fixture.machine.setTuning(size -> size == SizeLimit.OPEN_WINDOWS ? windows : size.usual());
+    return fixture;
+  }
+
+  private static ShardHandle shard(OwnerFixture fixture) {
+    return ((ShardGroup) fixture.feed().sink).shard(0);
+  }
+
+  private static void assertAgrees(Oracle oracle, List<Result> finals) {
+    assertThat(finals)
+        .hasSize(
+            oracle.keysByWindow(Micros.BEGINNING, Micros.NEVER).values().stream()
+                .mapToInt(Set::size)
+                .sum());
+    for (Result result : finals) {
+      assertThat(result.totals()).isEqualTo(oracle.totals(result.key(), result.window()));
+      assertThat(result.pairs())
+          .isEqualTo(
+              Oracle.tally(oracle.pairs(result.key(), result.window()), result.pairs().digest()));
+    }
+  }
+}
