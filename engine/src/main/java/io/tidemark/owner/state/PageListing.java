@@ -51,7 +51,7 @@ final class PageListing {
     return first == null ? List.of() : List.copyOf(first.getValue().values());
   }
 
-  private void add(long firstNumber, List<PageView> pages) {
+  void add(long firstNumber, List<PageView> pages) {
     for (int i = 0; i < pages.size(); i++) {
       PageView page = pages.get(i);
       if (page.window() >= passedMicros && page.count() > 0) {

@@ -2,6 +2,7 @@ package io.tidemark.owner.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Numbers a shard's pages, finds them by locator, and uses their memory again.
  *
  * <p>Numbers only rise. The lowest have expired, the next may have {@link SpilledSlots}, and the
- * rest have their slots on the heap.
+ * rest have their slots on the heap. So have a few that were opened long before their turn.
  */
 public final class PagePool {
   private static final int SMALLEST = 16;
@@ -28,6 +29,10 @@ public final class PagePool {
   private final TreeMap<Long, SpilledSlots> spilled = new TreeMap<>();
 
   private final List<PageSlot> onHeap = new ArrayList<>();
+
+  /** Slots that were passed over as those around them spilled, by number. The disk has blanks. */
+  private final TreeMap<Long, PageSlot> passedOver = new TreeMap<>();
+
   private final ArrayDeque<EventPage> spare = new ArrayDeque<>();
   private final List<ScratchFile.Piece> unused = new ArrayList<>();
   private final Consumer<DamagedException> onDamage;
@@ -74,8 +79,9 @@ public final class PagePool {
     if (number >= firstNumberOnHeap) {
       return onHeap.get(Math.toIntExact(number - firstNumberOnHeap));
     }
-    if (isDamaged) {
-      return null;
+    PageSlot kept = passedOver.get(number);
+    if (kept != null || isDamaged) {
+      return kept;
     }
     try {
       List<PageView> pages = requireNonNull(spilled.floorEntry(number)).getValue().read(number + 1);
@@ -90,7 +96,8 @@ public final class PagePool {
 
   /** The same without the disk. Null if the slot has spilled, and so the page has too. */
   @Nullable PageSlot findOnHeap(long locator) {
-    return locator >>> EventPage.INDEX_BITS < firstNumberOnHeap ? null : find(locator);
+    long number = locator >>> EventPage.INDEX_BITS;
+    return number < firstNumberOnHeap ? passedOver.get(number) : find(locator);
   }
 
   /** All lower locators have expired. */
@@ -101,10 +108,13 @@ public final class PagePool {
   /** It may lack the pages of windows before that one. */
   PageListing listing(long window) {
     int skipped = countBefore(window, Integer.MAX_VALUE);
-    return new PageListing(
-        spilled.values().stream().filter(slots -> slots.lastWindow() >= window).toList(),
-        firstNumberOnHeap + skipped,
-        onHeap.subList(skipped, onHeap.size()).stream().map(PageSlot::view).toList());
+    PageListing listing =
+        new PageListing(
+            spilled.values().stream().filter(slots -> slots.lastWindow() >= window).toList(),
+            firstNumberOnHeap + skipped,
+            onHeap.subList(skipped, onHeap.size()).stream().map(PageSlot::view).toList());
+    passedOver.forEach((number, slot) -> listing.add(number, List.of(slot.view())));
+    return listing;
   }
 
   /**
@@ -113,6 +123,36 @@ public final class PagePool {
    * little of them. The spill before it must have ended.
    */
   @Nullable SlotSpill beginSpill(long window) {
+    SlotSpill inOrder = spillInOrder(window);
+    return inOrder != null ? inOrder : spillAroundLaterOnes(window);
+  }
+
+  /**
+   * Under a hold, a page may be opened a day before its window is stored. It must not keep the
+   * slots of that whole day on the heap.
+   */
+  private @Nullable SlotSpill spillAroundLaterOnes(long window) {
+    int older = onHeap.size() / 2;
+    if (older < Math.max(SpilledSlots.MAX_SLOTS, passedOver.size())
+        || onHeap.get(older).window >= window
+        || onHeap.stream().limit(older).filter(slot -> slot.window >= window).count() > older / 2) {
+      return null;
+    }
+    int count = Math.min(MAX_SPILLED_AT_ONCE, older - older % SpilledSlots.MAX_SLOTS);
+    List<PageView> views = new ArrayList<>();
+    for (PageSlot slot : onHeap.subList(0, count)) {
+      if (slot.window < window) {
+        views.add(slot.view());
+      } else {
+        passedOver.put(slot.number, slot);
+        // With its window, so that its number does not expire before it.
+        views.add(new PageView(slot.window, 0, 0, 0, 0, 0, new CopyFlags(0), null, null));
+      }
+    }
+    return new SlotSpill(firstNumberOnHeap, views);
+  }
+
+  private @Nullable SlotSpill spillInOrder(long window) {
     int fewest = Math.min(SpilledSlots.MAX_SLOTS, 2 + spilled.size());
     if (onHeap.size() < fewest || onHeap.get(fewest - 1).window >= window) {
       return null;
@@ -178,6 +218,7 @@ public final class PagePool {
       takeOffHeap(countBefore(window, Integer.MAX_VALUE));
       firstNumber = firstNumberOnHeap;
     }
+    passedOver.headMap(firstNumber).clear();
   }
 
   private int countBefore(long window, int most) {
@@ -210,7 +251,8 @@ public final class PagePool {
 
   /** What the slots take on the heap, without their pages. */
   long slotBytes() {
-    return (long) SLOT_BYTES * onHeap.size() + (long) SpilledSlots.HEAP_BYTES * spilled.size();
+    return (long) SLOT_BYTES * (onHeap.size() + passedOver.size())
+        + (long) SpilledSlots.HEAP_BYTES * spilled.size();
   }
 
   long memoryBytes() {

@@ -77,6 +77,29 @@ class PagePoolTest {
   }
 
   @Test
+  void aPageThatWasOpenedFarAheadKeepsNoOtherSlotOnTheHeap() throws DamagedException {
+    PageSlot ahead = adopt(50_000 * WINDOW);
+    for (int i = 1; i < 20_000; i++) {
+      adopt(i * WINDOW);
+      if (i % 100 == 0) {
+        spillBefore(i * WINDOW);
+        state.pages.expireBefore((i - 5_000) * WINDOW);
+      }
+    }
+
+    assertThat(state.pages.findOnHeap(15_000 << 10)).isNull();
+    assertThat(requireNonNull(state.pages.find(15_000 << 10)).window).isEqualTo(15_000 * WINDOW);
+    assertThat(state.pages.firstLocator()).isZero();
+    assertThat(state.pages.find(0)).isSameAs(ahead);
+    assertThat(state.pages.findOnHeap(0)).isSameAs(ahead);
+    assertThat(state.pages.listing(20_000 * WINDOW).firstFrom(20_000 * WINDOW))
+        .containsExactly(ahead.view());
+
+    state.pages.expireBefore(50_001 * WINDOW);
+    assertThat(state.pages.slotBytes()).isZero();
+  }
+
+  @Test
   void slotsMayExpireWhileTheyAreWritten() {
     for (int i = 0; i < 3_000; i++) {
       adopt(i * WINDOW);
