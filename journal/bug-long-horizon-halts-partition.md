@@ -23,4 +23,4 @@ Billions of events were not run: the test of ids puts a million into one of the 
 A resend of an event whose slot has spilled costs one more read on the partition's loop. With far more ids than memory, each new event reads a block of each run, and producers are slowed to that pace.
 An owner that has shortened its list answers for the pairs of its very first windows only once the windows before them have been copied to it. No format changed.
 
-**What is left.** Windows that are still open [don't leave the heap](bug-many-open-windows-exhaust-heap.md).
+**What is left.** Windows that are still open don't leave the heap, so [their number is limited](bug-many-open-windows-exhaust-heap.md).

@@ -186,9 +186,8 @@ final class Shard {
         new PostponedEvents(
             state,
             jobs,
-            context,
+            context.loop,
             spill.ids(),
-            memoryBudgetBytes.getAsLong(),
             () -> {
               advance();
               handle.resume();

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.query.Answer;
@@ -269,6 +270,19 @@ class OwnerMemoryTest {
     OwnerFixture fixture =
         new OwnerFixture(1, settings, BUDGET, List.of(authorization("a", 1, 0, 100_000)));
     fixture.settle(ms(0), ms(1));
+    assertThat(heldBy(fixture.feed())).isLessThan(BUDGET);
+    assertThat(fixture.ask(new Query.KeyResult(0, KEY, ms(70_000)), 0))
+        .isEqualTo(PendingQueries.POSTPONED);
+  }
+
+  @Test
+  void theWindowsOfALongWithinStayWithinTheBudget() {
+    Settings settings =
+        Settings.of(Map.of("window", "10ms", "horizon", "1h", "within", "100s", "partitions", "1"));
+    OwnerFixture fixture = new OwnerFixture(1, settings, BUDGET, steady(30, 100));
+    for (int round = 0; round < 3; round++) {
+      fixture.settle(ms(0), ms(30_000));
+    }
     long heldBytes = heldBy(fixture.feed());
 
     KnownBug.expectFailure(

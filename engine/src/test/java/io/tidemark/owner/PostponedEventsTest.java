@@ -64,6 +64,34 @@ class PostponedEventsTest {
     assertAgrees(new Oracle(settings, events), fixture.finals(end));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void windowsThatWideStampsSkippedHaveTheContractsFinals(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Settings settings =
+        Settings.of(Map.of("window", "10ms", "max_uncertainty", "1s", "partitions", "1"));
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      long from = random.nextInt(4_000);
+      long to = from + random.nextInt(random.nextBoolean() ? 1_000 : 20);
+      events.add(
+          random.nextBoolean()
+              ? EventFixtures.signal("s" + i % 30, from, to)
+              : EventFixtures.authorization("a" + i % 30, random.nextInt(-50, 100), from, to));
+    }
+    OwnerFixture fixture = withRoomFor(seed * 12, seed, settings, events);
+    for (long time = 0; time < END; time += random.nextInt(700)) {
+      fixture.advanceTo(ms(time));
+      if (random.nextInt(6) == 0) {
+        fixture.machine.kill();
+        fixture.machine.start();
+      }
+    }
+    fixture.settle(ms(END));
+
+    assertAgrees(new Oracle(settings, events), fixture.finals(ms(END)));
+  }
+
   private static long earliest(List<Event> events, int index) {
     return events.get(index).savedStamp().earliest();
   }

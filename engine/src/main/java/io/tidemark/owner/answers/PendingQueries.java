@@ -361,7 +361,8 @@ public final class PendingQueries {
     long end = window + state.settings.windowMicros();
     if (state.answersFromFinals(window)
         || state.frontier() >= end
-        || state.postponedFromMicros() > end + state.influence.neighboursMicros()) {
+        || (state.postponedFromMicros() > end + state.influence.neighboursMicros()
+            && !state.skips(window))) {
       return false;
     }
     if (!putOffUntil(pending, frontier, end)) {

@@ -13,6 +13,7 @@ import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -107,6 +108,20 @@ public final class PartitionState {
   private long totalsBytes;
 
   private int openWindows;
+  private long mostWindows = Long.MAX_VALUE;
+
+  /**
+   * Where a wide stamp has made no windows, for lack of memory. One that is made there later lacks
+   * keys from the start, and so is counted from the pages.
+   */
+  private Ranges skipped = Ranges.NONE;
+
+  /**
+   * While any window is skipped, this is an earlier one that is open and lacks keys. So neither the
+   * frontier nor the finals can pass a skipped window.
+   */
+  private long guardMicros = Micros.NEVER;
+
   private long totalsLimitBytes = Long.MAX_VALUE;
 
   /** The ends of the open windows that lack keys. */
@@ -232,6 +247,19 @@ public final class PartitionState {
     return postponedFromMicros;
   }
 
+  /** Whether events touch a window that has no state yet. */
+  public boolean skips(long window) {
+    return skipped.contains(window) && !windows.containsKey(window);
+  }
+
+  void limitWindows(long count) {
+    mostWindows = count;
+  }
+
+  long mostWindows() {
+    return mostWindows;
+  }
+
   int openWindows() {
     return openWindows;
   }
@@ -354,6 +382,10 @@ public final class PartitionState {
       }
       totalsBytes += window.totals().memoryBytes();
       openWindows++;
+      if (skipped.contains(startMicros)) {
+        window.lacksKeys = true;
+        incompleteEnds.add(window.endMicros);
+      }
       windows.put(startMicros, window);
     }
     return window;
@@ -392,17 +424,60 @@ public final class PartitionState {
           "A saved stamp is wider than max_uncertainty, which no node allows. Run the audit.");
     }
     long first = Math.max(earliest, Math.max(finalBeforeMicros, expiredBeforeMicros));
+    if (isTooWide(latest - first)) {
+      // The window in which it is filed must know how long to wait for its pairs.
+      openAt(Math.max(first, Stamp.midpoint(earliest, latest)));
+      long start = openAt(first).startMicros;
+      for (WindowState window :
+          windows.subMap(start, true, latest, true).descendingMap().values()) {
+        tally(window, batch, from, to, weight);
+      }
+      skipped = skipped.with(start, settings.windowOf(latest) + settings.windowMicros());
+      guardSkipped();
+      return;
+    }
     WindowState window = null;
     do {
       window = openAt(window == null ? Math.max(first, latest) : window.startMicros - 1);
-      long before = window.totals().memoryBytes();
-      boolean lackedKeys = window.lacksKeys;
-      window.tally(batch, from, to, weight, version, totalsBytes <= totalsLimitBytes);
-      totalsBytes += window.totals().memoryBytes() - before;
-      if (window.lacksKeys && !lackedKeys) {
-        incompleteEnds.add(window.endMicros);
-      }
+      tally(window, batch, from, to, weight);
     } while (window.startMicros > first);
+  }
+
+  private void tally(WindowState window, DecodedBatch batch, int from, int to, int weight) {
+    long before = window.totals().memoryBytes();
+    boolean lackedKeys = window.lacksKeys;
+    window.tally(batch, from, to, weight, version, totalsBytes <= totalsLimitBytes);
+    totalsBytes += window.totals().memoryBytes() - before;
+    if (window.lacksKeys && !lackedKeys) {
+      incompleteEnds.add(window.endMicros);
+    }
+  }
+
+  /** Whether there is no room for a window in each place that so wide a stamp touches. */
+  private boolean isTooWide(long widthMicros) {
+    if (widthMicros < settings.windowMicros()) {
+      return false;
+    }
+    long count = widthMicros / settings.windowMicros();
+    return count > mostWindows / 4 && openWindows + count > mostWindows;
+  }
+
+  /** Makes the first skipped window, unless the guard is still open and lies before it. */
+  private void guardSkipped() {
+    if (skipped.isEmpty()) {
+      return;
+    }
+    long openFrom = Math.max(finalBeforeMicros, expiredBeforeMicros);
+    long guard = guardMicros >= openFrom ? guardMicros : Micros.NEVER;
+    long start = skipped.firstFrom(openFrom);
+    while (start < guard && windows.containsKey(start)) {
+      start = skipped.firstFrom(start + settings.windowMicros());
+    }
+    if (start < guard) {
+      guard = lookUp(start).startMicros;
+    }
+    guardMicros = guard;
+    skipped = guard == Micros.NEVER ? Ranges.NONE : skipped.within(guard, Micros.NEVER);
   }
 
   /** The window that was last added to, and so is likely to be next. */
@@ -421,6 +496,7 @@ public final class PartitionState {
     dropTotals(window);
     window.finals = finals;
     finalBeforeMicros = window.endMicros;
+    guardSkipped();
     settleBefore(settledBeforeMicros);
   }
 
@@ -456,6 +532,7 @@ public final class PartitionState {
     }
     expired.clear();
     expiredBeforeMicros = timeMicros;
+    guardSkipped();
     releasedBeforeMicros = Math.max(releasedBeforeMicros, timeMicros);
     pages.expireBefore(timeMicros);
     ids.shrink();

@@ -1,7 +1,6 @@
 package io.tidemark.owner.state;
 
 import io.tidemark.event.EventWriter;
-import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.DecodedBatch;
@@ -29,13 +28,9 @@ import org.jspecify.annotations.Nullable;
  * buckets. Copies may come in any order, so neither step sorts them.
  */
 public final class PostponedEvents {
-  /** About what an open window with a few events takes. */
-  private static final long WINDOW_BYTES = 2_560;
+  /** What may wait on the heap, for each window that may be open. */
+  private static final long BUFFER_BYTES_BY_WINDOW = 160;
 
-  /** However small the budget, so many windows may be open, and so much may wait on the heap. */
-  private static final long MIN_WINDOWS = 128;
-
-  private static final long MIN_BUFFER_BYTES = 16 << 10;
   private static final long MAX_BUFFER_BYTES = 1 << 20;
 
   private static final int LINK_BYTES = Long.BYTES + 2 * Integer.BYTES;
@@ -84,26 +79,14 @@ public final class PostponedEvents {
 
   /** {@code onProgress} is called when {@link #advance} may have more to do. */
   public PostponedEvents(
-      PartitionState state,
-      ShardJobs jobs,
-      ShardContext context,
-      ScratchFile file,
-      long budgetBytes,
-      Runnable onProgress) {
+      PartitionState state, ShardJobs jobs, Loop loop, ScratchFile file, Runnable onProgress) {
     this.state = state;
     this.jobs = jobs;
-    this.loop = context.loop;
+    this.loop = loop;
     this.file = file;
     this.onProgress = onProgress;
-    long shareBytes = context.shareOf(budgetBytes);
-    this.mostWindows =
-        Math.min(
-            context.host.tuning().get(SizeLimit.OPEN_WINDOWS),
-            Math.max(MIN_WINDOWS, shareBytes / 2 / WINDOW_BYTES));
-    this.bufferBytes =
-        Math.min(
-            Math.min(MAX_BUFFER_BYTES, Math.max(MIN_BUFFER_BYTES, shareBytes / 32)),
-            mostWindows * WINDOW_BYTES / 16);
+    this.mostWindows = state.mostWindows();
+    this.bufferBytes = Math.min(MAX_BUFFER_BYTES, mostWindows * BUFFER_BYTES_BY_WINDOW);
     this.stepMicros = Math.max(1, mostWindows / 8) * state.settings.windowMicros();
     followFinals();
   }

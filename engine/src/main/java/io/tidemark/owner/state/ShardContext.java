@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Catalog;
 import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Worker;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.time.Loop;
@@ -18,6 +19,12 @@ import java.util.Map;
  * the old one's writes. Used on that partition's loop.
  */
 public final class ShardContext {
+  /** About what an open window with a few events takes. */
+  private static final long OPEN_WINDOW_BYTES = 2_560;
+
+  /** However small the budget, so many windows may be open. */
+  private static final long MIN_OPEN_WINDOWS = 128;
+
   public final Host host;
   public final Settings settings;
   public final int partition;
@@ -79,6 +86,10 @@ public final class ShardContext {
   public PartitionState newState(long budgetBytes) {
     PartitionState state = new PartitionState(settings, partition, host.tableHash());
     state.limitTotals(shareOf(budgetBytes / 2));
+    state.limitWindows(
+        Math.min(
+            host.tuning().get(SizeLimit.OPEN_WINDOWS),
+            Math.max(MIN_OPEN_WINDOWS, shareOf(budgetBytes / 2) / OPEN_WINDOW_BYTES)));
     return state;
   }
 }
