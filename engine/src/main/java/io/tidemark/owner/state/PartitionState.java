@@ -11,10 +11,11 @@ import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
-import io.tidemark.result.ResultBlock;
+import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -108,6 +109,10 @@ public final class PartitionState {
   private long totalsBytes;
 
   private int openWindows;
+
+  /** The starts of the final windows that may not be stored yet, in order. */
+  private final LongArrayFIFOQueue unstored = new LongArrayFIFOQueue();
+
   private long mostWindows = Long.MAX_VALUE;
 
   /**
@@ -260,8 +265,16 @@ public final class PartitionState {
     return mostWindows;
   }
 
-  int openWindows() {
-    return openWindows;
+  /** The open windows, and the final ones that still wait for the disk. */
+  int heldWindows() {
+    forgetStored();
+    return openWindows + unstored.size();
+  }
+
+  private void forgetStored() {
+    while (!unstored.isEmpty() && unstored.firstLong() < storedBeforeMicros) {
+      unstored.dequeueLong();
+    }
   }
 
   /** The first window that is not final, or has something to store. */
@@ -459,7 +472,7 @@ public final class PartitionState {
       return false;
     }
     long count = widthMicros / settings.windowMicros();
-    return count > mostWindows / 4 && openWindows + count > mostWindows;
+    return count > mostWindows / 4 && heldWindows() + count > mostWindows;
   }
 
   /** Makes the first skipped window, unless the guard is still open and lies before it. */
@@ -489,13 +502,15 @@ public final class PartitionState {
     return lessRecent;
   }
 
-  void finish(WindowState window, ResultBlock finals) {
+  void finish(WindowState window, WindowFinals finals) {
     // The room of a spare counts against the next window, so a large one would crowd out others.
     boolean isLarge = window.totals().memoryBytes() > totalsLimitBytes / 2;
     spareTotals = isLarge || window.totals().isOversized() ? null : window.totals;
     dropTotals(window);
     window.finals = finals;
     finalBeforeMicros = window.endMicros;
+    forgetStored();
+    unstored.enqueue(window.startMicros);
     guardSkipped();
     settleBefore(settledBeforeMicros);
   }
@@ -597,7 +612,7 @@ public final class PartitionState {
     for (WindowState window :
         windows.subMap(fromMicros, Math.max(fromMicros, untilMicros)).values()) {
       bytes += window.totals == null ? 0 : window.totals.memoryBytes();
-      bytes += window.finals == null ? 0 : window.finals.bytes().length;
+      bytes += window.finals == null ? 0 : window.finals.heapBytes();
     }
     return bytes;
   }

@@ -118,7 +118,7 @@ public final class PostponedEvents {
 
   /** Keeps a stretch for later, or returns false if it is to be taken now. */
   boolean keeps(DecodedBatch batch, int from, int to) {
-    if (state.openWindows() < mostWindows && state.postponedFromMicros == Micros.NEVER) {
+    if (state.heldWindows() < mostWindows && state.postponedFromMicros == Micros.NEVER) {
       return false;
     }
     long earliest = batch.events.earliest[from];
@@ -152,7 +152,7 @@ public final class PostponedEvents {
     followFinals();
     while (!hasJob && !buckets.isEmpty() && !jobs.isClosed()) {
       Map.Entry<Long, Bucket> first = buckets.firstEntry();
-      boolean isDue = first.getKey() < neededBeforeMicros || state.openWindows() < mostWindows / 2;
+      boolean isDue = first.getKey() < neededBeforeMicros || state.heldWindows() < mostWindows / 2;
       boolean mayWrite = heldBytes > bufferBytes && loop.nowMicros() >= retryAtMicros;
       // Reads and writes take turns, so that new events can't keep the needed ones waiting.
       if (isDue && (wroteLast || !(mayWrite || isFull())) && hasRoom.getAsBoolean()) {
