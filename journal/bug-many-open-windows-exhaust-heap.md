@@ -6,7 +6,7 @@ A hold did the same as `grace`, and so did stamps that are thousands of windows 
 **Cause.** Each open window with an event has its totals, a small page that is being filled, and its place in the list of windows: about 2.5 KB in each partition. None of that can spill before the window is final.
 Nor can the owner leave those events in the lane, since the frontier that closes the first window comes after them.
 
-**Fix.** A partition has a limit on open windows, from its share of `memory_mb`. Below it nothing has changed.
+**Fix.** A partition has a limit on the windows that are not stored yet, from its share of `memory_mb`. Below it nothing has changed.
 
 - Beyond it, events that the oldest window does not need wait as bytes in the scratch file (`PostponedEvents`), in buckets of time that are the longer the further ahead they lie. They are taken in when there is room
   or the finals come near. To the rest of the owner they have not come yet: its frontier stays before them, and no answer takes them for absent.
@@ -18,7 +18,8 @@ Nor can the owner leave those events in the lane, since the frontier that closes
 Once, the simulator ran 500 seeds with a limit of one window (`SizeLimit.OPEN_WINDOWS`), and found no violation. It does not draw that limit by itself.
 
 **Ten times the input.** A node with the same heap and one partition took one event for each of 2,000,000 windows, in random order, and 20,000 of them twice. It stayed up, also after a kill.
-Started again with `grace=0`, it gave all 2,000,000 finals, each of them right, at about 8,000 a second.
+Started again with `grace=0`, it gave all 2,000,000 finals, each of them right, at about 8,000 a second, with under 100 MB in use.
+A first try ran out of memory there. It counted a window only until it was final, and with the limit also on those that wait for the disk, it no longer did.
 
 **Cost.** Only beyond the limit, which is about 26,000 windows with 1 GB for 8 partitions, and never under 128. Provisional results of the postponed events come only when the frontier is near.
 Until then reads of their windows, and look-ups that find nothing, wait or give 503, even if the heap would have had room: raise `memory_mb`. Such an owner gives no snapshot, so a new owner may have to replay the lanes.
