@@ -12,7 +12,6 @@ The stronger promise is still not kept in W5, W6, W11 and W18. Each has an expec
 | W3 | An old event with no time is stamped on arrival, and so is never late | Already fixed. The brief stands: every event has a time, and one over a horizon ago is refused. The brief's retention horizon is `horizon`, and `keep` only deletes | as W1; 31 |
 | W4 | An own stamp inside the horizon can be refused | Dismissed. The brief asks for an explicit error, and `frontier-passed` is one. A final window can't take another event, so accepting the whole horizon means waiting for it. `grace` does that, and so does a hold, [unless its node falls silent for a moment](../promise-check.md#what-failed) | 31, 33, 37 |
 | W5 | Two disks that are rolled back together, or three that are emptied, lose events silently | Mostly fixed: the lane stops (P115, P116). **Open** where no node or disk has any trace of the lost events, which is beyond assumption 1 | [two-rolled-back-drops-new-events](../bug-two-rolled-back-drops-new-events.md), with its expected failure; 110, 111 |
-| W6 | Assumption 1 allows one damaged disk, but two guides promise that damage on all holders is mended | The guides stand (P14, P65), on top of the assumption. Damage to the last write before a power cut was the exception, and has been fixed since. **Open** if one copy is damaged and the other is restored from a backup of the second before | [rot-in-last-write-loses-event](../bug-rot-in-last-write-loses-event.md); [rot-and-backup-lose-event](../bug-rot-and-backup-lose-event.md), with its expected failure; 85, 98, 103 |
 | W6 | Assumption 1 allows one damaged disk, but two guides promise that damage on all holders is mended | The guides stand (P14, P65), on top of the assumption. Mostly fixed: finals now also wait for an entry of the last write before a power cut, if it is damaged on all that have it. **Open** if it is damaged on one disk, and the only other that had it is restored from a backup | [rot-in-last-write-loses-event](../bug-rot-in-last-write-loses-event.md); [rot-and-backup-lose-event](../bug-rot-and-backup-lose-event.md), with its expected failure; 85, 98, 103 |
 | W7 | Moving `*.damaged` files away accepts a loss without `--accept-loss` naming it | Mostly fixed. guarantees.md stands: the lane has then gone back, and waits for `--accept-loss`. What is left needs damage on every holder, no node that remembers the entries, and an operator who removes the last copies. That is W5's open case | `UnreadableLogsTest.anOperatorAcceptsTheLossOfTheLogsEndsByTakingAwayWhatWasSetAside` |
 | W8 | OpenAPI says that equal digests mean equal lists, and the contract excepts ids that were chosen to collide | Dismissed. The contract stands, and OpenAPI now agrees. A digest is a sum of 64-bit hashes (`Join`), so collisions can be made, and the contract excepts just that. It gives no wrong answer: no count, list, total or test for a repeat is taken from this digest. It is only shown, and compared by the checks that raise an alarm. Owners' lists are equal because their events are (P3), and the audit compares those field by field. So a collision could only hide another bug from an alarm | By reading every use of `PairCounts.digest`; 10, 11, 24 |
