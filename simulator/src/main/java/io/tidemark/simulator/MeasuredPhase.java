@@ -140,6 +140,10 @@ final class MeasuredPhase {
         double usual = this == calm ? 0 : calm.used(usage).sum() * seconds() / calm.seconds();
         figures.put(names.get(i), (used(usage).sum() - usual) / MEGABYTE);
       }
+      // The calm phase is shorter than a scrubber's pause, so it shows no usual rate of this.
+      figures.put(
+          "scrubbed_mb_per_node",
+          used(MachineUsage.BYTES_SCRUBBED).average().orElseThrow() / MEGABYTE);
     }
     return figures;
   }

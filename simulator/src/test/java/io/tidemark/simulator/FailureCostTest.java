@@ -19,7 +19,7 @@ class FailureCostTest {
   private static final int EVENTS_PER_NODE_SECOND = 5_000;
 
   /** The larger cluster is three times the smaller, and a replay of all lanes grows as much. */
-  private static final double MAX_GROWTH = 1.5;
+  private static final double MAX_GROWTH = 1.3;
 
   private static final double SLOWEST_WINDOW_MILLIS = 1_000;
 
@@ -61,25 +61,37 @@ class FailureCostTest {
   }
 
   private static void compare(int small, int large, Map<String, String> settings, int windows) {
-    double few = megabytesPerLostNode(small, Settings.of(settings), windows);
-    double many = megabytesPerLostNode(large, Settings.of(settings), windows);
+    SeedResult ofSmall = loseARegion(small, Settings.of(settings), windows);
+    SeedResult ofLarge = loseARegion(large, Settings.of(settings), windows);
+    double few = megabytesPerLostNode(ofSmall, small);
+    double many = megabytesPerLostNode(ofLarge, large);
 
     assertThat(few).isPositive();
     assertThat(many).as("against %.0f MB at %d nodes", few, small).isLessThan(MAX_GROWTH * few);
+    assertThat(sum(ofLarge, "scrubbed_mb_per_node"))
+        .as("what each node scrubs meanwhile")
+        .isPositive()
+        .isLessThan(MAX_GROWTH * sum(ofSmall, "scrubbed_mb_per_node"));
   }
 
-  /** From the kill until its nodes have been back for as long as they were away. */
-  private static double megabytesPerLostNode(int nodes, Settings settings, int windows) {
+  private static SeedResult loseARegion(int nodes, Settings settings, int windows) {
     SeedResult outcome = run(nodes, settings, MeasuredFault.REGION_KILL, windows);
 
     assertThat(outcome.violation()).isNull();
     assertThat(outcome.figures().get("during_ms")).isLessThan(SLOWEST_WINDOW_MILLIS);
     assertThat(outcome.figures().get("after_ms")).isLessThan(SLOWEST_WINDOW_MILLIS);
-    double megabytes =
-        outcome.figures().entrySet().stream()
-            .filter(figure -> figure.getKey().matches("region_kill.*_mb"))
-            .mapToDouble(Map.Entry::getValue)
-            .sum();
-    return megabytes / (nodes / Regions.STANDARD.names().size());
+    return outcome;
+  }
+
+  private static double megabytesPerLostNode(SeedResult outcome, int nodes) {
+    return sum(outcome, "_mb") / (nodes / Regions.STANDARD.names().size());
+  }
+
+  /** From the kill until its nodes have been back for as long as they were away. */
+  private static double sum(SeedResult outcome, String suffix) {
+    return outcome.figures().entrySet().stream()
+        .filter(figure -> figure.getKey().matches("region_kill.*" + suffix))
+        .mapToDouble(Map.Entry::getValue)
+        .sum();
   }
 }

@@ -6,7 +6,10 @@ public enum MachineUsage {
   CPU_NANOS,
   NETWORK_CPU_NANOS,
   BYTES_SENT,
+  /** Without those of {@link #BYTES_SCRUBBED}. */
   DISK_BYTES_READ,
+  /** Read only to look for damage. That comes in bursts, whatever else happens. */
+  BYTES_SCRUBBED,
   DISK_BYTES_WRITTEN,
   /** Read for relays, be it from the disk or from the cache. */
   LANE_BYTES_READ

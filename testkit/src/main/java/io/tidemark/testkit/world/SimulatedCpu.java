@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * thread's next task waits for all of it. In a world without {@link CostModel}, nothing waits.
  */
 final class SimulatedCpu {
+  private static final int MAX_FRAMES_OF_A_READ = 40;
+
   private static final double NANOS_PER_MICRO = 1_000;
 
   private final SimulatedProcess process;
@@ -81,9 +83,20 @@ final class SimulatedCpu {
   void billDisk(MachineUsage usage, byte[] bytes, int offset, int length) {
     if (costs != null && current != null) {
       long realBytes = costs.realBytes(bytes, offset, length);
-      machine.use(usage, realBytes);
+      boolean scrubs = usage == MachineUsage.DISK_BYTES_READ && realBytes > 0 && isInScrubber();
+      machine.use(scrubs ? MachineUsage.BYTES_SCRUBBED : usage, realBytes);
       bill(CostModel.DISK_CALL_NANOS + realBytes * CostModel.DISK_BYTE_NANOS);
     }
+  }
+
+  /** The scrubbers share their workers and files with other readers, so only the stack tells. */
+  private static boolean isInScrubber() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .limit(MAX_FRAMES_OF_A_READ)
+                    .anyMatch(frame -> frame.getClassName().endsWith("Scrubber")));
   }
 
   /** Work in memory passes no call of the host, so it is known only from the node's counters. */
