@@ -37,6 +37,9 @@ final class PartitionGroup extends ShardGroup {
   /** Feeds from the start of history get this long to show that it is short. */
   private static final long FIRST_FRONTIER_MICROS = Timing.FAILOVER_MICROS + Timing.REFRESH_MICROS;
 
+  /** A relay that is silent for a moment looks like a stalled lane too, but not for this long. */
+  private static final int STALL_SECONDS = 5;
+
   /** What all of a node's groups share. */
   record Context(
       Host host,
@@ -69,6 +72,9 @@ final class PartitionGroup extends ShardGroup {
    * group caught up. It is {@code NEVER} until then, and {@code BEGINNING} once they have.
    */
   private long owedBeforeMicros;
+
+  /** For how long a lane has kept the frontier where it is, while finals are owed. */
+  private int heldBackSeconds;
 
   /** {@code neededForReady} is for the partitions that the node owns when it starts. */
   PartitionGroup(Context context, int column, List<ShardContext> contexts, boolean neededForReady) {
@@ -220,6 +226,11 @@ final class PartitionGroup extends ShardGroup {
     stoodStill = frontier.equals(frontierLastSecond);
     boolean stuck = stoodStill && frontier.isKnown();
     frontierLastSecond = frontier;
+    heldBackSeconds = stuck && owesFinals() && isHeldBackByALane() ? heldBackSeconds + 1 : 0;
+    if (heldBackSeconds >= STALL_SECONDS && caughtUp()) {
+      // Other owners may have got further, from holders that have failed since.
+      owedBeforeMicros = Math.min(owedBeforeMicros, frontier.micros());
+    }
     if (preview == null && heldBack && stuck && isShortOfRoom()) {
       LOG.warn(
           "Finals are stuck at {} and memory is short. Newer events wait in the lanes, and give provisional results only.",
@@ -229,6 +240,10 @@ final class PartitionGroup extends ShardGroup {
     } else if (frontier.hasReached(dueMicros - Timing.FAILOVER_MICROS)) {
       closePreview();
     }
+  }
+
+  private boolean isHeldBackByALane() {
+    return feeds().filter(feeds -> feeds.heldBackBy().length > 0).isPresent();
   }
 
   Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply) {

@@ -217,6 +217,8 @@ final class OwnerFixture implements Clock {
     /** Whether this one has not caught up, whatever the others have. */
     boolean lags;
 
+    int[] stragglers = {};
+
     private final BitSet delivered = new BitSet();
     private long frontier = Micros.BEGINNING;
 
@@ -277,7 +279,7 @@ final class OwnerFixture implements Clock {
 
     @Override
     public int[] heldBackBy() {
-      return new int[0];
+      return stragglers;
     }
 
     @Override

@@ -61,6 +61,23 @@ class ReadinessTest {
   }
 
   @Test
+  void itDoesNotWaitToGetAsFarAsOthersOnceALaneHasHeldItBackForAWhile() {
+    fixture.progress.rowReached(0, ms(10_000));
+    OwnerFixture.Feed own = fixture.feed();
+    openAPreview();
+
+    own.stragglers = new int[] {0};
+    fixture.world.runFor(2 * Micros.SECOND);
+    own.stragglers = new int[0];
+    fixture.world.runFor(10 * Micros.SECOND);
+    assertThat(fixture.owner.isReady()).isFalse();
+
+    own.stragglers = new int[] {0};
+    fixture.world.runFor(6 * Micros.SECOND);
+    assertThat(fixture.owner.isReady()).isTrue();
+  }
+
+  @Test
   void aSlowCountOfALaterWindowDoesNotEndItsReadiness() {
     fixture.settle(ms(2_000));
     stall("count");

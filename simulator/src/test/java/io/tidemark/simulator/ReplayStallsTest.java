@@ -20,6 +20,7 @@ import io.tidemark.simulator.client.SimulatedSubscriber;
 import io.tidemark.simulator.fault.RandomDraws;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +120,39 @@ class ReplayStallsTest {
     checkResultsWith();
   }
 
+  /**
+   * The lane's last holder has less than other owners saw, so a replay can't get as far as they.
+   */
+  @Test
+  void ownersThatStartInAStallWithLittleMemoryAreReadyThoughOthersGotFurther() {
+    boot(nineInThreeRegions(Map.of()), Map.of(SizeLimit.RELAY_OVERSHOOT_BYTES, 1_000));
+    world.machines().forEach(machine -> machine.setMemoryBudget(100_000));
+    world.runFor(5 * SECOND);
+    int[] others = IntStream.of(world.layout().holders(LANE)).filter(n -> n != LANE).toArray();
+    Cancellable lag = world.network().drop((from, to, message) -> to == others[1]);
+    world.runFor(200 * MILLI);
+    lag.cancel();
+    world.machine(LANE).crash();
+    world.machine(others[0]).crash();
+    for (int step = 0; step < 300; step++) {
+      world.runFor(100 * MILLI);
+      nodes.submit(step % 2, signals(30), receipts -> {});
+    }
+    long seen = nodes.status(0).frontier();
+
+    int[] owners = world.layout().owners(0);
+    for (int node : owners) {
+      world.machine(node).kill();
+      world.machine(node).start();
+    }
+    world.runFor(40 * SECOND);
+
+    for (int node : owners) {
+      assertThat(nodes.status(node).frontier()).isLessThan(seen);
+      assertThat(nodes.status(node).notReady()).isEmpty();
+    }
+  }
+
   private static boolean holdsTheLane(NodeStatus status) {
     return status.copies().lanes().stream().anyMatch(copy -> copy.lane() == LANE && copy.votes());
   }
@@ -152,16 +186,18 @@ class ReplayStallsTest {
 
   private void loadTheLaneFor(long micros) {
     for (long end = world.nowMicros() + micros; world.nowMicros() < end; world.runFor(20 * MILLI)) {
-      List<Event> batch =
-          IntStream.range(0, 5)
-              .mapToObj(
-                  i ->
-                      Event.signal("x".repeat(50) + sent++, "busy-" + sent % 400)
-                          .withSent(world.nowMicros()))
-              .toList();
-      nodes.submit(LANE, batch, receipts -> {});
+      nodes.submit(LANE, signals(5), receipts -> {});
     }
     assertThat(nodes.receipts().savedCopies()).isGreaterThan(sent * 9 / 10);
+  }
+
+  private List<Event> signals(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            i ->
+                Event.signal("x".repeat(50) + sent++, "busy-" + sent % 400)
+                    .withSent(world.nowMicros()))
+        .toList();
   }
 
   private int[] crashTheLanesHolders(long gapMicros) {
