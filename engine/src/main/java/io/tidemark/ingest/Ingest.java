@@ -60,6 +60,7 @@ public final class Ingest {
   private final Lane home;
   private final BooleanSupplier ownersOverloaded;
   private final Holds holds;
+  private final HoldNotices notices;
   private final EntryBuilder entryBuilder;
   private final LaneWriter writer;
 
@@ -83,6 +84,18 @@ public final class Ingest {
     Settings settings = host.layout().settings();
     holds =
         new Holds(host.layout().cluster().name(host.self()), host.loop(), settings.horizonMicros());
+    notices =
+        new HoldNotices(
+            host,
+            home,
+            () -> shuttingDown || isLeaving(host.self()) ? Micros.NEVER : holds.earliestMicros());
+    var saved = new SavedHolds(host, holds::toSave);
+    holds.restore(
+        SavedHolds.read(host.disk()),
+        () -> {
+          saved.changed();
+          notices.changed();
+        });
     entryBuilder = new EntryBuilder(host.layout().partitions());
     writer = new LaneWriter(host, clock, activity, home, entryBuilder, this::wantedFrontier);
     throttle =
@@ -97,10 +110,7 @@ public final class Ingest {
                 activity,
                 lane,
                 new EntryBuilder(0),
-                () ->
-                    isLeaving(lane.id())
-                        ? Micros.NEVER
-                        : clock.passedMicros() - settings.graceMicros());
+                () -> wantedFrontierOf(lane.id()));
           }
         });
   }
@@ -180,7 +190,7 @@ public final class Ingest {
       return rules.frontierPassed(
           "from", Math.max(fromMicros, Micros.BEGINNING), home.promisedMicros());
     }
-    Receipt.Refused refused = holds.place(name, fromMicros, token);
+    Receipt.Refused refused = holds.place(name, fromMicros, token, clock.passedMicros());
     if (refused != null) {
       host.counters().add(Counter.HOLDS_REFUSED, 1);
     }
@@ -193,6 +203,10 @@ public final class Ingest {
 
   public Holds holds() {
     return holds;
+  }
+
+  public HoldNotices holdNotices() {
+    return notices;
   }
 
   /** Why this node takes no events now, overload apart, or null if it does. */
@@ -293,7 +307,26 @@ public final class Ingest {
         && (furthest == null || now.narrowed().earliest() > furthest.narrowed().earliest())) {
       furthest = now;
     }
-    return Math.min(passed - host.layout().settings().graceMicros(), holds.limitMicros(passed));
+    if (passed != Micros.BEGINNING) {
+      holds.dropOvertaken(home.promisedMicros(), passed);
+    }
+    return frontierAt(passed);
+  }
+
+  private long wantedFrontierOf(int otherLane) {
+    long passed = clock.passedMicros();
+    return isLeaving(otherLane)
+        ? Micros.NEVER
+        : Math.min(frontierAt(passed), notices.limitMicros(otherLane, passed));
+  }
+
+  /**
+   * Holds count in another node's lane too, so one that is placed on all of a lane's holders keeps
+   * that lane back whoever leads it. A leaving node's don't, since nobody can move them.
+   */
+  private long frontierAt(long passedMicros) {
+    long limit = isLeaving(host.self()) ? Micros.NEVER : holds.limitMicros(passedMicros);
+    return Math.min(passedMicros - host.layout().settings().graceMicros(), limit);
   }
 
   /** Without a stamp the clock is not trusted, and then no time rule is applied. */
