@@ -13,7 +13,7 @@ Open.
 
 **What was tried.** Both times were made to need a second witness. A leader wrote only a time that clocks in two regions had shown, and an owner waited for two regions' readings from after the arrival.
 The readings came with gossip, so no message or format changed. That cured the first three faults, but not the fourth, nor can it be relied on with wrong clocks in two regions.
-In the test's cluster a 404 then took 0.6 to 1.2 s instead of under 0.2 s, of the 2 s after which it becomes a 503. It was not kept.
+In the test's cluster a 404 then took 0.6 to 1.2 s instead of under 0.2 s, of the 2 s after which it becomes a 503. Across three regions the median was 1.1 s, and `HonestAnswersTest`, which allows a 404 one second, failed. It was not kept.
 
 A fixed margin is no better. The error that can go unseen grows with the widest clock and the slowest round trip, and most clocks' jump is believed up to a horizon.
 
