@@ -10,6 +10,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.query.Answer;
@@ -277,8 +278,35 @@ class OwnerMemoryTest {
     }
     long heldBytes = heldBy(fixture.feed());
 
+    assertThat(heldBytes).isLessThan(4 * BUDGET);
+  }
+
+  @Test
+  void theWindowsThatOneStampTouchesStayWithinTheBudget() {
+    Settings settings =
+        Settings.of(
+            Map.of(
+                "window", "10ms", "horizon", "1h", "max_uncertainty", "100s", "partitions", "1"));
+    OwnerFixture fixture =
+        new OwnerFixture(1, settings, BUDGET, List.of(authorization("a", 1, 0, 100_000)));
+    fixture.settle(ms(0), ms(1));
+    assertThat(heldBy(fixture.feed())).isLessThan(BUDGET);
+    assertThat(fixture.ask(new Query.KeyResult(0, KEY, ms(70_000)), 0))
+        .isEqualTo(PendingQueries.POSTPONED);
+  }
+
+  @Test
+  void theWindowsOfALongWithinStayWithinTheBudget() {
+    Settings settings =
+        Settings.of(Map.of("window", "10ms", "horizon", "1h", "within", "100s", "partitions", "1"));
+    OwnerFixture fixture = new OwnerFixture(1, settings, BUDGET, steady(30, 100));
+    for (int round = 0; round < 3; round++) {
+      fixture.settle(ms(0), ms(30_000));
+    }
+    long heldBytes = heldBy(fixture.feed());
+
     KnownBug.expectFailure(
-        "many-open-windows-exhaust-heap", () -> assertThat(heldBytes).isLessThan(4 * BUDGET));
+        "long-reach-exhausts-heap", () -> assertThat(heldBytes).isLessThan(4 * BUDGET));
   }
 
   private static List<Event> oneForEachKey(int keys) {

@@ -65,6 +65,8 @@ public enum SizeLimit {
    * While the journal's next segment can't be created, the present one grows no further than this.
    */
   JOURNAL_OVERRUN_BYTES(128 << 20),
+  /** With so many open windows, a partition postpones later events, whatever memory it has. */
+  OPEN_WINDOWS(1 << 20),
   /** A lane's copy remembers where this many terms end, and more while a holder lacks entries. */
   REMEMBERED_TERMS(256),
   /** A page of pairs ends early once so many events may have been looked at for it. */
