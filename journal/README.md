@@ -84,3 +84,6 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [bugs.md](bugs.md) | Which bugs were found, and by what? It also lists the files `bug-NAME.md` |
 | [what-the-fixes-cost.md](what-the-fixes-cost.md) | What did the fixes since b356b388 cost in speed, formats and availability? |
 | [promise-check.md](promise-check.md) | How did each promise fare after those fixes? |
+| [suspects/](suspects/) | What became of each doubt that reading the code had raised? |
+| [settings-at-both-ends.md](settings-at-both-ends.md) | Does every setting work at both ends of its range? |
+| [kafka-under-faults.md](kafka-under-faults.md) | Does the Kafka sink count each record once, while workers and nodes fail? |

@@ -242,96 +242,160 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [accept-loss-waits-for-removed-node](bug-accept-loss-waits-for-removed-node.md): `--gone --accept-loss` waited for a node that had been removed long before
 - [add-writes-unloadable-file](bug-add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
 - [ask-names-wrong-partition](bug-ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
+- [audit-aborts-when-a-folder-is-deleted](bug-audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it
 - [audit-fails-after-freed-archive](bug-audit-fails-after-freed-archive.md): The audit failed for good after rot in a freed archive
+- [audit-fails-after-power-cut](bug-audit-fails-after-power-cut.md): The audit calls finals that a power cut has torn damage
 - [audit-fails-for-good-after-keep-is-raised](bug-audit-fails-for-good-after-keep-is-raised.md): The audit failed for good once `keep` had been raised
 - [audit-fails-for-good-after-power-cut-of-stand-in](bug-audit-fails-for-good-after-power-cut-of-stand-in.md): The audit failed for good after a stand-in had lost power
+- [audit-files-signal-for-each-window](bug-audit-files-signal-for-each-window.md): With a long `within` or `max_uncertainty`, the audit filled memory and disk
+- [audit-forgets-damage-when-logs-vanish](bug-audit-forgets-damage-when-logs-vanish.md): The audit forgot damaged finals if the logs beside them vanished
+- [audit-of-flood-exhausts-heap](bug-audit-of-flood-exhausts-heap.md): The audit of a flooded window ran out of memory
+- [audit-skips-finals-found-later](bug-audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
+- [audit-walks-idle-time](bug-audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
+- [binary-ask-withdrawn-too-soon](bug-binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
+- [blank-learner-hides-a-loss](bug-blank-learner-hides-a-loss.md): A blank learner made the named loss too short
 - [check-outlives-preview-window](bug-check-outlives-preview-window.md): A check that ended after a preview had given up its window halted the node
 - [chrony-polling-ends](bug-chrony-polling-ends.md): A passing lack of descriptors made a node refuse events for good
 - [client-accepts-another-cluster](bug-client-accepts-another-cluster.md): The Java client took another cluster's node for its own
+- [client-seldom-tries-its-seeds](bug-client-seldom-tries-its-seeds.md): A client was slow to find a cluster whose addresses had all changed
 - [damage-in-the-last-write](bug-damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
 - [damaged-start-loses-votes](bug-damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
+- [digest-holds-all-repeats](bug-digest-holds-all-repeats.md): A snapshot's digest held all repeats of a window at once
+- [direct-buffer-for-each-write](bug-direct-buffer-for-each-write.md): A slow disk cost a megabyte of direct memory for each waiting write, for good
+- [duration-not-read-back](bug-duration-not-read-back.md): Some durations were accepted, and could not be read back
 - [emptied-lane-is-founded-again](bug-emptied-lane-is-founded-again.md): A lane whose emptied holders started first began again
 - [emptied-nodes-ignore-removed-list](bug-emptied-nodes-ignore-removed-list.md): Emptied nodes founded the cluster anew, though their file listed a removed node
 - [emptied-while-running](bug-emptied-while-running.md): A node whose folder was emptied gave receipts for a journal that no longer existed
 - [event-list-not-marked-provisional](bug-event-list-not-marked-provisional.md): A window's list of events did not say whether it was final, and a final one could list a repeat
+- [evicted-frames-stay-queued](bug-evicted-frames-stay-queued.md): The frames of a connection that had to give way stayed in memory
 - [failed-access-stops-node](bug-failed-access-stops-node.md): One passing error from `access(2)` stopped a node
+- [failure-cost-counts-scrubbing](bug-failure-cost-counts-scrubbing.md): `FailureCostTest` measured the phase of the scrubbers
+- [files-readable-by-others](bug-files-readable-by-others.md): Two files in a data folder could be read by other users
 - [final-window-lists-a-repeat](bug-final-window-lists-a-repeat.md): During a preview, a final window listed a repeat as a counted event
+- [finals-of-one-window-exhaust-heap](bug-finals-of-one-window-exhaust-heap.md): The finals of one window could run a partition's owners out of memory
 - [flood-seed-8663100](bug-flood-seed-8663100.md): After a flood, a node took 31.6 s to recover
 - [forced-lane-stops-at-restart](bug-forced-lane-stops-at-restart.md): After an accepted loss, an old `*.damaged` file stopped every lane at the next restart
+- [forged-header-stops-lane](bug-forged-header-stops-lane.md): An event's bytes could pass for a record of a damaged journal
 - [forgotten-marks-of-two-starts](bug-forgotten-marks-of-two-starts.md): Marks from before and after a restart could make an owner count a resend twice
+- [forwarded-asks-cost-owner-its-lane](bug-forwarded-asks-cost-owner-its-lane.md): One token's forwarded asks kept an owner from taking events
 - [forwarded-asks-fill-link](bug-forwarded-asks-fill-link.md): Forwarded asks could fill a link between nodes
 - [forwarded-asks](bug-forwarded-asks.md): One token filled an owner's heap with asks that other nodes forwarded
 - [full-btrfs-stops-node](bug-full-btrfs-stops-node.md): A full btrfs stopped a node whose ids had spilled
 - [get-calls-open-window-final](bug-get-calls-open-window-final.md): `get` called an open window final if it had no event yet
+- [given-up-disk-stops-lane](bug-given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
 - [gone-removes-on-one-missed-survey](bug-gone-removes-on-one-missed-survey.md): `--gone` removed a running node that missed one survey
 - [gone-silences-a-running-node](bug-gone-silences-a-running-node.md): A holder that had just started marked a running node as gone
 - [high-copy-rate-overflows](bug-high-copy-rate-overflows.md): A very high `copy_mb_per_s` stopped a node that copied
 - [hot-window-exhausts-heap](bug-hot-window-exhausts-heap.md): One hot merchant's window ran all its owners out of memory, at every start
+- [http-swallows-engine-failure](bug-http-swallows-engine-failure.md): A failure of the engine in an HTTP call left the node running
 - [http10-partial-window](bug-http10-partial-window.md): Over HTTP/1.0, a window's listing could end early and look whole
 - [java-client-saves-broken-names](bug-java-client-saves-broken-names.md): The Java client made one event of two
 - [java-lookup-denies-old-event](bug-java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
 - [joiners-blind-failure-detector](bug-joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
+- [journal-grows-without-inodes](bug-journal-grows-without-inodes.md): The journal's segment grew while no file could be created
 - [journal-rot-in-turn-loses-event](bug-journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
 - [json-names-stay](bug-json-names-stay.md): Long member names stayed on the heap
+- [keep-during-search-gives-410](bug-keep-during-search-gives-410.md): A look-up got a 410 for an event that was still kept
 - [keep-not-noted-on-a-full-disk](bug-keep-not-noted-on-a-full-disk.md): A `keep` that was set on full disks failed the audit
+- [large-finals-end-subscriptions](bug-large-finals-end-subscriptions.md): A window with very many keys ended every stream that came to it
 - [large-finals-never-copied](bug-large-finals-never-copied.md): A window with over 64 MB of finals could not be copied
+- [largest-limit-refuses-all](bug-largest-limit-refuses-all.md): The largest limit on connections refused every connection
 - [last-copy-waits-for-a-dead-source](bug-last-copy-waits-for-a-dead-source.md): The last copy of recent entries waited for a source that had failed
+- [late-deletion-loses-history](bug-late-deletion-loses-history.md): A deletion that waited for the disk lost history that its node needed again
+- [later-pages-of-pairs-get-no-wait](bug-later-pages-of-pairs-get-no-wait.md): Our own clients could not list sparse pairs
+- [launcher-takes-warning-for-flags](bug-launcher-takes-warning-for-flags.md): The launcher took a JVM's warning for a node's flags
+- [leap-of-both-clocks-moves-frontiers](bug-leap-of-both-clocks-moves-frontiers.md): A leap of both clocks of one node moved its lanes' frontiers
 - [linked-folder-removed](bug-linked-folder-removed.md): A linked `lanes/` was deleted at the first checkpoint
 - [list-says-false-things](bug-list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
 - [long-audit-fails-under-keep](bug-long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
-- [long-horizon-halts-partition](bug-long-horizon-halts-partition.md): A partition halts when two horizons need over 2,097,152 pages
+- [long-away-after-keeps-node-out](bug-long-away-after-keeps-node-out.md): With a long `away_after`, a restarted node never took events again
+- [long-horizon-halts-partition](bug-long-horizon-halts-partition.md): A partition halted when two horizons needed over 2,097,152 pages
+- [long-reach-exhausts-heap](bug-long-reach-exhausts-heap.md): A `within` or `max_uncertainty` of thousands of windows keeps them on the heap
+- [long-walk-back-never-ends](bug-long-walk-back-never-ends.md): The look-up of an id that was repeated for hours gave 503 every time
+- [long-within-looks-like-overload](bug-long-within-looks-like-overload.md): A long `within` looked like overload
 - [lookup-404-after-late-repeat](bug-lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
 - [lookup-gives-another-event](bug-lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
 - [many-key-asks](bug-many-key-asks.md): One ask that named very many keys held a node's loop for 50 to 120 ms
+- [many-open-windows-exhaust-heap](bug-many-open-windows-exhaust-heap.md): Very many open windows ran an owner out of memory
 - [many-partitions-freeze-all](bug-many-partitions-freeze-all.md): With many partitions, adding a node froze every node
 - [many-partitions-never-ready](bug-many-partitions-never-ready.md): With 4,096 partitions a cluster never got ready
+- [many-partitions-never-whole](bug-many-partitions-never-whole.md): With thousands of partitions, an emptied node did not become whole
+- [memory-mb-above-heap](bug-memory-mb-above-heap.md): A `memory_mb` above the heap turned spilling off
+- [nested-element-fails-batch](bug-nested-element-fails-batch.md): One deeply nested element failed its whole batch
 - [nested-file-hides-history](bug-nested-file-hides-history.md): A file that lay inside another's range hid the positions before it
+- [old-news-looks-new](bug-old-news-looks-new.md): Old news of a dead node looked new
+- [old-terms-are-forgotten](bug-old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
 - [one-clock-outvotes-all](bug-one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
 - [one-id-many-copies-exhausts-heap](bug-one-id-many-copies-exhausts-heap.md): Many small copies of one id ran an owner out of memory
 - [one-page-of-pairs-blocks-reads](bug-one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes
+- [other-format-is-mended](bug-other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed
 - [output-errors-go-unnoticed](bug-output-errors-go-unnoticed.md): The commands never noticed that their output was lost
+- [page-says-false-things](bug-page-says-false-things.md): The web page said three false things
+- [passing-read-error-ruins-files](bug-passing-read-error-ruins-files.md): A read error that passed left garbage in the place of sound files
+- [pause-loses-hold](bug-pause-loses-hold.md): A live node lost its hold in a short pause
 - [peer-port-lockout](bug-peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting
 - [planned-restart-outlier](bug-planned-restart-outlier.md): A planned stop just before a final made that final late
 - [position-hangs-after-close](bug-position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed
+- [power-cut-drops-pooled-change](bug-power-cut-drops-pooled-change.md): A power cut after an accepted loss dropped a change of members, on some nodes or on all
 - [preview-of-long-window-exhausts-heap](bug-preview-of-long-window-exhausts-heap.md): With a long window, a short standstill ran the owners out of memory
+- [preview-waits-for-damaged-page](bug-preview-waits-for-damaged-page.md): A preview waited for ever for a damaged page of a window that it had given up
+- [provisional-list-lacks-keys](bug-provisional-list-lacks-keys.md): Provisional lists silently lacked keys when a window's totals did not fit
 - [python-example-dies-on-problem](bug-python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully
 - [reads-of-open-window-exhaust-heap](bug-reads-of-open-window-exhaust-heap.md): Eight reads at once of an open window ran an owner out of memory
+- [ready-before-finals-are-counted](bug-ready-before-finals-are-counted.md): A restarted node said `ready` and `whole` while it counted a final again, for minutes
 - [relay-spins-at-holders-gap](bug-relay-spins-at-holders-gap.md): A relay asked one holder for ever for what it lacked
 - [removal-stops-stream-watchdog](bug-removal-stops-stream-watchdog.md): Once a row had closed, a stream on a node that had fallen behind never ended
+- [removed-joiners-lane-stops-node](bug-removed-joiners-lane-stops-node.md): The lane of a joiner that was removed could stop a node, or pass for one at risk
 - [removed-token-silences-subscription](bug-removed-token-silences-subscription.md): A subscription whose token had been removed fell silent
+- [repeated-accept-loss-forces-again](bug-repeated-accept-loss-forces-again.md): A repeated `--accept-loss` gave up events that were saved after the loss
 - [repeated-event-stalls-finals](bug-repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
 - [resend-without-sent-counts-twice](bug-resend-without-sent-counts-twice.md): An event with no time of its own counted twice
 - [restart-forgets-found-damage](bug-restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
 - [restarts-forgive-a-jump](bug-restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
 - [restored-holder-hears-nobody](bug-restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
-- [rot-in-last-write-loses-event](bug-rot-in-last-write-loses-event.md): Rot in the last write of both holders lost a saved event
+- [rot-and-backup-lose-event](bug-rot-and-backup-lose-event.md): Rot on one holder and a restored backup on the other lost a saved event
+- [rot-in-last-write-loses-event](bug-rot-in-last-write-loses-event.md): Damage to the last write before a power cut lost a saved event
 - [second-force-keeps-too-much](bug-second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
 - [send-holds-back-last-csv-row](bug-send-holds-back-last-csv-row.md): `send` kept a piped CSV row back until the next began
 - [send-saves-cut-off-row](bug-send-saves-cut-off-row.md): `send` saved a CSV row that was cut off
 - [set-aside-entries-outvoted](bug-set-aside-entries-outvoted.md): Two holders outvoted the only one that had a saved event
+- [set-aside-entries-return-after-loss](bug-set-aside-entries-return-after-loss.md): Entries whose loss was accepted came back from an old `*.damaged` file
+- [short-horizon-shuts-clients-out](bug-short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
 - [sink-dies-without-read-right](bug-sink-dies-without-read-right.md): With the documented token, one late record stopped the Kafka sink for good
+- [sink-fast-clocks-pass-backlog](bug-sink-fast-clocks-pass-backlog.md): Two polls of records from fast clocks moved the Kafka sink's hold past a backlog
 - [sink-future-stamp-moves-hold](bug-sink-future-stamp-moves-hold.md): One record from a fast clock made the Kafka sink refuse its backlog
+- [sink-hold-follows-workers-clock](bug-sink-hold-follows-workers-clock.md): On a worker with a fast clock, the Kafka sink's hold held nothing back
+- [sink-ids-collide-between-topics](bug-sink-ids-collide-between-topics.md): The Kafka sink made one event of two records in the same place
+- [sink-loses-backlog-with-its-holds-node](bug-sink-loses-backlog-with-its-holds-node.md): The Kafka sink lost its backlog with the node that had its holds
+- [sink-new-settings-lose-holds](bug-sink-new-settings-lose-holds.md): A change to the Kafka sink's `tidemark.nodes` lost its holds
 - [sink-overlooks-late-records](bug-sink-overlooks-late-records.md): The Kafka sink moved its hold past a partition whose records came too late
 - [sink-pause-looks-like-silence](bug-sink-pause-looks-like-silence.md): A paused Kafka sink moved its hold past all that came meanwhile
 - [sink-rebalance-refuses-held-records](bug-sink-rebalance-refuses-held-records.md): A partition that moved to another task left its hold behind
 - [sink-restart-passes-unread-partitions](bug-sink-restart-passes-unread-partitions.md): The Kafka sink moved its hold past partitions that it had not read yet
 - [sink-stuck-on-late-backlog](bug-sink-stuck-on-late-backlog.md): After a long outage, the Kafka sink never caught up on a busy cluster
-- [sink-takes-unreachable-broker-for-silence](bug-sink-takes-unreachable-broker-for-silence.md): The Kafka sink takes one unreachable broker for a silent partition
+- [sink-takes-unreachable-broker-for-silence](bug-sink-takes-unreachable-broker-for-silence.md): The Kafka sink took one unreachable broker for a silent partition
+- [sink-trusts-deposed-leader](bug-sink-trusts-deposed-leader.md): The Kafka sink trusts a leader that does not know that it is deposed (open)
 - [slow-audit-fails-on-running-cluster](bug-slow-audit-fails-on-running-cluster.md): A slow audit failed on a sound, running cluster
 - [slow-query-pins-evicted-pages](bug-slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
 - [source-never-starts-with-keep](bug-source-never-starts-with-keep.md): With `keep` set and one owner dead, a new Kafka source wrote nothing
-- [source-stops-after-quiet-time](bug-source-stops-after-quiet-time.md): After a quiet time longer than `keep`, a restarted Kafka source stops
+- [source-stalls-without-progress-topic](bug-source-stalls-without-progress-topic.md): The Kafka source stalled without its progress topic, and did not say why
+- [source-stops-after-quiet-time](bug-source-stops-after-quiet-time.md): After a quiet time longer than `keep`, a restarted Kafka source stopped
+- [sparse-pairs-never-listed](bug-sparse-pairs-never-listed.md): A page of sparse pairs could take longer than any read is given
 - [spilled-id-tables-use-up-mappings](bug-spilled-id-tables-use-up-mappings.md): A node with 134 partitions used up its memory mappings
 - [spilled-ids-unchecked](bug-spilled-ids-unchecked.md): One damaged scratch file made a node count resends twice
 - [stale-certificate](bug-stale-certificate.md): A new node kept the certificate of a mistyped host
 - [start-drops-synced-entries](bug-start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
+- [state-files-never-scrubbed](bug-state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
+- [stranger-writes-log-lines](bug-stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
 - [subscriber-on-slow-link-stalls](bug-subscriber-on-slow-link-stalls.md): A subscriber with history to read over a slow link never got it
 - [subscription-ends-through-stale-node](bug-subscription-ends-through-stale-node.md): A subscription ended when it asked for a new node through one that had not heard of it
 - [sum-overflows-silently](bug-sum-overflows-silently.md): A sum that passed 64 bits was given as a final, negative total
+- [tail-keeps-to-replaced-nodes](bug-tail-keeps-to-replaced-nodes.md): `tail --dir` never found the nodes that had replaced all those it knew
 - [tail-of-quiet-key-ends-with-keep](bug-tail-of-quiet-key-ends-with-keep.md): A quiet stream could not move to another node once its last final was older than `keep`
 - [tasks-fail-if-cluster-is-down-at-start](bug-tasks-fail-if-cluster-is-down-at-start.md): Both connectors failed for good if no node answered as they started
 - [ten-byte-length-halts-all-owners](bug-ten-byte-length-halts-all-owners.md): One event halted all three owners of its key
 - [ten-byte-length](bug-ten-byte-length.md): One event halted all three owners of its key, at every start
+- [terms-lost-on-every-disk](bug-terms-lost-on-every-disk.md): A skip drops acknowledged entries if the leader has lost the end of their term
 - [tls-handshake-buffer](bug-tls-handshake-buffer.md): A stranger filled the heap behind a TLS hello
 - [tls-key-updates](bug-tls-key-updates.md): One connection filled the heap with answers to TLS key updates
 - [token-sent-in-clear](bug-token-sent-in-clear.md): A token went out in clear although an authority was given
@@ -340,16 +404,21 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [two-rolled-back-drops-new-events](bug-two-rolled-back-drops-new-events.md): After two holders were rolled back, later events were in no final
 - [undone-removal-explains-a-loss](bug-undone-removal-explains-a-loss.md): A removal that had been undone was taken for the cause of a later loss
 - [unknown-hides-its-sent](bug-unknown-hides-its-sent.md): An `unknown` receipt did not say which `sent` to use
+- [unreadable-chunk-blocks-start](bug-unreadable-chunk-blocks-start.md): A closed chunk that could not be read kept its node from starting
 - [unreadable-file-stops-scrubber-and-keep](bug-unreadable-file-stops-scrubber-and-keep.md): One unreadable chunk stopped all scrubbing, and `keep` in its lane
-- [unreadable-lane-file-blocks-start](bug-unreadable-lane-file-blocks-start.md): One unreadable file of a lane keeps its node from starting
+- [unreadable-lane-file-blocks-start](bug-unreadable-lane-file-blocks-start.md): One unreadable file of a lane kept its node from starting
 - [unreadable-lane-file-ends-start-for-good](bug-unreadable-lane-file-ends-start-for-good.md): One unreadable file of a lane ended a start for good
 - [unreadable-segment-stops-other-partitions](bug-unreadable-segment-stops-other-partitions.md): One unreadable segment kept a starting node from computing its other partitions
 - [unstarted-joiner-blocks-removal](bug-unstarted-joiner-blocks-removal.md): While an added node had not been started, no node was whole and no removal ended
+- [waiting-partitions-outgrow-budget](bug-waiting-partitions-outgrow-budget.md): Partitions whose events waited each grew to the whole budget
+- [websocket-keys-take-a-body](bug-websocket-keys-take-a-body.md): Two old WebSocket headers gave a GET a body
 - [whole-though-a-chunk-is-missing](bug-whole-though-a-chunk-is-missing.md): A node said `whole` before it had looked for its files
 - [whole-though-a-chunk-is-unreadable](bug-whole-though-a-chunk-is-unreadable.md): A node that could not read a chunk said `whole`
 - [whole-with-a-damaged-journal](bug-whole-with-a-damaged-journal.md): A node with a damaged journal said `whole`, and a saved event was lost
 - [whole-without-a-journal](bug-whole-without-a-journal.md): A node without a journal stayed `whole`
 - [whole-without-the-only-finals-of-lost-times](bug-whole-without-the-only-finals-of-lost-times.md): After `--accept-loss`, nodes were `whole` without the finals of those times
+- [wide-stamp-exhausts-heap](bug-wide-stamp-exhausts-heap.md): With a wide `max_uncertainty` and a short window, one event exhausted the heap
+- [wrong-clocks-deny-saved-event](bug-wrong-clocks-deny-saved-event.md): Wrong clocks can make a look-up deny a saved event
 - [wrong-final-from-paused-stand-in](bug-wrong-final-from-paused-stand-in.md): A stand-in that had been paused gave a second, wrong final
 - [wrong-final-while-owner-warms-up](bug-wrong-final-while-owner-warms-up.md): A final changed while an owner fetched its last two horizons again
 - [wrong-final-while-warming-up](bug-wrong-final-while-warming-up.md): An owner that was catching up gave wrong finals for windows that its own archive had

@@ -20,12 +20,18 @@ d432ffa6 was timed alternately against b356b388, three times each, on one 32-cor
 
 So the nodes use perhaps 5 to 8% more CPU, which three runs can't tell from noise. Spilling, JSON ingest, faults and 400 nodes were not timed.
 
+Two later fixes cost more, and are not in that table: [a second sync before each receipt](bug-rot-in-last-write-loses-event.md), and [ids of 12 bytes in place of 8](bug-long-horizon-halts-partition.md).
+
 ## What users must change
 
-- Data folders (format 5) and the peers' messages (format 4) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
+- Data folders (format 6) and the peers' messages (format 5) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
 - [Every event needs `sent` or its own stamp.](bug-resend-without-sent-counts-twice.md) A CSV row needs all its cells, and a line end.
 - A stream may send [an id without data](bug-tail-of-quiet-key-ends-with-keep.md). Java's `findEvent` without `sent` [throws if it finds nothing](bug-java-lookup-denies-old-event.md).
 - The Kafka sink's token [must also be able to read](bug-sink-dies-without-read-right.md). With an authority, [`http://` addresses are refused](bug-token-sent-in-clear.md).
+- `within` and `max_uncertainty` may each span [at most 10,000 windows](bug-wide-stamp-exhausts-heap.md). `memory_mb` counts [up to half of the heap](bug-memory-mb-above-heap.md).
+- Other binary clients must learn [to read large windows in pages](bug-large-finals-end-subscriptions.md). A page of pairs [may be short or empty](bug-sparse-pairs-never-listed.md) though more follow.
+- With `keep`, the Kafka source [needs a second topic](bug-source-stops-after-quiet-time.md). The sink's [own ids](bug-sink-ids-collide-between-topics.md) and the names of its holds have changed, so stop it cleanly before an upgrade.
+  It [reads two private fields of the worker](bug-sink-takes-unreachable-broker-for-silence.md), and without them keeps finals a horizon back.
 
 ## Availability
 
@@ -33,11 +39,15 @@ So the nodes use perhaps 5 to 8% more CPU, which three runs can't tell from nois
 - A lane that is [seen to have gone back](bug-two-rolled-back-drops-new-events.md) stops until an operator accepts the loss.
 - Holders that start together with one that has set entries aside [wait for that one](bug-set-aside-entries-outvoted.md), if it then stays away.
 - After an accepted loss, emptied owners [take about two horizons longer](bug-whole-without-the-only-finals-of-lost-times.md) to be `whole`.
+- A node is `ready` only [once it has counted its backlog](bug-ready-before-finals-are-counted.md).
+- A hung node with holds [delays finals by up to 5 s](bug-pause-loses-hold.md), and holds that [outlive a restart](bug-sink-loses-backlog-with-its-holds-node.md) by up to a horizon.
+- A failure of the engine during an HTTP call [stops the node](bug-http-swallows-engine-failure.md).
 
 ## Where the documents now promise less
 
 - A jump of most clocks that only one running node has seen is believed by nodes that start. It [can't be told from that node's own bad clock](bug-one-clock-outvotes-all.md).
-- A new Kafka source [may leave out the oldest seconds](bug-source-never-starts-with-keep.md) that `keep` is about to remove, and logs that. Before, it never started in that case.
-- Provisional listings of a window whose keys [don't fit in `memory_mb`](bug-totals-never-spill.md) lack some keys. Before, the node ran out of memory.
+- A new Kafka source [may leave out the oldest seconds](bug-source-never-starts-with-keep.md) that `keep` is about to remove, after nine tries, and logs that. Before, it never started in that case.
+- Provisional listings of a window whose keys [don't fit in `memory_mb`](bug-provisional-list-lacks-keys.md) may be refused. With [more open windows than fit](bug-many-open-windows-exhaust-heap.md), reads of the newest, and look-ups that find nothing, wait or give 503. Before, the node ran out of memory.
 - Three failed reads of [spilled ids](bug-spilled-ids-unchecked.md) start those partitions again from their archives.
 - A stopping node answers `unknown` if its lane has just lost its majority. It always did, and no other answer is true then, but members.md did not say so ([the check](promise-check.md)).
+- OpenAPI now has two exceptions that the contract and guarantees.md always had: ids that were chosen to collide in a digest, and a 404 under wrong clocks ([the disagreements](suspects/disagreements.md)).
