@@ -10,3 +10,19 @@ and saved an event. The same word was told again, as the command does until it h
 **Tests.** In `GoneDisksTest`: `aRepeatedWordGivesUpNothingThatWasSavedOnTheNewDisks`, `onlyANewWordForcesALaneWithoutNodesThatCameBackAndWereLostAgain` and `noHistoryIsGivenUpWhileANodeThatCameBackIsSilent`.
 
 **Cost.** If such a node is really lost again, finals wait until the command is run again.
+
+## The fix still let an old answer force the lane again
+
+**How it showed.** In a simulated cluster of three, two nodes came back empty, and their loss was accepted. The word was repeated while they caught up, and they answered that they were blank.
+Just after they had caught up they were cut off together, and saved an event. The third node forced the lane again, and its final lacked the event that the other two had in theirs.
+In a sweep with no lost messages, a second force after they had caught up came in 2 of 57 runs.
+
+**Cause.** A node that had come back had to answer, but any answer would do, however old. A blank voter usually stays blank. One that a forced change has seated does not.
+
+**Fix.** Once a word has forced a lane, it does not force it again while a named voter that has come back is not known to have its copy. Status names that voter. A new word then asks all nodes anew.
+
+**Test.** `GoneDisksTest.norDoesItIfTheyAreCutOffJustAfterTheyHaveCaughtUp`.
+
+**Cost.** If such a voter can't catch up without another force, as when it restarts while blank, finals wait until the command is run again.
+
+**What is left.** Only the forcer's process remembers that it has forced. If it restarts, or the command is run anew, while those voters are still blank, the same cut at the same moment could do the same.

@@ -42,6 +42,9 @@ class GoneDisksTest {
   /** The kind of {@code HISTORY} message that brings entries. */
   private static final int EXCERPT = 3;
 
+  /** The kind of {@code LANE} message with which a forcer asks for the others' copies. */
+  private static final int HELLO = 2;
+
   private World world;
   private Node[] nodes;
 
@@ -162,6 +165,41 @@ class GoneDisksTest {
 
     assertThat(finalSum(window)).isEqualTo(9);
     assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::timesForced).containsOnly(1);
+  }
+
+  /** The forcer's last answers from them say that they are blank, which is no longer so. */
+  @Test
+  void norDoesItIfTheyAreCutOffJustAfterTheyHaveCaughtUp() {
+    Set<Integer> named = Set.of(0, 1);
+    named.forEach(this::empty);
+    world.runFor(3 * SECOND);
+    acceptTheLossOf(named, 7, Set.of());
+    world.runUntil(() -> copiesOfFirstLane(2).get(0).timesForced() == 1, 10 * SECOND);
+
+    acceptTheLossOf(named, 7, named);
+    world.runFor(SECOND / 4);
+    assertThat(named).allMatch(node -> nodes[node].lanes().isBlank(0));
+    world.network().drop((from, to, message) -> from == 2 && isHelloOfFirstLane(message));
+    world.runFor(SECOND / 2);
+    world.network().isolate(0, 1);
+    world.runFor(SECOND);
+    long window = save(0, "new", 9);
+    world.runFor(5 * SECOND);
+    String whileCutOff = nodes[2].status().toString();
+    world.network().drop((from, to, message) -> false);
+    world.network().heal();
+    awaitWhole();
+
+    world.runFor(5 * SECOND);
+    assertThat(List.of(0, 1, 2))
+        .extracting(owner -> ((Answer.OneResult) result(owner, window)).result().totals().sum())
+        .containsOnly(9L);
+    assertThat(copiesOfFirstLane(2)).extracting(StoredLane::timesForced).containsOnly(1);
+    assertThat(whileCutOff).contains("has caught up");
+  }
+
+  private static boolean isHelloOfFirstLane(byte[] message) {
+    return message[0] == MessageTopic.LANE.ordinal() && message[1] == 0 && message[2] == HELLO;
   }
 
   @Test
@@ -438,9 +476,12 @@ class GoneDisksTest {
   }
 
   private Answer result(long window) {
+    return result(world.layout().owners(world.layout().partitionOf(KEY))[0], window);
+  }
+
+  private Answer result(int owner, long window) {
     List<Answer> answers = new ArrayList<>();
     var query = new Query.KeyResult(world.layout().partitionOf(KEY), KEY, window);
-    int owner = world.layout().owners(query.partition())[0];
     nodes[owner].querySender().ask(owner, query, 0, answers::add);
     world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
     return answers.get(0);

@@ -249,6 +249,7 @@ public final class FencedLanes {
   /** An operator's word is about the processes that are silent from now on, and no later one. */
   public void beginWord() {
     heardSinceWord.clear();
+    byNumber.values().forEach(lane -> lane.forcedChange.beginWord());
   }
 
   public boolean hasHeardSinceWord(int node) {
