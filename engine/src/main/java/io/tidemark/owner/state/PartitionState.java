@@ -13,7 +13,9 @@ import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -62,6 +64,9 @@ public final class PartitionState {
    */
   long frontier = Micros.BEGINNING;
 
+  /** No copy that waits among the {@link PostponedEvents} has a lower {@code earliest}. */
+  long postponedFromMicros = Micros.NEVER;
+
   long finalBeforeMicros = Micros.BEGINNING;
   long storedBeforeMicros = Micros.BEGINNING;
 
@@ -102,6 +107,25 @@ public final class PartitionState {
 
   /** What the totals of all open windows take. Beyond the limit, they get no more keys. */
   private long totalsBytes;
+
+  private int openWindows;
+
+  /** The starts of the final windows that may not be stored yet, in order. */
+  private final LongArrayFIFOQueue unstored = new LongArrayFIFOQueue();
+
+  private long mostWindows = Long.MAX_VALUE;
+
+  /**
+   * Where a wide stamp has made no windows, for lack of memory. One that is made there later lacks
+   * keys from the start, and so is counted from the pages.
+   */
+  private Ranges skipped = Ranges.NONE;
+
+  /**
+   * While any window is skipped, this is an earlier one that is open and lacks keys. So neither the
+   * frontier nor the finals can pass a skipped window.
+   */
+  private long guardMicros = Micros.NEVER;
 
   private long totalsLimitBytes = Long.MAX_VALUE;
 
@@ -223,6 +247,42 @@ public final class PartitionState {
     return settledBeforeMicros;
   }
 
+  /** This state may lack copies from then on that its shard was given. Usually {@code NEVER}. */
+  public long postponedFromMicros() {
+    return postponedFromMicros;
+  }
+
+  /** Whether events touch a window that has no state yet. */
+  public boolean skips(long window) {
+    return skipped.contains(window) && !windows.containsKey(window);
+  }
+
+  void limitWindows(long count) {
+    mostWindows = count;
+  }
+
+  long mostWindows() {
+    return mostWindows;
+  }
+
+  /** The open windows, and the final ones that still wait for the disk. */
+  int heldWindows() {
+    forgetStored();
+    return openWindows + unstored.size();
+  }
+
+  private void forgetStored() {
+    while (!unstored.isEmpty() && unstored.firstLong() < storedBeforeMicros) {
+      unstored.dequeueLong();
+    }
+  }
+
+  /** The first window that is not final, or has something to store. */
+  long firstUnstoredMicros() {
+    Long next = windows.ceilingKey(storedBeforeMicros);
+    return next == null ? finalBeforeMicros : Math.min(next, finalBeforeMicros);
+  }
+
   void limitTotals(long bytes) {
     totalsLimitBytes = Math.max(MIN_TOTALS_BYTES, bytes);
   }
@@ -334,6 +394,11 @@ public final class PartitionState {
         spareTotals = null;
       }
       totalsBytes += window.totals().memoryBytes();
+      openWindows++;
+      if (skipped.contains(startMicros)) {
+        window.lacksKeys = true;
+        incompleteEnds.add(window.endMicros);
+      }
       windows.put(startMicros, window);
     }
     return window;
@@ -372,17 +437,60 @@ public final class PartitionState {
           "A saved stamp is wider than max_uncertainty, which no node allows. Run the audit.");
     }
     long first = Math.max(earliest, Math.max(finalBeforeMicros, expiredBeforeMicros));
+    if (isTooWide(latest - first)) {
+      // The window in which it is filed must know how long to wait for its pairs.
+      openAt(Math.max(first, Stamp.midpoint(earliest, latest)));
+      long start = openAt(first).startMicros;
+      for (WindowState window :
+          windows.subMap(start, true, latest, true).descendingMap().values()) {
+        tally(window, batch, from, to, weight);
+      }
+      skipped = skipped.with(start, settings.windowOf(latest) + settings.windowMicros());
+      guardSkipped();
+      return;
+    }
     WindowState window = null;
     do {
       window = openAt(window == null ? Math.max(first, latest) : window.startMicros - 1);
-      long before = window.totals().memoryBytes();
-      boolean lackedKeys = window.lacksKeys;
-      window.tally(batch, from, to, weight, version, totalsBytes <= totalsLimitBytes);
-      totalsBytes += window.totals().memoryBytes() - before;
-      if (window.lacksKeys && !lackedKeys) {
-        incompleteEnds.add(window.endMicros);
-      }
+      tally(window, batch, from, to, weight);
     } while (window.startMicros > first);
+  }
+
+  private void tally(WindowState window, DecodedBatch batch, int from, int to, int weight) {
+    long before = window.totals().memoryBytes();
+    boolean lackedKeys = window.lacksKeys;
+    window.tally(batch, from, to, weight, version, totalsBytes <= totalsLimitBytes);
+    totalsBytes += window.totals().memoryBytes() - before;
+    if (window.lacksKeys && !lackedKeys) {
+      incompleteEnds.add(window.endMicros);
+    }
+  }
+
+  /** Whether there is no room for a window in each place that so wide a stamp touches. */
+  private boolean isTooWide(long widthMicros) {
+    if (widthMicros < settings.windowMicros()) {
+      return false;
+    }
+    long count = widthMicros / settings.windowMicros();
+    return count > mostWindows / 4 && heldWindows() + count > mostWindows;
+  }
+
+  /** Makes the first skipped window, unless the guard is still open and lies before it. */
+  private void guardSkipped() {
+    if (skipped.isEmpty()) {
+      return;
+    }
+    long openFrom = Math.max(finalBeforeMicros, expiredBeforeMicros);
+    long guard = guardMicros >= openFrom ? guardMicros : Micros.NEVER;
+    long start = skipped.firstFrom(openFrom);
+    while (start < guard && windows.containsKey(start)) {
+      start = skipped.firstFrom(start + settings.windowMicros());
+    }
+    if (start < guard) {
+      guard = lookUp(start).startMicros;
+    }
+    guardMicros = guard;
+    skipped = guard == Micros.NEVER ? Ranges.NONE : skipped.within(guard, Micros.NEVER);
   }
 
   /** The window that was last added to, and so is likely to be next. */
@@ -401,12 +509,16 @@ public final class PartitionState {
     dropTotals(window);
     window.finals = finals;
     finalBeforeMicros = window.endMicros;
+    forgetStored();
+    unstored.enqueue(window.startMicros);
+    guardSkipped();
     settleBefore(settledBeforeMicros);
   }
 
   private void dropTotals(WindowState window) {
     if (window.totals != null) {
       totalsBytes -= window.totals.memoryBytes();
+      openWindows--;
       incompleteEnds.remove(window.endMicros);
       window.totals = null;
     }
@@ -435,6 +547,7 @@ public final class PartitionState {
     }
     expired.clear();
     expiredBeforeMicros = timeMicros;
+    guardSkipped();
     releasedBeforeMicros = Math.max(releasedBeforeMicros, timeMicros);
     pages.expireBefore(timeMicros);
     ids.shrink();
