@@ -25,4 +25,11 @@ A first try ran out of memory there. It counted a window only until it was final
 Until then reads of their windows, and look-ups that find nothing, wait or give 503, even if the heap would have had room: raise `memory_mb`. Such an owner gives no snapshot, so a new owner may have to replay the lanes.
 A postponed event is written a few times, and finals wait while a long bucket is split, or while the disk is full. Windows that a wide stamp skipped have final totals only together with their pairs. No format changed.
 
+**Two faults of the fix,** found by reading, and each seen in its test in `PostponedEventsTest` before it was mended. Neither gave a wrong answer.
+
+- Postponed events were taken in only while under half of the limit was open. So after one burst, a partition that usually needs between half and all of it postponed its newest events for good:
+  no provisional results, and no snapshots. Now they are taken in up to the limit (`nothingStaysPostponedOnceAllWindowsFitAgain`).
+- While a full disk took no postponed events, the shard took no more events, and every query waited behind those, even one for an old final. Now queries go ahead,
+  except look-ups that could be about a waiting event (`finalsAreStillReadWhileAFullDiskTakesNoPostponedEvents`).
+
 **What is left.** The windows that the oldest one needs for its pairs [are not held to the limit](bug-long-reach-exhausts-heap.md).

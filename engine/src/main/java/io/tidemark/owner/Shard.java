@@ -24,6 +24,7 @@ import io.tidemark.owner.state.ShardRecovery;
 import io.tidemark.owner.state.ShardRecovery.Recovered;
 import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.WindowFinalizer;
+import io.tidemark.query.Query;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
@@ -369,6 +370,20 @@ final class Shard {
             state.exactFromMicros(),
             postpones),
         leftRuns);
+  }
+
+  /**
+   * Whether a query may overtake the events that wait for postponed ones to be written. That takes
+   * as long as the disk is full. A look-up may not, if it could be about one of those events.
+   */
+  boolean answersAheadOfEvents(Query query) {
+    if (!(stage instanceof Open open)
+        || open.storage().filter(storage -> storage.postponed().isFull()).isEmpty()) {
+      return false;
+    }
+    return !(query instanceof Query.FindEvent find)
+        || (find.sent() != null
+            && find.sent() < fedBeforeMicros - context.settings.horizonMicros());
   }
 
   void ask(PendingQuery pending) {

@@ -160,12 +160,12 @@ final class ShardHandle {
             waitMicros,
             current,
             answer -> host.loop().execute(() -> reply.accept(answer)));
-    context.loop.execute(() -> askInOrder(pending));
+    context.loop.execute(() -> askInOrder(query, pending));
     return () -> context.loop.execute(() -> withdraw(pending));
   }
 
-  private void askInOrder(PendingQuery pending) {
-    if (queued.isEmpty()) {
+  private void askInOrder(Query query, PendingQuery pending) {
+    if (queued.isEmpty() || shard.answersAheadOfEvents(query)) {
       shard.ask(pending);
       return;
     }

@@ -15,6 +15,7 @@ import io.tidemark.owner.state.WindowState;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Result;
+import io.tidemark.result.Stage;
 import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -171,6 +172,44 @@ class PostponedEventsTest {
                           : 0))
           .isLessThan(WINDOWS / 10);
     }
+    assertAgrees(new Oracle(SETTINGS, steady(6, 100)), fixture.finals(ms(END)));
+  }
+
+  @Test
+  void nothingStaysPostponedOnceAllWindowsFitAgain() {
+    OwnerFixture fixture = withRoomFor(128, 1, SETTINGS, steady(6, 100));
+    fixture.settle(ms(0), ms(2_000));
+    assertThat(shard(fixture).report().postpones()).isTrue();
+
+    for (long time = 1_000; time <= 4_000; time += 250) {
+      fixture.settle(ms(time), ms(time + 1_000));
+    }
+
+    assertThat(fixture.ask(new Query.KeyResult(0, KEY, ms(4_990)), 0))
+        .isInstanceOf(Answer.OneResult.class);
+    assertThat(shard(fixture).report().postpones()).isFalse();
+  }
+
+  @Test
+  void finalsAreStillReadWhileAFullDiskTakesNoPostponedEvents() {
+    OwnerFixture fixture = withRoomFor(16, 1, SETTINGS, steady(6, 100));
+    fixture.settle(ms(1_000));
+    fixture.machine.disk().fill(0);
+    fixture.settle(ms(1_000), ms(3_000));
+    fixture.settle(ms(1_000), ms(5_000));
+    fixture.settle(ms(1_000), ms(END));
+    Event unread = steady(6, 100).get(WINDOWS - 1);
+    List<Answer> lookUp =
+        fixture.askLater(new Query.FindEvent(0, KEY, unread.kind(), unread.id(), null), 0);
+
+    assertThat(fixture.result(KEY, ms(500)).stage()).isEqualTo(Stage.FINAL);
+    assertThat(fixture.finals(ms(500))).hasSizeGreaterThanOrEqualTo(50);
+    Query old = new Query.FindEvent(0, KEY, Kind.AUTHORIZATION, "never", ms(-3_600_000));
+    assertThat(fixture.ask(old, 0)).isInstanceOf(Answer.NotFound.class);
+    assertThat(lookUp).noneMatch(Answer.NotFound.class::isInstance);
+
+    fixture.machine.disk().fill(1L << 40);
+    fixture.settle(ms(END));
     assertAgrees(new Oracle(SETTINGS, steady(6, 100)), fixture.finals(ms(END)));
   }
 

@@ -152,7 +152,7 @@ public final class PostponedEvents {
     followFinals();
     while (!hasJob && !buckets.isEmpty() && !jobs.isClosed()) {
       Map.Entry<Long, Bucket> first = buckets.firstEntry();
-      boolean isDue = first.getKey() < neededBeforeMicros || state.heldWindows() < mostWindows / 2;
+      boolean isDue = first.getKey() < neededBeforeMicros || state.heldWindows() < mostWindows;
       boolean mayWrite = heldBytes > bufferBytes && loop.nowMicros() >= retryAtMicros;
       // Reads and writes take turns, so that new events can't keep the needed ones waiting.
       if (isDue && (wroteLast || !(mayWrite || isFull())) && hasRoom.getAsBoolean()) {
