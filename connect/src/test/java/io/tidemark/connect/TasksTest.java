@@ -230,10 +230,20 @@ class TasksTest {
         .allMatch(node -> Files.exists(cluster.dataFolder(node).resolve("holds/placed")))) {
       Thread.sleep(100);
     }
+    // A hold that was saved when it had been set only once would lapse sooner.
+    for (var node : cluster.nodes()) {
+      Path holds = cluster.dataFolder(node).resolve("holds/placed");
+      byte[] first = Files.readAllBytes(holds);
+      while (Arrays.equals(first, Files.readAllBytes(holds))) {
+        put(sink);
+        Thread.sleep(100);
+      }
+    }
 
     cluster.kill(0);
     long outage = now();
     cluster.startNode(0);
+    cluster.awaitReady();
     put(sink, stamped(0, outage));
 
     assertThat(deadLettersOnceCommitted(sink)).isEmpty();

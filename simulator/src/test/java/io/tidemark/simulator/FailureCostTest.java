@@ -25,12 +25,16 @@ class FailureCostTest {
 
   @Test
   void aLostNodeCostsTheSameInAClusterOfThreeTimesTheSize() {
-    compare(6, 18, Map.of("partitions", "2", "horizon", "4s", "away_after", "1s"), 4);
+    Map<String, String> settings = Map.of("partitions", "2", "horizon", "4s", "away_after", "1s");
+
+    for (SeedResult outcome : compare(6, 18, settings, 4, 141)) {
+      assertThat(outcome.figures().get("calm.scrubbed_mb_per_node")).isLessThan(11.5);
+    }
   }
 
   @Test
   void andSoItDoesWithManyRowsAndColumns() {
-    compare(24, 72, Map.of("horizon", "10s"), 14);
+    compare(24, 72, Map.of("horizon", "10s"), 14, 543);
   }
 
   /** A joining node owns no partition, and follows the feeds only for their frontier. */
@@ -60,7 +64,9 @@ class FailureCostTest {
     return MeasuredRun.run(0, plan, System.out::println);
   }
 
-  private static void compare(int small, int large, Map<String, String> settings, int windows) {
+  /** {@code mostMegabytes} is for each lost node of the larger cluster, with all scrubbing. */
+  private static List<SeedResult> compare(
+      int small, int large, Map<String, String> settings, int windows, double mostMegabytes) {
     SeedResult ofSmall = loseARegion(small, Settings.of(settings), windows);
     SeedResult ofLarge = loseARegion(large, Settings.of(settings), windows);
     double few = megabytesPerLostNode(ofSmall, small);
@@ -72,6 +78,10 @@ class FailureCostTest {
         .as("what each node scrubs meanwhile")
         .isPositive()
         .isLessThan(MAX_GROWTH * sum(ofSmall, "scrubbed_mb_per_node"));
+    double withScrubbing = many + sum(ofLarge, "scrubbed_mb_per_node") * large / lostOf(large);
+    System.out.printf("With scrubbing, a lost node of %d costs %.1f MB.%n", large, withScrubbing);
+    assertThat(withScrubbing).isLessThan(mostMegabytes);
+    return List.of(ofSmall, ofLarge);
   }
 
   private static SeedResult loseARegion(int nodes, Settings settings, int windows) {
@@ -84,7 +94,11 @@ class FailureCostTest {
   }
 
   private static double megabytesPerLostNode(SeedResult outcome, int nodes) {
-    return sum(outcome, "_mb") / (nodes / Regions.STANDARD.names().size());
+    return sum(outcome, "_mb") / lostOf(nodes);
+  }
+
+  private static int lostOf(int nodes) {
+    return nodes / Regions.STANDARD.names().size();
   }
 
   /** From the kill until its nodes have been back for as long as they were away. */

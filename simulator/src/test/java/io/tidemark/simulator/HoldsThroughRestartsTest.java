@@ -121,7 +121,9 @@ class HoldsThroughRestartsTest {
 
     restartAllAfter(3 * SECOND);
 
-    world.runFor(12 * SECOND);
+    world.runFor(7 * SECOND);
+    assertThat(send(world.nowMicros() - 7 * SECOND)).isInstanceOf(Receipt.Saved.class);
+    world.runFor(5 * SECOND);
     assertThat(lagMicros()).isLessThan(2 * SECOND);
   }
 
