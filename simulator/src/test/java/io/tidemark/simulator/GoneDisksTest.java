@@ -22,6 +22,7 @@ import io.tidemark.node.StoredLane;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.wire.WireReader;
@@ -196,6 +197,38 @@ class GoneDisksTest {
         .containsOnly(9L);
     assertThat(copiesOfFirstLane(2)).extracting(StoredLane::timesForced).containsOnly(1);
     assertThat(whileCutOff).contains("has caught up");
+  }
+
+  /** The same cut, but the command is run anew, and so the forcer forgets that it has forced. */
+  @Test
+  void norDoesANewWordThatIsGivenWhileTheyCatchUp() {
+    Set<Integer> named = Set.of(0, 1);
+    named.forEach(this::empty);
+    world.runFor(3 * SECOND);
+    acceptTheLossOf(named, 7, Set.of());
+    world.runUntil(() -> copiesOfFirstLane(2).get(0).timesForced() == 1, 10 * SECOND);
+
+    acceptTheLossOf(named, 8, Set.of());
+    world.runFor(SECOND / 4);
+    assertThat(named).allMatch(node -> nodes[node].lanes().isBlank(0));
+    world.network().drop((from, to, message) -> from == 2 && isHelloOfFirstLane(message));
+    world.runFor(SECOND / 2);
+    world.network().isolate(0, 1);
+    world.runFor(SECOND);
+    acceptTheLossOf(named, 8, named);
+    long window = save(0, "new", 9);
+    world.runFor(5 * SECOND);
+    world.network().drop((from, to, message) -> false);
+    world.network().heal();
+    awaitWhole();
+    world.runFor(5 * SECOND);
+
+    List<Long> sums =
+        IntStream.range(0, 3)
+            .mapToObj(owner -> ((Answer.OneResult) result(owner, window)).result().totals().sum())
+            .toList();
+    KnownBug.expectFailure(
+        "repeated-accept-loss-forces-again", () -> assertThat(sums).containsOnly(9L));
   }
 
   private static boolean isHelloOfFirstLane(byte[] message) {
