@@ -40,7 +40,7 @@ Two later fixes cost more, and are not in that table: [a second sync before each
 - Holders that start together with one that has set entries aside [wait for that one](bug-set-aside-entries-outvoted.md), if it then stays away.
 - After an accepted loss, emptied owners [take about two horizons longer](bug-whole-without-the-only-finals-of-lost-times.md) to be `whole`.
 - A node is `ready` only [once it has counted its backlog](bug-ready-before-finals-are-counted.md).
-- A hung node with holds [delays finals by up to 5 s](bug-pause-loses-hold.md), and holds that [outlive a restart](bug-sink-loses-backlog-with-its-holds-node.md) by up to a horizon.
+- A hung node with holds [delays finals by up to 5 s](bug-pause-loses-hold.md), or by up to a horizon if only its disk hangs. Holds that [outlive a restart](bug-sink-loses-backlog-with-its-holds-node.md) delay them by up to a horizon too.
 - A failure of the engine during an HTTP call [stops the node](bug-http-swallows-engine-failure.md).
 
 ## Where the documents now promise less

@@ -103,6 +103,24 @@ class HoldsThroughRestartsTest {
         .isGreaterThan(from + 7 * SECOND);
   }
 
+  /** The node soon refuses to move the hold, but is not silent. */
+  @Test
+  void finalsWaitNoMoreThanAHorizonForTheHoldOfANodeWhoseDiskHangs() {
+    boot(3);
+    hold(0);
+    long horizonMicros = world.layout().settings().horizonMicros();
+
+    world.machine(0).disk().setDelay(600 * SECOND);
+    for (long waited = 0; waited < horizonMicros + 10 * SECOND; waited += SECOND) {
+      nodes.call(0, node -> node.hold("backlog", world.nowMicros(), "token"));
+      world.runFor(SECOND);
+      assertThat(world.nowMicros() - nodes.status(1).frontier())
+          .isLessThan(horizonMicros + 2 * SECOND);
+    }
+
+    assertThat(nodes.status(1).frontier()).isGreaterThan(world.nowMicros() - 2 * SECOND);
+  }
+
   @Test
   void finalsDoNotWaitForTheHoldOfAKilledProcess() {
     boot(3);
