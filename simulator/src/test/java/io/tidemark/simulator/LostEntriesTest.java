@@ -10,6 +10,7 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.host.Disk;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.lane.Lane;
 import io.tidemark.lane.fenced.LaneRollback;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.SavedLane;
@@ -36,6 +37,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -141,6 +143,8 @@ class LostEntriesTest {
     long window = save("shop");
     world.runFor(SECOND);
     cutPower();
+    // No gossip is left on its way.
+    world.runFor(5 * SECOND);
     for (int node : world.layout().members()) {
       if (node != standIn) {
         restore(node, backups.get(node));
@@ -148,6 +152,7 @@ class LostEntriesTest {
     }
     assertThat(world.runUntil(nodes[0].lanes().get(0)::leads, 20 * SECOND)).isTrue();
     world.runFor(2 * SECOND);
+    assertThat(nodes[0].lanes().get(0).stranded()).as("only the stand-in knows").isFalse();
 
     startAll();
 
@@ -192,6 +197,47 @@ class LostEntriesTest {
     cut.cancel();
 
     assertStopsUntilTheLossIsAccepted(Set.of(holders[0], holders[2]), window);
+  }
+
+  /**
+   * The third holder has read none of the lost entries, so one commit of a new leader would let it
+   * end their window. If the backups are older than the cut, it is that leader itself.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void aLaneThatIsKnownToHaveGoneBackCommitsNothingMore(int seat, boolean olderThanCut) {
+    install(6, Settings.of(Map.of("away_after", "60s")));
+    awaitWhole();
+    int third = world.layout().holders(0)[seat];
+    int second = world.layout().holders(0)[3 - seat];
+    List<SimulatedDisk> older = backUp(0, second);
+    world.runFor(SECOND);
+    Cancellable cut = world.network().isolate(third);
+    world.runFor(2 * SECOND);
+    List<SimulatedDisk> backups = olderThanCut ? older : backUp(0, second);
+    Map<String, Long> windows = new TreeMap<>();
+    IntStream.range(0, 20).forEach(i -> windows.put("shop-" + i, save("shop-" + i)));
+    world.runFor(5 * SECOND);
+    restore(0, backups.get(0));
+    restore(second, backups.get(1));
+    world.runFor(4 * SECOND);
+    Lane copy = nodes[third].lanes().get(0);
+    long term = copy.termAt(copy.committed());
+    // Only the other two holders can tell it in time.
+    Cancellable noGossip =
+        world
+            .network()
+            .drop(
+                (from, to, message) -> to == third && message[0] == MessageTopic.GOSSIP.ordinal());
+    cut.cancel();
+    world.runFor(3 * SECOND);
+    noGossip.cancel();
+    world.runFor(10 * SECOND);
+
+    windows.forEach(
+        (key, window) -> assertThat(finalSums(key, window)).as(key).isSubsetOf(-1L, 1_200L));
+    assertThat(copy.termAt(copy.committed())).isEqualTo(term);
+    assertStopsUntilTheLossIsAccepted(Set.of(0, second), windows.get("shop-0") + SECOND);
   }
 
   /** The third node hears no gossip either, so nothing is left that knows of the event. */

@@ -66,12 +66,12 @@ final class FencedLane implements Lane {
   final HolderReporter reporter;
   final UncommittedAppends uncommitted;
   final ForcedChange forcedChange;
+  final RollbackCheck rollbackCheck;
   private final Host host;
   private final AwakeClock clock;
   private final int id;
   private final LaneLog log;
   private final HolderDiscovery discovery;
-  private final RollbackCheck rollbackCheck;
   private final List<Runnable> leadListeners = new ArrayList<>();
   private final List<Runnable> holdersListeners = new ArrayList<>();
   private LaneRole role;
@@ -270,6 +270,7 @@ final class FencedLane implements Lane {
 
   /** Takes an entry that some node knows to have been committed. */
   void check(CommitPoint entry) {
+    rollbackCheck.note(entry);
     if (holders.isVoter() && !holders.isRolledBack() && rulesOut(entry)) {
       stopForLackOf(entry);
     }
@@ -518,6 +519,11 @@ final class FencedLane implements Lane {
     }
     settle();
     if (greeting) {
+      // That peer may be elected before gossip reaches it.
+      rollbackCheck
+          .lacking()
+          .ifPresent(
+              entry -> host.network().send(from.node, reply(0).naming(entry).toReply(id), 0));
       reporter.send(from, reporter.announced());
     }
   }

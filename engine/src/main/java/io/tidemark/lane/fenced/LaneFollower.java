@@ -44,8 +44,14 @@ final class LaneFollower extends LaneRole {
     replica.commitWithLeader();
     HolderReport own = report();
     if (holders.ownsTerm() && term > spentTerm && holders.elect(own)) {
-      lane.becomeLeader();
-    } else if (own.is(HolderReport.LEADERLESS) && holders.isVoter() && givesUp(takeOverAtMicros)) {
+      if (lane.rollbackCheck.lacking().isEmpty()) {
+        lane.becomeLeader();
+        return;
+      }
+      // Its first commit would move the frontier past the entries that it lacks.
+      lane.rollbackCheck.stopIfStillElected(own);
+    }
+    if (own.is(HolderReport.LEADERLESS) && holders.isVoter() && givesUp(takeOverAtMicros)) {
       long slackMicros = timeouts.contactTimeoutMicros() + holders.delayMicros();
       Optional<Integer> successor = holders.successor(own, slackMicros);
       if (successor.isPresent()) {

@@ -13,7 +13,7 @@ import java.util.Optional;
  * @param copy in a reply, what the sender has of the lane
  * @param committed in a reply, the last entry that the sender has and knows to be committed
  * @param admitted in a reply, whether the sender has heard from the lane's voters since it started
- * @param newest in a request, the last entry that the sender knows to be committed, if it tells
+ * @param newest the last entry that the sender knows to be committed, if it tells
  */
 record LaneHello(
     long nonce,
@@ -50,6 +50,10 @@ record LaneHello(
         LogPosition.natural(in),
         in.bool(),
         in.bool() ? Optional.of(CommitPoint.read(in)) : Optional.empty());
+  }
+
+  LaneHello naming(CommitPoint entry) {
+    return new LaneHello(nonce, membership, copy, committed, admitted, Optional.of(entry));
   }
 
   byte[] toBytes(LaneMessageHeader address) {

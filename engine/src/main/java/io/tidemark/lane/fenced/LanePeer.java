@@ -20,6 +20,7 @@ final class LanePeer {
   private Incarnation incarnation = Incarnation.NONE;
   private long theirStamp;
   private long echoedMicros = Micros.BEGINNING;
+  private long echoedInReportMicros = Micros.BEGINNING;
   private long answeredAtMicros;
   private long unansweredSinceMicros = Micros.NEVER;
   private long heardAtMicros = Micros.BEGINNING;
@@ -102,6 +103,7 @@ final class LanePeer {
         firstEnd = firstEnd.max(received.end());
       }
       current = received;
+      echoedInReportMicros = echoedMicros;
       lastKnown = received;
     }
     return newest;
@@ -138,6 +140,11 @@ final class LanePeer {
 
   boolean hasReported() {
     return !current.equals(HolderReport.NONE);
+  }
+
+  /** Whether it sent its current report after this node's clock gave that stamp. */
+  boolean hasReportedSince(long stampMicros) {
+    return hasReported() && echoedInReportMicros > stampMicros;
   }
 
   /** Its latest report in any session, or {@code NONE}. */
