@@ -3,6 +3,7 @@
 All 120 promises in [ALL-PROMISES.md](../check/ALL-PROMISES.md) were judged. **117 were kept. P38 and P42 were broken, and so was P94, which was then fixed.**
 No saved event was lost, and no final was wrong. "Kept" means only that the evidence below showed no breach. These runs do not make the faults of the README's known issues, which still stand against the promises.
 The checker wrote none of the code. Fixes were still coming in, so most of this ran at 95de744a and some at 13d03029. **Neither is the final code.**
+**A [later, partial check](#a-later-check) found P14 and P115 broken too.** P38's fault has since been [fixed](bug-pause-loses-hold.md), and its reproduction passes.
 
 ## What ran
 
@@ -49,8 +50,28 @@ Clauses 119 to 127 are new. Only 119 and 124 have been seen to fail for the syst
 Two partial checks came before, with seeds from 7100 (04ea2bab to 968632cd) and from 8200 (a313a9e8). The first found that two rollbacks on six nodes went unnoticed and lost 40 events, against P115. That was [fixed](bug-two-rolled-back-drops-new-events.md).
 They also ended with the three failures above. In the first, clause 49 and the scenarios `disk4` and `journals_apart5` expected what the fixes had changed, and new code in 109, 110 and `harms` was wrong. Each was corrected, and held with the same seed or record.
 
+## A later check
+
+This ran at edbde930, by a checker who wrote none of the code, with four clusters at a time on ten busy cores, and without `--timed`. More fixes came afterwards, so **it is not the final code either.**
+No check was changed, and no failure was run again.
+
+| What ran | Verdict |
+|---|---|
+| `check/run --seed 9500`: the whole contract but clause 124 | All held but 110 |
+| The same seed: `machines` 0 (with `--flood 10000`, as before), `harms`, `gone` 0 and 1, `backup`, `growth` and `stalls` | All held, check 94 among them |
+| The outside check: `journals3` 9501, `holds_mix` 9502, `gone_mix` 9503, `disk3` 9504, `journals6` 9505 (TLS), `one_disk3` 9506, `all_disks3` 9507, `journals_apart5` 9508, `stale_blocks` 9509 and `net_tls` 9510 (TLS). 640,981 events and 1,055 faults, 230 of them power cuts | All held but `journals_apart5` |
+
+| Run | What happened | Verdict |
+|---|---|---|
+| `journals_apart5` 9508 | One of five nodes was killed. Just as its lanes began to change holders, all lost power, and entries were damaged in every journal, none on all that had it. After the start, no node served entries 515 to 634 of one lane, and finals stalled until the run ended, 200 s later. Status named the entries | **P14 is broken.** No final was wrong, but those saved events were only in `*.damaged` files. What is probably the first of them was damaged on one holder, and still in the other two's files, which did not take it back. The cause was not found |
+| Clause 110 | Two holders of a lane were rolled back together. The lane stopped, and `--accept-loss` named the lost time. But finals that had counted 6 of the 40 lost events were given again without them. The third holder's finals differed 0.2 s before the lane stopped, though nodes that had read further had been in touch with the pair for 4 s | **P115 is broken** for that moment, and those finals were still given 20 s later. Nothing saved after the rollback was lost. Probably a race: `RollbackCheck` has its proof only once the new term has committed an entry, which also moves the frontier |
+| A hold, and a pause of 0.7 s or 2 s | A hold on one node was still lost. One on all three holders outlived both pauses, and kill -9 of all nodes | **P38 was still broken at edbde930.** After [its fix](bug-pause-loses-hold.md), at 851375d9, the hold was kept in all five cases. Nothing else ran at that commit |
+
+These did not run: clause 124, so P42's verdict is not renewed; `machines` 1; and `failures`, `members`, `fleet`, `no-spare`, `files`, `moves`, `warming`, `stale`, `replay` and `keep`. Nor did the other outside scenarios, or anything with Kafka.
+
 ## Each promise
 
+These are the verdicts of the whole check. The later one changes P14, P38 and P115, as above.
 Plain numbers are those of [check/PROMISES.md](../check/PROMISES.md) that had evidence, and were kept. [Where the documents disagreed](suspects/disagreements.md) says which of two promises stands.
 
 | | Verdict | Evidence |
