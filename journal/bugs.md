@@ -353,6 +353,7 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [restart-forgets-found-damage](bug-restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
 - [restarts-forgive-a-jump](bug-restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
 - [restored-holder-hears-nobody](bug-restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
+- [rolled-back-lane-commits-before-it-stops](bug-rolled-back-lane-commits-before-it-stops.md): A lane that was known to have gone back committed once more, and finals changed
 - [rot-and-backup-lose-event](bug-rot-and-backup-lose-event.md): Rot on one holder and a restored backup on the other lost a saved event
 - [rot-in-last-write-loses-event](bug-rot-in-last-write-loses-event.md): Damage to the last write before a power cut lost a saved event
 - [second-force-keeps-too-much](bug-second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again

@@ -21,3 +21,5 @@ the checker looked only at the newest log, which is the empty one that is made a
 **Two plants escaped their stories.** In both, something else in the story repaired the damage first: a scan of the lanes
 that was already open, and a new process that reminded its restarted peers of itself. Each now has a further story that
 rules this out. The first plant's original story also failed without any plant, which showed [a real deadlock](bugs.md).
+
+After the fixes since b356b388, the search for every plant, and nine long simulated stories, moved to the slow group unchanged.
