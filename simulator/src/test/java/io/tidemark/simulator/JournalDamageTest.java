@@ -7,6 +7,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.store.QuarantinedSegments;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
@@ -228,6 +229,35 @@ class JournalDamageTest {
     startAll();
     awaitWhole();
     assertThat(sumOfFinals(window)).isEqualTo(1_200);
+  }
+
+  /** Node 2 has yet to copy what it skipped, and leads before the others have mended their logs. */
+  @Tag("slow")
+  @Test
+  void soundEntriesAreTakenBackThoughTheLeaderHasSkippedThem() throws IOException {
+    world.machine(2).kill();
+    disk(2).wipe();
+    long[] windows = {savedWindow(submit("first")), savedWindow(submit("second"))};
+    drop(MessageTopic.HISTORY);
+    world.machine(2).start();
+    world.runFor(3 * SECOND);
+    cutPower();
+    disk(1).corrupt(LOG, journal(1).indexOf("first"));
+    disk(0).corrupt(LOG, journal(0).indexOf("second"));
+    startAll();
+    drop(MessageTopic.LANE_TAIL);
+    world.runFor(2 * SECOND);
+    world.network().heal();
+    world.runFor(30 * SECOND);
+
+    assertThat(finalSum(windows[1])).isIn(null, windows[0] == windows[1] ? 2_400L : 1_200L);
+    KnownBug.expectFailure(
+        "set-aside-entries-not-taken-back",
+        () -> assertThat(nodes[0].status().copies().missing()).isEmpty());
+  }
+
+  private void drop(MessageTopic topic) {
+    world.network().drop((from, to, message) -> message[0] == topic.ordinal());
   }
 
   /** The power cut takes the marks too, so that both writes look torn. */
