@@ -12,4 +12,4 @@ It then makes them skip too. The entries are now a gap on every holder, and gaps
 
 **What a fix needs.** Either a holder does not skip while it can still take entries back, or gaps are also filled from set-aside journals. Only the second helps a lane that has stalled already.
 
-**Test.** `JournalDamageTest.soundEntriesAreTakenBackThoughTheLeaderHasSkippedThem`, an expected failure. It empties one of three holders, and holds up the others' mending for 2 s.
+**Test.** `JournalDamageTest.soundEntriesAreTakenBackThoughTheLeaderHasSkippedThem`, an expected failure. It empties one of three holders, and holds up the others' mending for 2 s. It fails in the same way at 95de744a.
