@@ -20,3 +20,6 @@ so `--accept-loss` may give up a few last entries that the new leader would have
 
 **What is left.** The node that is elected must have been told. If gossip has not reached it and that one message is lost, or was sent before its sender knew, the lane still commits before it stops.
 See also [two-rolled-back-drops-new-events](bug-two-rolled-back-drops-new-events.md).
+
+**Test of what is open.** `LostEntriesTest.aLaneThatWentBackCommitsNothingMoreThoughItsNewLeaderWasNotTold`, an expected failure. The third holder gets neither gossip nor that message for 3 s, and the lane commits
+in a new term before it stops. No final is wrong in that story. One is in the story of [gossip-forgets-rollback](bug-gossip-forgets-rollback.md), where no holder has been told.

@@ -23,6 +23,7 @@ import io.tidemark.result.Stage;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.SimulatedNetwork;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import java.io.IOException;
@@ -238,6 +239,71 @@ class LostEntriesTest {
         (key, window) -> assertThat(finalSums(key, window)).as(key).isSubsetOf(-1L, 1_200L));
     assertThat(copy.termAt(copy.committed())).isEqualTo(term);
     assertStopsUntilTheLossIsAccepted(Set.of(0, second), windows.get("shop-0") + SECOND);
+  }
+
+  /** The other two holders know of the lost entries, but the one that is elected hears too late. */
+  @Test
+  void aLaneThatWentBackCommitsNothingMoreThoughItsNewLeaderWasNotTold() {
+    goBackWhileNodeOneIsCutOff(
+        (from, to, message) -> to == 1 && (isGossip(message) || isHelloReply(message)));
+
+    Lane copy = nodes[1].lanes().get(0);
+    assertThat(copy.stranded()).isTrue();
+    long term = copy.termAt(copy.committed());
+    long first = copy.termAt(1);
+    KnownBug.expectFailure(
+        "rolled-back-lane-commits-before-it-stops", () -> assertThat(term).isEqualTo(first));
+  }
+
+  /** The new leader's first entries repeat an old frontier, and displace the proof in gossip. */
+  @Test
+  void aLaneThatWentBackStopsThoughGossipReachesItsHoldersLate() {
+    Map<String, Long> windows =
+        goBackWhileNodeOneIsCutOff((from, to, message) -> to <= 2 && isGossip(message));
+
+    List<Long> sums = finalSums(windows);
+    assertThat(sums).contains(1_200L);
+    boolean stops = world.runUntil(nodes[0].lanes().get(0)::stranded, 20 * SECOND);
+    KnownBug.expectFailure("gossip-forgets-rollback", () -> assertThat(stops).isTrue());
+    KnownBug.expectFailure(
+        "rolled-back-lane-commits-before-it-stops",
+        () -> assertThat(sums).as("no final, or the same one").isSubsetOf(-1L, 1_200L));
+  }
+
+  /**
+   * Node 1 has the best log that is left of lane 0. Returns the window of each lost event's key.
+   *
+   * @param lost what is dropped from just before the restore until 3 s after node 1 is back
+   */
+  private Map<String, Long> goBackWhileNodeOneIsCutOff(SimulatedNetwork.Filter lost) {
+    install(6, Settings.of(Map.of("away_after", "60s")));
+    awaitWhole();
+    assertThat(world.layout().holders(0)).containsExactly(0, 1, 2);
+    List<SimulatedDisk> backups = backUp(0, 2);
+    world.runFor(SECOND);
+    Cancellable cut = world.network().isolate(1);
+    world.runFor(2 * SECOND);
+    Map<String, Long> windows = new TreeMap<>();
+    IntStream.range(0, 20).forEach(i -> windows.put("shop-" + i, save("shop-" + i)));
+    world.runFor(4 * SECOND);
+    Cancellable losing = world.network().drop(lost);
+    world.runFor(SECOND);
+    restore(0, backups.get(0));
+    restore(2, backups.get(1));
+    world.runFor(4 * SECOND);
+    cut.cancel();
+    world.runFor(3 * SECOND);
+    losing.cancel();
+    world.runFor(10 * SECOND);
+    return windows;
+  }
+
+  private static boolean isGossip(byte[] message) {
+    return message[0] == MessageTopic.GOSSIP.ordinal();
+  }
+
+  private static boolean isHelloReply(byte[] message) {
+    return message[0] == MessageTopic.LANE.ordinal() && message[2] == 4;
   }
 
   /** The third node hears no gossip either, so nothing is left that knows of the event. */
@@ -543,6 +609,12 @@ class LostEntriesTest {
 
   private static long windowOf(Receipt saved) {
     return ((Receipt.Saved) saved).stamp().window(SECOND);
+  }
+
+  private List<Long> finalSums(Map<String, Long> windows) {
+    List<Long> sums = new ArrayList<>();
+    windows.forEach((key, window) -> sums.addAll(finalSums(key, window)));
+    return sums;
   }
 
   /** Each owner's final, or -1 if it gives none. */
