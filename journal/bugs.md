@@ -285,6 +285,7 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [given-up-disk-stops-lane](bug-given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
 - [gone-removes-on-one-missed-survey](bug-gone-removes-on-one-missed-survey.md): `--gone` removed a running node that missed one survey
 - [gone-silences-a-running-node](bug-gone-silences-a-running-node.md): A holder that had just started marked a running node as gone
+- [gossip-forgets-rollback](bug-gossip-forgets-rollback.md): Gossip forgot the entry that proved a rollback (open)
 - [high-copy-rate-overflows](bug-high-copy-rate-overflows.md): A very high `copy_mb_per_s` stopped a node that copied
 - [hot-window-exhausts-heap](bug-hot-window-exhausts-heap.md): One hot merchant's window ran all its owners out of memory, at every start
 - [http-swallows-engine-failure](bug-http-swallows-engine-failure.md): A failure of the engine in an HTTP call left the node running
@@ -359,6 +360,7 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [second-force-keeps-too-much](bug-second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
 - [send-holds-back-last-csv-row](bug-send-holds-back-last-csv-row.md): `send` kept a piped CSV row back until the next began
 - [send-saves-cut-off-row](bug-send-saves-cut-off-row.md): `send` saved a CSV row that was cut off
+- [set-aside-entries-not-taken-back](bug-set-aside-entries-not-taken-back.md): Sound entries stay in set-aside journals once a lane has skipped past them
 - [set-aside-entries-outvoted](bug-set-aside-entries-outvoted.md): Two holders outvoted the only one that had a saved event
 - [set-aside-entries-return-after-loss](bug-set-aside-entries-return-after-loss.md): Entries whose loss was accepted came back from an old `*.damaged` file
 - [short-horizon-shuts-clients-out](bug-short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
