@@ -26,5 +26,6 @@ In a sweep with no lost messages, a second force after they had caught up came i
 **Cost.** If such a voter can't catch up without another force, as when it restarts while blank, finals wait until the command is run again.
 
 **What is left.** Only the forcer's process remembers that it has forced. If it restarts, or the command is run anew, while those voters are still blank, the same cut at the same moment can do the same.
-This is open. Either way, the lane was forced twice, and the three owners' finals had the sums 9, 9 and 0. Two tests in `GoneDisksTest` show it, and are expected to fail:
-`norDoesANewWordThatIsGivenWhileTheyCatchUp` and `norDoesARepeatedWordIfTheForcerRestartsWhileTheyCatchUp`.
+This is open. Either way, the lane was forced twice, and the three owners' finals had the sums 9, 9 and 0. A test in `GoneDisksTest` shows it, and is expected to fail:
+`norDoesANewWordThatIsGivenWhileTheyCatchUp`.
+A story with a restart of the forcer showed it too, in 2 of 33 timings. It was taken out, since an unrelated change to the lane's messages moved that timing. Nothing has fixed that case.

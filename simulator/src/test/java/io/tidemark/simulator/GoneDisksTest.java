@@ -216,32 +216,6 @@ class GoneDisksTest {
     world.network().isolate(0, 1);
     world.runFor(SECOND);
     acceptTheLossOf(named, 8, named);
-    saveWhileCutOffAndExpectTheKnownLoss();
-  }
-
-  @Test
-  void norDoesARepeatedWordIfTheForcerRestartsWhileTheyCatchUp() {
-    Set<Integer> named = Set.of(0, 1);
-    named.forEach(this::empty);
-    world.runFor(3 * SECOND);
-    acceptTheLossOf(named, 7, Set.of());
-    world.runUntil(() -> copiesOfFirstLane(2).get(0).timesForced() == 1, 10 * SECOND);
-    world.runFor(SECOND / 10);
-    world.machine(2).kill();
-    world.machine(2).start();
-    world.runFor(SECOND / 10);
-
-    acceptTheLossOf(named, 7, named);
-    world.runFor(SECOND / 4);
-    assertThat(named).allMatch(node -> nodes[node].lanes().isBlank(0));
-    world.network().drop((from, to, message) -> from == 2 && isHelloOfFirstLane(message));
-    world.runFor(SECOND);
-    world.network().isolate(0, 1);
-    world.runFor(SECOND);
-    saveWhileCutOffAndExpectTheKnownLoss();
-  }
-
-  private void saveWhileCutOffAndExpectTheKnownLoss() {
     long window = save(0, "new", 9);
     world.runFor(5 * SECOND);
     world.network().drop((from, to, message) -> false);
