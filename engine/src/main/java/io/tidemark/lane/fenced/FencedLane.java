@@ -341,6 +341,7 @@ final class FencedLane implements Lane {
             > timeouts.contactTimeoutMicros() + holders.longestRoundTripMicros()) {
       uncommitted.abandon();
     }
+    forcedChange.markRemovedVotersGone();
     forcedChange.tick(shared.passedMicros().getAsLong()).ifPresent(this::force);
     reporter.hint(HolderReport.DEFERS, shared.defers().test(id));
     if (!takesPart()) {

@@ -44,14 +44,13 @@ final class LanePeer {
   void sendHello(LaneMessageHeader.Kind kind) {
     noteAsked();
     helloAtMicros = clock.nowMicros();
-    host.network()
-        .send(node, holders.hello().toBytes(new LaneMessageHeader(holders.lane, kind)), 0);
+    transmit(holders.hello().toBytes(new LaneMessageHeader(holders.lane, kind)), 0);
   }
 
   void send(HolderReport own) {
     noteAsked();
     reportedAtMicros = clock.nowMicros();
-    host.network().send(node, own.writeTo(envelope(LaneMessageHeader.Kind.REPORT, 96)));
+    transmit(own.writeTo(envelope(LaneMessageHeader.Kind.REPORT, 96)).toBytes(), 0);
   }
 
   void send(AppendEntries append) {
@@ -59,7 +58,14 @@ final class LanePeer {
     int count = append.entries().size();
     WireWriter out =
         append.writeTo(envelope(LaneMessageHeader.Kind.APPEND, 160 + bytes + 20 * count));
-    host.network().send(node, out.toBytes(), bytes - count * LaneEntry.HEADER_BYTES);
+    transmit(out.toBytes(), bytes - count * LaneEntry.HEADER_BYTES);
+  }
+
+  /** A removed node that still runs is not told that it is gone: it would halt as a lost disk. */
+  private void transmit(byte[] message, int eventBytes) {
+    if (host.layout().isMember(node) || !holders.isGone(node)) {
+      host.network().send(node, message, eventBytes);
+    }
   }
 
   /** Starts a new session if that is not the incarnation that this one is with. */

@@ -1,0 +1,108 @@
+package io.tidemark.lane.fenced;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.node.Node;
+import io.tidemark.testkit.KnownBug;
+import io.tidemark.testkit.world.World;
+import io.tidemark.wire.WireReader;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Holders of a joining node's lane are removed before its first leader. Times are simulated. */
+@Tag("slow")
+class RemovedBeforeBirthTest {
+  private static final int JOINER = 5;
+
+  private final World world = new World(1, Cluster.standard(JOINER, Settings.DEFAULTS));
+  private final Node[] nodes = new Node[JOINER + 1];
+
+  @Test
+  void theNodeJoinsWithoutOneOfThem() {
+    foundLaneAndRemoveHolders(1);
+
+    await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
+    awaitWholeNodesAndFinals();
+  }
+
+  @Test
+  void theNodeJoinsWithoutBoth() {
+    foundLaneAndRemoveHolders(2);
+
+    KnownBug.expectFailure(
+        "joiner-loses-most-holders",
+        () -> await(() -> world.layout().state(JOINER) == MemberState.ACTIVE));
+  }
+
+  @Test
+  void aNodeThatHasLostBothCanBeRemoved() {
+    foundLaneAndRemoveHolders(2);
+    world.runFor(5 * SECOND);
+
+    remove(List.of(JOINER));
+    awaitWholeNodesAndFinals();
+  }
+
+  /** They answer hellos, so the lane is founded with them, but their reports never arrive. */
+  private void foundLaneAndRemoveHolders(int count) {
+    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
+    world.runFor(3 * SECOND);
+    propose(new MemberChange.Join(List.of(new MemberChange.Joiner("late", 0, Map.of()))));
+    await(() -> world.layout().cluster().size() > JOINER);
+    List<Integer> leaving =
+        LaneConfiguration.listOf(world.layout().holders(JOINER)).subList(1, 1 + count);
+    world.network().drop((from, to, message) -> leaving.contains(from) && isReport(message));
+    world.machine(JOINER).start();
+    world.runFor(5 * SECOND);
+    assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.JOINING);
+    remove(leaving);
+  }
+
+  private static boolean isReport(byte[] message) {
+    if (message[0] != MessageTopic.LANE.ordinal()) {
+      return false;
+    }
+    WireReader in = new WireReader(message);
+    in.varint();
+    LaneMessageHeader header = LaneMessageHeader.read(in);
+    return header.lane() == JOINER && header.kind() == LaneMessageHeader.Kind.REPORT;
+  }
+
+  private void remove(List<Integer> leaving) {
+    propose(new MemberChange.Leave(leaving));
+    await(() -> leaving.stream().noneMatch(world.layout()::isMember));
+    // A removed node may run on for a while, and must not halt as one whose disk is lost.
+    world.runFor(3 * SECOND);
+    leaving.forEach(node -> world.machine(node).kill());
+  }
+
+  private void propose(MemberChange change) {
+    nodes[world.layout().members()[0]].propose(change, outcome -> {});
+  }
+
+  private void awaitWholeNodesAndFinals() {
+    long laterMicros = world.nowMicros() + 10 * SECOND;
+    await(
+        () ->
+            IntStream.of(world.layout().members())
+                .mapToObj(node -> nodes[node].status())
+                .allMatch(status -> status.whole() && status.frontier() > laterMicros));
+  }
+
+  private void await(BooleanSupplier done) {
+    for (int second = 0; second < 120 && !done.getAsBoolean(); second++) {
+      world.runFor(SECOND);
+    }
+    assertThat(done.getAsBoolean()).isTrue();
+  }
+}
