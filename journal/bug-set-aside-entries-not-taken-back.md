@@ -1,15 +1,16 @@
-# Sound entries stay in set-aside journals once a lane has skipped past them
+# Sound entries stayed in set-aside journals once a lane had skipped past them
 
-Open. No final is wrong and no byte is deleted, but finals wait for good.
+**How it showed.** Five real nodes lost power 0.1 s after a lane began to swap a holder, and bits were flipped in each journal, in no entry on all that had it.
+With all nodes running again, status said for good "Some finals wait for entries 515 to 634 of frankfurt-0's lane ... which no running node has". Each holder's chunks had that gap, and the entries were only in `lanes/*.damaged`.
 
-**How it shows.** Five real nodes lost power 0.1 s after a lane began to swap a holder, and bits were flipped in each journal, in no entry on all that had it.
-With all nodes running again, status said "Some finals wait for entries 515 to 634 of frankfurt-0's lane ... which no running node has". Each holder's chunks had that gap, and the entries were only in `lanes/*.damaged`.
-Keep those files, and do not use `--accept-loss`, which would give up saved events that are still on disk.
-
-**Cause.** A start takes set-aside entries back only by appending them to the log, and forgets them once the log has got past them (`SetAsideTail.isAwaited`). It takes for granted that the leader's node then has them.
+**Cause.** A start took set-aside entries back only by appending them to the log, and forgot them once the log had got past them (`SetAsideTail.isAwaited`).
 But a new or emptied holder *skips* to the committed number, and copies the older entries later. Its log ends as late as any, so it can be elected before the damaged holders have mended each other's logs.
-It then makes them skip too. The entries are now a gap on every holder, and gaps are filled only from chunks, never from a set-aside journal.
+It then makes them skip too. The entries were then a gap on every holder, and gaps were filled only from chunks. It was already so at 95de744a.
 
-**What a fix needs.** Either a holder does not skip while it can still take entries back, or gaps are also filled from set-aside journals. Only the second helps a lane that has stalled already.
+**Fix.** `GapSalvage`: a holder with a gap that no node offers asks all members for its entries, by number and term, from the segments that they have set aside.
+They join the chunks only if they lead to the hash at the gap's end. So a gap stays whole if one of its entries is damaged everywhere, or if damage has taken the hash at one of its ends. An accepted loss is not filled this way.
+A holder also keeps its `*.torn` files while it has a gap. No test shows that part.
 
-**Test.** `JournalDamageTest.soundEntriesAreTakenBackThoughTheLeaderHasSkippedThem`, an expected failure. It empties one of three holders, and holds up the others' mending for 2 s. It fails in the same way at 95de744a.
+**Test.** `JournalDamageTest.soundEntriesAreTakenBackThoughTheLeaderHasSkippedThem`. It empties one of three holders, and holds up the others' mending for 2 s.
+
+**Cost.** Two more kinds of `LANE_TAIL` message. A node that is asked scans each of its set-aside files once, and keeps the headers of their entries in memory.

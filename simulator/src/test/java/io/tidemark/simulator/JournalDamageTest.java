@@ -233,8 +233,10 @@ class JournalDamageTest {
 
   /** Node 2 has yet to copy what it skipped, and leads before the others have mended their logs. */
   @Tag("slow")
-  @Test
-  void soundEntriesAreTakenBackThoughTheLeaderHasSkippedThem() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soundEntriesAreTakenBackThoughTheLeaderHasSkippedThem(boolean restartsOnceSkipped)
+      throws IOException {
     world.machine(2).kill();
     disk(2).wipe();
     long[] windows = {savedWindow(submit("first")), savedWindow(submit("second"))};
@@ -248,12 +250,12 @@ class JournalDamageTest {
     drop(MessageTopic.LANE_TAIL);
     world.runFor(2 * SECOND);
     world.network().heal();
-    world.runFor(30 * SECOND);
-
-    assertThat(finalSum(windows[1])).isIn(null, windows[0] == windows[1] ? 2_400L : 1_200L);
-    KnownBug.expectFailure(
-        "set-aside-entries-not-taken-back",
-        () -> assertThat(nodes[0].status().copies().missing()).isEmpty());
+    if (restartsOnceSkipped) {
+      cutPower();
+      startAll();
+    }
+    awaitWhole();
+    assertThat(sumOfFinals(windows)).isEqualTo(2 * 1_200);
   }
 
   private void drop(MessageTopic topic) {

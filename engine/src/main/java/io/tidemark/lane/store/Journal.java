@@ -134,7 +134,8 @@ public final class Journal {
             QuarantinedSegments.lastCommittedEntries(host.disk()),
             lane -> lostByLane.apply(lane));
     rules = new ChunkRules(host, history, this::log);
-    tailCheck = new TailCheck(host, logs);
+    tailCheck =
+        new TailCheck(host, logs, new GapSalvage(host, history, maintenance, stalls::isStalled));
     shareCache();
     lanes.forEach((lane, state) -> logs.put(lane, newLog(lane, state)));
     history.numbers(SeriesKind.LANE).forEach(this::log);
@@ -297,7 +298,7 @@ public final class Journal {
 
   /** What was taken back from them is synced first. One that stays is read again at a start. */
   private void deleteTornIfSettled() {
-    if (!tornPaths.isEmpty() && logs.values().stream().noneMatch(LaneLog::awaitsEntry)) {
+    if (!tornPaths.isEmpty() && logs.values().stream().noneMatch(LaneLog::mayNeedSetAside)) {
       List<String> paths = tornPaths;
       tornPaths = List.of();
       Worker.Job<Void> delete =

@@ -234,13 +234,16 @@ public final class QuarantinedSegments {
   /** For each file, what the lanes had after its first fault. */
   static List<Map<Integer, SetAsideTail>> tails(Disk disk) throws IOException {
     List<Map<Integer, SetAsideTail>> tails = new ArrayList<>();
-    for (String path :
-        Stream.concat(paths(disk, SUFFIX).stream(), tornPaths(disk).stream()).toList()) {
+    for (String path : allPaths(disk)) {
       try (JournalSegment segment = open(disk, path)) {
         tails.add(SetAsideTail.byLane(segment.readPastAllDamage(0)));
       }
     }
     return tails;
+  }
+
+  static List<String> allPaths(Disk disk) throws IOException {
+    return Stream.concat(paths(disk, SUFFIX).stream(), tornPaths(disk).stream()).toList();
   }
 
   private static List<String> paths(Disk disk, String suffix) throws IOException {
@@ -251,7 +254,7 @@ public final class QuarantinedSegments {
         .toList();
   }
 
-  private static JournalSegment open(Disk disk, String path) throws IOException {
+  static JournalSegment open(Disk disk, String path) throws IOException {
     return new JournalSegment(disk, Long.parseLong(SEGMENT.matcher(path).replaceAll("$1")), path);
   }
 

@@ -23,24 +23,30 @@ import java.util.function.Consumer;
  * ENTRY     lane  timesForced  after  its term+1  the next term+1  bytes, or none  isBlank:bool  last
  * HOW_WHOLE lane  timesForced
  * WHOLE     lane  timesForced  upTo
+ * SALVAGE   lane  timesForced  after  {@link TermEnd}     for a {@link GapSalvage}
+ * SALVAGED  lane  timesForced  after  term  bytes*
  * </pre>
  */
 final class TailCheck {
   /** The order is part of the format. */
-  private enum Kind {
+  enum Kind {
     QUESTION,
     ANSWER,
     FETCH,
     ENTRY,
     HOW_WHOLE,
-    WHOLE
+    WHOLE,
+    SALVAGE,
+    SALVAGED
   }
 
   private final Host host;
   private final Map<Integer, LaneLog> logs;
+  private final GapSalvage salvage;
 
   /** The map is the journal's own, and gains lanes as they come. */
-  TailCheck(Host host, Map<Integer, LaneLog> logs) {
+  TailCheck(Host host, Map<Integer, LaneLog> logs, GapSalvage salvage) {
+    this.salvage = salvage;
     this.host = host;
     this.logs = logs;
   }
@@ -56,6 +62,7 @@ final class TailCheck {
           log.otherHolders()
               .filter(log::needsTermsOf)
               .forEach(node -> host.network().send(node, message(Kind.QUESTION, lane, log)));
+          salvage.ask(lane, log);
           if (log.hasTermsToForget() && lane < host.layout().cluster().size()) {
             forgetTerms(lane, log);
           }
@@ -96,6 +103,10 @@ final class TailCheck {
       host.network().send(from, message(Kind.WHOLE, lane, log).varint(log.wholeUpTo()));
     } else if (kind == Kind.WHOLE) {
       log.noteWholeOn(from, TermEnd.readNumber(in));
+    } else if (kind == Kind.SALVAGE) {
+      salvage.answer(from, lane, log, in);
+    } else if (kind == Kind.SALVAGED) {
+      salvage.receive(lane, log, in);
     } else if (kind == Kind.FETCH) {
       answerFetch(from, lane, log, TermEnd.readNumber(in));
     } else if (kind == Kind.ENTRY) {
@@ -150,7 +161,7 @@ final class TailCheck {
     return log.last() > log.committed() && !log.isHeldHere();
   }
 
-  private static WireWriter message(Kind kind, int lane, LaneLog log) {
+  static WireWriter message(Kind kind, int lane, LaneLog log) {
     WireWriter out = MessageTopic.LANE_TAIL.message(64);
     return out.varint(kind.ordinal()).varint(lane).varint(log.timesForced());
   }
