@@ -25,7 +25,23 @@ In a sweep with no lost messages, a second force after they had caught up came i
 
 **Cost.** If such a voter can't catch up without another force, as when it restarts while blank, finals wait until the command is run again.
 
-**What is left.** Only the forcer's process remembers that it has forced. If it restarts, or the command is run anew, while those voters are still blank, the same cut at the same moment can do the same.
-This is open. Either way, the lane was forced twice, and the three owners' finals had the sums 9, 9 and 0. A test in `GoneDisksTest` shows it, and is expected to fail:
-`norDoesANewWordThatIsGivenWhileTheyCatchUp`.
-A story with a restart of the forcer showed it too, in 2 of 33 timings. It was taken out, since an unrelated change to the lane's messages moved that timing. Nothing has fixed that case.
+## A new run, or a forcer that had restarted, still did
+
+**How it showed.** The same cut at the same moment, after the command was run anew or the forcer had restarted. The lane was forced twice, and the three owners' finals had the sums 9, 9 and 0.
+A sweep of 160 timings, with restarts and new runs, forced the lane twice in 83 and failed in 28. With the fix it did neither in any.
+
+**Found by.** A tester who attacked the fix above.
+
+**Cause.** Only the forcer's process remembered that it had forced, and only until the next word.
+
+**Fix.** Nothing rests on that memory now.
+
+- A blank voter says in its answer whether a forced change has seated it. No word takes such a voter for lost while the lane can go on with it.
+  That goes too for a voter whose answer is from before the generation's first leader. The forcer's question carries the membership, so that it learns better.
+- The forced configuration names the run of the command. That run never forces the lane again, and a forcer that restarts knows that the lane's voters have come back.
+
+**Tests.** In `GoneDisksTest`: `norDoesANewWordThatIsGivenWhileTheyCatchUp`, `norDoesAnyWordIfTheForcerRestartsWhileTheyCatchUp`, `aForcerThatRestartsKnowsThatTheNodesWhichItSeatedHaveComeBack`
+and `onlyANewWordForcesALaneWhoseNewDisksAreLostThoughTheForcerRestarts`. Two more show that a new word still forces a lane that needs it.
+
+**Cost.** The disk and peer formats changed: a configuration has 8 more bytes once its lane has been forced, and a reply to a hello has one more kind of copy.
+A lane that needs a second force always waits for a new run. A seated voter that runs and can't catch up must be restarted first. Status says both.

@@ -22,9 +22,9 @@ import io.tidemark.node.StoredLane;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
 import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +34,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What whole nodes make of an operator's word that disks are lost. All times are simulated. */
 @Tag("slow")
@@ -45,6 +47,9 @@ class GoneDisksTest {
 
   /** The kind of {@code LANE} message with which a forcer asks for the others' copies. */
   private static final int HELLO = 2;
+
+  /** The kind of {@code LANE} message that brings entries. */
+  private static final int APPEND = 1;
 
   private World world;
   private Node[] nodes;
@@ -199,7 +204,7 @@ class GoneDisksTest {
     assertThat(whileCutOff).contains("has caught up");
   }
 
-  /** The same cut, but the command is run anew, and so the forcer forgets that it has forced. */
+  /** The same cut, but the command is run anew. */
   @Test
   void norDoesANewWordThatIsGivenWhileTheyCatchUp() {
     Set<Integer> named = Set.of(0, 1);
@@ -227,12 +232,145 @@ class GoneDisksTest {
         IntStream.range(0, 3)
             .mapToObj(owner -> ((Answer.OneResult) result(owner, window)).result().totals().sum())
             .toList();
-    KnownBug.expectFailure(
-        "repeated-accept-loss-forces-again", () -> assertThat(sums).containsOnly(9L));
+    assertThat(sums).containsOnly(9L);
+  }
+
+  /** They are given no entries until they have told the new process that they are blank. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void norDoesAnyWordIfTheForcerRestartsWhileTheyCatchUp(int run) {
+    Set<Integer> named = Set.of(0, 1);
+    Cancellable starved = forceAndKeepBlank(named);
+    world.machine(2).kill();
+    world.machine(2).start();
+    world.runFor(2 * SECOND);
+
+    acceptTheLossOf(named, run, named);
+    world.runFor(SECOND / 2);
+    assertThat(named).allMatch(node -> nodes[node].lanes().isBlank(0));
+    world.network().drop((from, to, message) -> from == 2 && isHelloOfFirstLane(message));
+    starved.cancel();
+    assertThat(world.runUntil(() -> named.stream().noneMatch(this::isBlank), 10 * SECOND)).isTrue();
+    world.network().isolate(0, 1);
+    world.runFor(SECOND);
+    long window = save(0, "new", 9);
+    world.runFor(5 * SECOND);
+    world.network().heal();
+    awaitWhole();
+
+    assertThatAllOwnersCount(window, 9);
+    assertThat(copiesOfFirstLane(2)).extracting(StoredLane::timesForced).containsOnly(1);
+  }
+
+  /** The command has not seen them, and the process that did is gone. There are spares. */
+  @Test
+  void aForcerThatRestartsKnowsThatTheNodesWhichItSeatedHaveComeBack() {
+    boot(5);
+    int[] holders = world.layout().holders(0);
+    Set<Integer> named = Set.of(holders[0], holders[1]);
+    named.forEach(this::empty);
+    world.runFor(3 * SECOND);
+    acceptTheLossOf(named, 7, Set.of());
+    awaitWhole();
+    world.runFor(10 * SECOND);
+
+    world.network().isolate(holders[0], holders[1]);
+    long window = save(0, "new", 9);
+    world.machine(holders[2]).kill();
+    world.machine(holders[2]).start();
+    world.runFor(2 * SECOND);
+    acceptTheLossOf(named, 7, Set.of());
+    world.runFor(10 * SECOND);
+
+    assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::timesForced).containsOnly(1);
+    world.network().heal();
+    awaitWhole();
+    assertThatAllOwnersCount(window, 9);
+  }
+
+  /** The second loss is a new one, which the first word did not name. */
+  @Test
+  void onlyANewWordForcesALaneWhoseNewDisksAreLostThoughTheForcerRestarts() {
+    Set<Integer> named = Set.of(0, 1);
+    named.forEach(this::empty);
+    world.runFor(3 * SECOND);
+    acceptTheLossOf(named, 7, Set.of());
+    awaitWhole();
+    named.forEach(this::empty);
+    world.machine(2).kill();
+    world.machine(2).start();
+    world.runFor(3 * SECOND);
+
+    assertThatOnlyANewWordForcesAgain(named);
+  }
+
+  /** A blank voter forgets at a restart that a forced change has seated it, and stays out. */
+  @Test
+  void aNewWordForcesALaneWhoseSeatedVotersRestartedWhileBlank() {
+    Set<Integer> named = Set.of(0, 1);
+    Cancellable starved = forceAndKeepBlank(named);
+    named.forEach(node -> world.machine(node).kill());
+    named.forEach(node -> world.machine(node).start());
+    world.runFor(3 * SECOND);
+    starved.cancel();
+
+    assertThatOnlyANewWordForcesAgain(named);
+  }
+
+  @Test
+  void aNewWordForcesALaneWhoseSurvivorIsLostBeforeTheOthersHaveCaughtUp() {
+    Cancellable starved = forceAndKeepBlank(Set.of(0, 1));
+    empty(2);
+    world.runFor(3 * SECOND);
+    starved.cancel();
+
+    acceptTheLossOf(Set.of(2), 8, Set.of());
+
+    assertThat(world.runUntil(() -> IntStream.range(0, 3).noneMatch(this::isBlank), 20 * SECOND))
+        .isTrue();
+  }
+
+  /** Returns what keeps the first lane's entries from those nodes. */
+  private Cancellable forceAndKeepBlank(Set<Integer> named) {
+    named.forEach(this::empty);
+    world.runFor(3 * SECOND);
+    Cancellable starved =
+        world.network().drop((from, to, message) -> isOfFirstLane(APPEND, message));
+    acceptTheLossOf(named, 7, Set.of());
+    assertThat(world.runUntil(nodes[2].lanes().get(0)::leads, 10 * SECOND)).isTrue();
+    world.runFor(SECOND);
+    assertThat(named).allMatch(this::isBlank);
+    return starved;
+  }
+
+  private void assertThatOnlyANewWordForcesAgain(Set<Integer> named) {
+    acceptTheLossOf(named, 7, named);
+    world.runFor(10 * SECOND);
+    assertThat(copiesOfFirstLane(2)).extracting(StoredLane::timesForced).containsOnly(1);
+    assertThat(nodes[2].status().toString()).contains("command is run again");
+
+    acceptTheLossOf(named, 8, Set.of());
+    awaitWhole();
+    assertThat(copiesOfFirstLane(2)).extracting(StoredLane::timesForced).containsOnly(2);
+  }
+
+  private void assertThatAllOwnersCount(long window, long sum) {
+    world.runFor(5 * SECOND);
+    assertThat(IntStream.of(world.layout().owners(world.layout().partitionOf(KEY))))
+        .extracting(owner -> ((Answer.OneResult) result(owner, window)).result().totals().sum())
+        .containsOnly(sum);
+  }
+
+  private boolean isBlank(int node) {
+    return nodes[node].lanes().isBlank(0);
   }
 
   private static boolean isHelloOfFirstLane(byte[] message) {
-    return message[0] == MessageTopic.LANE.ordinal() && message[1] == 0 && message[2] == HELLO;
+    return isOfFirstLane(HELLO, message);
+  }
+
+  private static boolean isOfFirstLane(int kind, byte[] message) {
+    return message[0] == MessageTopic.LANE.ordinal() && message[1] == 0 && message[2] == kind;
   }
 
   @Test

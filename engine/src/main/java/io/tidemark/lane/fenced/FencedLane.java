@@ -388,7 +388,8 @@ final class FencedLane implements Lane {
   /** The log may know less than the directory does. */
   private LaneHello reply(long nonce) {
     LaneMembership known = replica.saved().membership().merge(shared.directory().get(id));
-    LaneHello.Copy copy = replica.saved().blank() ? shared.blankCopy() : LaneHello.Copy.PRESENT;
+    LaneHello.Copy blank = recovery.wasSeatedByForce() ? LaneHello.Copy.SEATED : shared.blankCopy();
+    LaneHello.Copy copy = replica.saved().blank() ? blank : LaneHello.Copy.PRESENT;
     return new LaneHello(nonce, known, copy, log.committed(), recovery.admitted());
   }
 

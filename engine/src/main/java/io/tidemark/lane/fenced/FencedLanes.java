@@ -40,6 +40,7 @@ public final class FencedLanes {
   private final BitSet heardSinceWord = new BitSet();
 
   private final FencedLane home;
+  private long wordRun;
   private int layoutVersion = -1;
   private boolean replicaDiskFull;
   private boolean stopping;
@@ -242,14 +243,25 @@ public final class FencedLanes {
    *     accepted, nothing has changed
    */
   public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
-    beginWord();
+    beginWord(0);
     return declareGone(nodes, acceptLoss, Set.of(), Set.of());
   }
 
-  /** An operator's word is about the processes that are silent from now on, and no later one. */
-  public void beginWord() {
+  /**
+   * An operator's word is about the processes that are silent from now on, and no later one. If it
+   * began before this process did, the voters of a lane that it has forced have been heard since.
+   *
+   * @param run tells this word from others, or 0
+   */
+  public void beginWord(long run) {
+    wordRun = run;
     heardSinceWord.clear();
-    byNumber.values().forEach(lane -> lane.forcedChange.beginWord());
+    for (FencedLane lane : byNumber.values()) {
+      lane.forcedChange.beginWord();
+      if (lane.holders.configuration().wasForcedBy(run)) {
+        lane.holders.configuration().voters().forEach(heardSinceWord::set);
+      }
+    }
   }
 
   public boolean hasHeardSinceWord(int node) {
@@ -268,7 +280,7 @@ public final class FencedLanes {
     if (atRisk.isEmpty() || acceptLoss) {
       declaredGone.addAll(nodes);
       IntPredicate isBack = node -> back.contains(node) || heardSinceWord.get(node);
-      byNumber.values().forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss, isBack));
+      byNumber.values().forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss, wordRun, isBack));
     }
     return atRisk;
   }

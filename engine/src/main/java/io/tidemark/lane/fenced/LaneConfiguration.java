@@ -21,13 +21,14 @@ import java.util.stream.Stream;
  * @param term of the last leader that adopted or made this configuration
  * @param holders in order of preference for leading
  * @param next the holders after the change that is under way, or none
+ * @param forcedByRun the run of the operator's command that began this generation, or 0
  */
 record LaneConfiguration(
-    int generation, long term, long version, List<Integer> holders, List<Integer> next, Loss loss) {
+    int generation, long term, long version, List<Integer> holders, List<Integer> next, Loss loss, long forcedByRun) {
 
   /** What a node knows of a lane that it has never heard of. */
   static final LaneConfiguration NONE =
-      new LaneConfiguration(0, 0, 0, List.of(), List.of(), Loss.NONE);
+      new LaneConfiguration(0, 0, 0, List.of(), List.of(), Loss.NONE, 0);
 
   private static final Comparator<LaneConfiguration> AGE =
       Comparator.comparingInt(LaneConfiguration::generation)
@@ -35,18 +36,20 @@ record LaneConfiguration(
           .thenComparingLong(LaneConfiguration::version);
 
   static LaneConfiguration founding(List<Integer> holders) {
-    return new LaneConfiguration(0, 0, 1, holders, List.of(), Loss.NONE);
+    return new LaneConfiguration(0, 0, 1, holders, List.of(), Loss.NONE, 0);
   }
 
   static LaneConfiguration read(WireReader in) {
+    int generation = in.natural();
     LaneConfiguration read =
         new LaneConfiguration(
-            in.natural(),
+            generation,
             Terms.read(in),
             LogPosition.natural(in),
             in.list(WireReader::natural),
             in.list(WireReader::natural),
-            in.bool() ? new Loss(in.natural(), LogPosition.natural(in), in.int64()) : Loss.NONE);
+            in.bool() ? new Loss(in.natural(), LogPosition.natural(in), in.int64()) : Loss.NONE,
+ generation > 0 ? in.int64() : 0);
     if (read.holders.isEmpty() && !read.equals(NONE)) {
       throw new MalformedException("A lane's configuration has no holders.");
     }
@@ -60,6 +63,9 @@ record LaneConfiguration(
         .bool(loss.count() > 0);
     if (loss.count() > 0) {
       out.varint(loss.count()).varint(loss.keptEntries()).int64(loss.resumeAtMicros());
+    }
+    if (generation > 0) {
+      out.int64(forcedByRun);
     }
   }
 
@@ -81,6 +87,11 @@ record LaneConfiguration(
     return generation > 0 && term == 0;
   }
 
+  /** Run 0 stands for a word that can't be told from any other. */
+  boolean wasForcedBy(long run) {
+    return run != 0 && run == forcedByRun;
+  }
+
   /** Whether it shows that the lane has had a leader. */
   boolean hasRun() {
     return term > 0 || generation > 0;
@@ -92,19 +103,19 @@ record LaneConfiguration(
 
   /** A new leader's stamp, which outranks whatever earlier leaders began and did not finish. */
   LaneConfiguration adoptedIn(long newTerm) {
-    return new LaneConfiguration(generation, newTerm, version, holders, next, loss);
+    return new LaneConfiguration(generation, newTerm, version, holders, next, loss, forcedByRun);
   }
 
   LaneConfiguration changingTo(List<Integer> nextHolders) {
-    return new LaneConfiguration(generation, term, version + 1, holders, nextHolders, loss);
+    return new LaneConfiguration(generation, term, version + 1, holders, nextHolders, loss, forcedByRun);
   }
 
   LaneConfiguration changed() {
-    return new LaneConfiguration(generation, term, version + 1, next, List.of(), loss);
+    return new LaneConfiguration(generation, term, version + 1, next, List.of(), loss, forcedByRun);
   }
 
-  LaneConfiguration forcedTo(List<Integer> voters, Loss lastLoss) {
-    return new LaneConfiguration(generation + 1, 0, 1, voters, List.of(), lastLoss);
+  LaneConfiguration forcedTo(List<Integer> voters, Loss lastLoss, long run) {
+    return new LaneConfiguration(generation + 1, 0, 1, voters, List.of(), lastLoss, run);
   }
 
   /** All whose votes count: the holders, and the next ones. */

@@ -29,7 +29,9 @@ record LaneHello(
     UNREADABLE,
     /** It is blank, and its directory is damaged. That is saved only once all lanes have run. */
     FORGOTTEN,
-    PRESENT
+    PRESENT,
+    /** It is blank, but a forced change has seated it, so it may catch up though most are blank. */
+    SEATED
   }
 
   private static final Copy[] COPIES = Copy.values();

@@ -142,6 +142,11 @@ final class VoterRecovery {
     return phase == Phase.CATCHING_UP || phase == Phase.CAUGHT_UP;
   }
 
+  /** Whether this process was admitted, blank, before this generation had a leader. */
+  boolean wasSeatedByForce() {
+    return forcedGeneration > 0 && forcedGeneration == holders.configuration().generation();
+  }
+
   /** A new lane's first voters must not look blank afterwards, or it could strand itself. */
   boolean votes() {
     return admitted() && replica.state().blank() == replica.saved().blank();
@@ -222,7 +227,7 @@ final class VoterRecovery {
     if (configuration.isForced()) {
       forcedGeneration = configuration.generation();
     }
-    if (forcedGeneration > 0 && forcedGeneration == configuration.generation()) {
+    if (wasSeatedByForce()) {
       return configuration.voters().stream().allMatch(holders::isLost);
     }
     return configuration.mayHaveLostEntries(holders::isLost, holders.lane) && holders.hasLived();

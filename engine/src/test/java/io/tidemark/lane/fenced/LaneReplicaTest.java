@@ -54,7 +54,7 @@ class LaneReplicaTest {
     LaneMembership forced =
         LaneMembership.NONE
             .with(new LaneRollback(0, 2, 0))
-            .with(LaneConfiguration.founding(List.of(0, 1, 2)).forcedTo(List.of(1, 0, 2), loss));
+            .with(LaneConfiguration.founding(List.of(0, 1, 2)).forcedTo(List.of(1, 0, 2), loss, 0));
     replicas[0].dropWhatWasLost(forced, 0);
     replicas[0].save(forced);
     for (int start = 0; start < 2; start++) {

@@ -45,7 +45,7 @@ class SuccessorTest {
   /** Its first leader needs all three, so a short log would be chosen in vain, again and again. */
   @Test
   void aForcedLaneChoosesAmongAllItsVoters() {
-    holders.adopt(FOUNDED.forcedTo(List.of(2, 1, 0), new Lane.Loss(1, 20, 0)));
+    holders.adopt(FOUNDED.forcedTo(List.of(2, 1, 0), new Lane.Loss(1, 20, 0), 0));
     hear(1, SHORT);
     assertThat(holders.successor(SHORT, SECOND)).isEmpty();
 
