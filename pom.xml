@@ -174,7 +174,8 @@
   </build>
 
   <profiles>
-    <!-- Error Prone, NullAway and warnings as errors, unless -Dquick. See journal/static-analysis.md. -->
+    <!-- Error Prone, NullAway and warnings as errors, unless -Dquick. That builds sooner, by how much was not measured. It is off so that
+         nobody learns of a warning only from CI. Turn it on to run one test. See journal/static-analysis.md. -->
     <profile>
       <id>analysis</id>
       <activation>
@@ -247,7 +248,8 @@
         </plugins>
       </build>
     </profile>
-    <!-- One report on all modules, in coverage/target/site/jacoco-aggregate. -->
+    <!-- One report on all modules, in coverage/target/site/jacoco-aggregate. It shows what the tests miss. It is off because it
+         slows them. Turn it on when looking for untested code. See journal/static-analysis.md for the figures. -->
     <profile>
       <id>coverage</id>
       <modules>
@@ -282,6 +284,8 @@
         </plugins>
       </build>
     </profile>
+    <!-- The long tests, with real clusters and many seeds; what they add was not measured. They are off so that `mvn verify` stays
+         under 10 minutes on two cores. Turn them on before a push, as .ci/run does. See journal/quick-and-slow-tests.md. -->
     <profile>
       <id>slow</id>
       <properties>

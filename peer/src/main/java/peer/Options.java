@@ -9,6 +9,13 @@ import java.util.Map;
 /** The command line. The help text is also the table of defaults. */
 final class Options {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
+  // Off by default, to run Kafka and Flink as they come. Their figures are in this module's
+  // README.md, and they have no journal entry. --dedupe counts a repeated id once, and lowers the
+  // sustained rate from 5M to 3M a second. --fsync makes an acknowledgement outlive a power cut,
+  // and holds 4M. Turn both on to compare with Tidemark. --exactly-once writes each final once, and
+  // takes its p99 from 272-351 to 718-802 ms: turn it on to see that cost. --clock-jump shows what
+  // one bad clock does: 9.95M of the next 10M events were dropped. --keep leaves the logs of a run
+  // to debug; that gain was not measured.
   private static final String HELP = """
       --workload everyday.json  a file, or a name in workloads/; gives the ids, clocks and merchants
       --rate 100000         events per second

@@ -66,9 +66,15 @@ public final class Main implements Callable<Integer> {
       description = "Nodes to a process. Default: 1, or 25 if there are over 48.")
   private @Nullable Integer perProcess;
 
+  // Off by default, as it only slows things down. It gives one machine the delays between real
+  // regions, and has no gain to measure. Turn it on to see realistic times. See
+  // journal/distance.md.
   @Option(names = "--wan", description = "Delays traffic between regions, the clients' too.")
   private boolean wan;
 
+  // Off by default, so that figures compare with earlier ones. It shows the cost of TLS: 24.1 CPU s
+  // per million events against 21.2 (BENCHMARKS.md). Turn it on to size a real cluster. See
+  // journal/client-on-netty.md.
   @Option(names = "--secure", description = "Uses TLS and tokens.")
   private boolean secure;
 
@@ -87,6 +93,8 @@ public final class Main implements Callable<Integer> {
       description = "The first of 2N ports. Default: free ones.")
   private @Nullable Integer port;
 
+  // Off by default, as a run's data can fill a disk. It leaves the evidence, a gain that was not
+  // measured. Turn it on to audit or debug a run. See journal/audit.md.
   @Option(names = "--keep-data", description = "Leaves the data and logs, for an audit.")
   private boolean keepData;
 

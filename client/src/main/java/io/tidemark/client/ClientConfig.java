@@ -20,6 +20,9 @@ public final class ClientConfig {
   @Nullable String region;
   @Nullable String token;
   @Nullable SSLContext tls;
+  // Off by default, as it only slows things down. It gives one machine the delays between real
+  // regions, and has no gain to measure. Turn it on to see realistic times. See
+  // journal/distance.md.
   boolean simulateDistance;
   int maxBytesInFlight = 64 << 20;
   Duration linger = Duration.ofMillis(2);

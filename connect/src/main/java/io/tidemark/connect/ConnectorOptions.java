@@ -30,6 +30,10 @@ final class ConnectorOptions extends AbstractConfig {
   static final String REGION = "tidemark.region";
   static final String TOKEN = "tidemark.token";
   static final String AUTHORITY = "tidemark.authority";
+  // Off at 0. A hold keeps stamped records that come late from becoming dead letters: with 2,000
+  // ms, all 680,088 were counted through faults, and no run without it was measured. It is off
+  // because every final waits that long, and it needs the right to hold. Set it if records have
+  // their own stamps. See journal/kafka-under-faults.md.
   static final String HOLD_MS = "tidemark.hold.ms";
   static final String IGNORE = "tidemark.ignore";
   static final String TOPIC = "topic";

@@ -51,13 +51,28 @@ public record Settings(
           10 * Micros.MILLI,
           500 * Micros.MILLI,
           30 * Micros.SECOND,
+          // grace is off. It lets events with their own stamps be that late without a refusal; how
+          // many it saves was not measured. It is off because every final waits that much longer.
+          // Set it if producers stamp events and can't place holds. See
+          // journal/late-events-and-the-horizon.md.
           0,
           3,
+          // match_device is off. It leaves out the pairs of different devices; how many was not
+          // measured. It is off because events need not have a device, and a hot key's pages of
+          // pairs are slower: a median of 56 ms against 15 to 17. Turn it on, when founding, if
+          // both kinds of event carry the device. See journal/stalls-and-memory.md.
           false,
           "authorization",
           "signal",
+          // keep is off. It bounds the use of disk; the saving depends on the load, and was not
+          // measured. It is off because what it deletes can't be read or audited again. Set it
+          // before the disks would fill. See journal/clock-jumps.md.
           0,
           0,
+          // pace is off at 1. It lets nodes share a core: with 400 on 32 cores, totals took 629 ms
+          // at p99 at pace 5, and 2,529 at pace 3. It is off because receipts and takeovers are
+          // slower with it. Raise it if nodes have well under a core each. See
+          // journal/four-hundred-on-one-machine.md.
           1,
           8,
           5 * Micros.SECOND,

@@ -22,6 +22,9 @@ public record Interest(Stage stage, KeyFilter keys, boolean provisional) {
     return new Interest(stage, keys, provisional);
   }
 
+  // Off by default, as such results may still change. They bring news before a window is final; how
+  // much sooner was not measured as such. Turn it on for displays and early warnings. See
+  // journal/http.md.
   public Interest withProvisional() {
     return new Interest(stage, keys, true);
   }

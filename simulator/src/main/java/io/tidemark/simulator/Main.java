@@ -67,9 +67,15 @@ public final class Main implements Callable<Integer> {
       description = "The cluster's size. By default each seed chooses 1, or 3 to 13.")
   private int nodes;
 
+  // Off by default, as bugs are found by faults. It gives times and message counts without noise,
+  // and has no gain of its own to measure. Turn it on to compare two versions. See
+  // journal/charging-for-work.md.
   @Option(names = "--calm", description = "No faults: measure messages and time to final instead.")
   private boolean calm;
 
+  // Off by default, as it disturbs a calm run. It shows what a planned restart costs, and has no
+  // gain of its own to measure. Turn it on after a change to the handover. See
+  // journal/planned-restarts.md.
   @Option(
       names = "--restart",
       description =

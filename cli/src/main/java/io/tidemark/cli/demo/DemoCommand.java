@@ -47,6 +47,9 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(names = "--port", paramLabel = "P", description = "The first of 2N. Default: free ones.")
   private @Nullable Integer port;
 
+  // Off by default, as it only slows things down. It gives one machine the delays between real
+  // regions, and has no gain to measure. Turn it on to see realistic times. See
+  // journal/distance.md.
   @Option(names = "--wan", description = "Delays traffic between regions.")
   private boolean wan;
 

@@ -71,6 +71,9 @@ public final class InitCommand implements Callable<Integer> {
       description = "How wrong the clocks may be, such as 50ms. Default: ask chrony.")
   private String clockBound = "0";
 
+  // Off by default, as anyone who reaches a port could then read and write. It does without
+  // credentials, and saves the CPU of TLS: 21.2 s per million events against 24.1 (BENCHMARKS.md).
+  // Turn it on only in a network that nobody else can reach. See journal/client-on-netty.md.
   @Option(names = "--insecure", description = "Makes no certificates or tokens.")
   private boolean insecure;
 

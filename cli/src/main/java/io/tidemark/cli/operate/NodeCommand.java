@@ -25,6 +25,9 @@ public final class NodeCommand implements Runnable {
       description = "Which of its nodes this is.")
   private String name;
 
+  // Off by default, as anyone who reaches a port could then read and write. It does without
+  // credentials, and saves the CPU of TLS: 21.2 s per million events against 24.1 (BENCHMARKS.md).
+  // Turn it on only in a network that nobody else can reach. See journal/client-on-netty.md.
   @Option(names = "--insecure", description = "Listens beyond loopback even without credentials.")
   private boolean insecure;
 

@@ -67,12 +67,20 @@ public final class UpCommand implements Callable<Integer> {
       description = "Draws the clocks as that workload file does. Needs --nodes.")
   private @Nullable Path clocksOf;
 
+  // Off by default, as it only slows things down. It gives one machine the delays between real
+  // regions, and has no gain to measure. Turn it on to see realistic times. See
+  // journal/distance.md.
   @Option(names = "--wan", negatable = true, description = "Delays traffic between regions.")
   private @Nullable Boolean wan;
 
+  // Off by default, so that plain curl works on loopback. It encrypts and authenticates, a gain
+  // that was not measured, for 24.1 CPU s per million events against 21.2 (BENCHMARKS.md). Turn it
+  // on to try clients as in production. See journal/client-on-netty.md.
   @Option(names = "--secure", description = "Uses TLS and tokens.")
   private boolean secure;
 
+  // Off by default, so that no node is left behind. It frees the terminal, a gain that was not
+  // measured. Turn it on in scripts, and end with `down`. It has no journal entry.
   @Option(names = "--detach", description = "Returns when all are ready, and leaves them running.")
   private boolean detach;
 

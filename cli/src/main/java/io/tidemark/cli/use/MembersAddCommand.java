@@ -57,6 +57,9 @@ final class MembersAddCommand implements Callable<Integer> {
       description = "Their region. Default: those with the fewest nodes.")
   private @Nullable String region;
 
+  // Off by default, as the command is there to make the change. It shows the change first, a gain
+  // that was not measured. Turn it on before a change that you are unsure of. See
+  // journal/changing-members.md.
   @Option(names = "--dry-run", description = "Only says what would be done.")
   private boolean dryRun;
 

@@ -28,17 +28,26 @@ final class MembersRemoveCommand implements Runnable {
   @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", description = "The nodes' names.")
   private List<String> names;
 
+  // Off by default, as only an operator can know that a disk will not return. It ends a stall that
+  // would last for ever; the gain was not measured. Turn it on only for disks that are lost for
+  // good. See journal/lost-history.md.
   @Option(
       names = "--gone",
       description =
           "Your word that their disks are lost for good. It works while finals are stalled, and refuses a node that answers and still has its data.")
   private boolean gone;
 
+  // Off by default, as it can give up saved events. It lets finals go on without them; the gain was
+  // not measured. Turn it on only if --gone refuses, and no copy can be brought back. See
+  // journal/lost-history.md.
   @Option(
       names = "--accept-loss",
       description = "With --gone: goes on even if saved events may have been on those disks alone.")
   private boolean acceptLoss;
 
+  // Off by default, as the command is there to make the change. It shows the change first, a gain
+  // that was not measured. Turn it on before a change that you are unsure of. See
+  // journal/changing-members.md.
   @Option(names = "--dry-run", description = "Only says what would be done.")
   private boolean dryRun;
 

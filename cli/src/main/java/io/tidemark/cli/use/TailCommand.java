@@ -41,6 +41,9 @@ public final class TailCommand implements Callable<Integer> {
       description = "Microseconds, or like 2027-01-04T13:40:00Z. Default: now.")
   private @Nullable Long from;
 
+  // Off by default, as such results may still change. They bring news before a window is final; how
+  // much sooner was not measured as such. Turn it on for displays and early warnings. See
+  // journal/http.md.
   @Option(names = "--provisional", description = "Also shows results before they are final.")
   private boolean provisional;
 

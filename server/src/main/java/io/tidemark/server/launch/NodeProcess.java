@@ -158,6 +158,9 @@ public final class NodeProcess {
 
   /** A tethered process ends with the one that started it, which holds its standard input. */
   private void await() {
+    // Off by default, as a service has no standard input and would end at once. It leaves no
+    // orphans, a gain that was not measured. Local clusters turn it on unless they are detached. It
+    // has no journal entry.
     if (!Boolean.getBoolean("tidemark.tethered")) {
       new CompletableFuture<Void>().join();
     }

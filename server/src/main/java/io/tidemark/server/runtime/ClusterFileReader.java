@@ -52,7 +52,13 @@ final class ClusterFileReader {
         top.has("regions")
             ? regions(top.table("regions", "names", "round_trip_ms"))
             : Regions.STANDARD;
+    // simulated gives simulated clocks and the fault controls, which has no gain to measure. It is
+    // off because those can break a real cluster. Turn it on only for tests, as `up` does. See
+    // journal/independent-check.md.
     boolean simulated = top.flag("simulated");
+    // wan: off by default, as it only slows things down. It gives one machine the delays between
+    // real regions, and has no gain to measure. Turn it on to see realistic times. See
+    // journal/distance.md.
     if (top.flag("wan") && !simulated) {
       throw top.bad("wan", "needs simulated = true");
     }

@@ -135,6 +135,9 @@ public final class EngineGateway {
   }
 
   public CompletableFuture<Answer> ask(HttpCall call, Query query, long waitMicros) {
+    // Off by default, as a node that does not compute the key then refuses. It gives one owner's
+    // own answer, a gain that was not measured. Turn it on to compare owners. See
+    // journal/independent-check.md.
     boolean local = call.flag("local");
     call.lease().take(Resource.QUERIES, 1);
 

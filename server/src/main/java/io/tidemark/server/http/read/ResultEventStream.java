@@ -56,6 +56,9 @@ public final class ResultEventStream implements HttpReply.Chunks {
     List<String> keys =
         call.all("key").stream().map(key -> NameValidator.require("key", key)).toList();
     KeyFilter filter = keys.isEmpty() ? KeyFilter.ALL : KeyFilter.only(keys);
+    // provisional: off by default, as such results may still change. They bring news before a
+    // window is final; how much sooner was not measured as such. Turn it on for displays and early
+    // warnings. See journal/http.md.
     Interest interest = new Interest(Stage.FINAL, filter, call.flag("provisional"));
     int partitions = engine.layout().partitions();
     int polled = keys.isEmpty() ? partitions : Math.min(partitions, keys.size());
