@@ -45,7 +45,8 @@ public record DiskLoss(
    *
    * @param repeated whether the word was accepted before. A named node may have been filled again
    *     since, and is then not refused: the names decide who forces a lane, so they must not change
-   * @param run tells this word from an earlier one with the same names, or is 0. One run forces a lane at most once
+   * @param run tells this word from an earlier one with the same names, or is 0. One run forces a
+   *     lane at most once
    * @param back the named nodes that have answered since the word was first given
    */
   public record Telling(boolean repeated, long run, Set<Integer> back) {}

@@ -280,7 +280,9 @@ public final class FencedLanes {
     if (atRisk.isEmpty() || acceptLoss) {
       declaredGone.addAll(nodes);
       IntPredicate isBack = node -> back.contains(node) || heardSinceWord.get(node);
-      byNumber.values().forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss, wordRun, isBack));
+      byNumber
+          .values()
+          .forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss, wordRun, isBack));
     }
     return atRisk;
   }

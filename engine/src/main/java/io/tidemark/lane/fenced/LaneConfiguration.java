@@ -24,7 +24,13 @@ import java.util.stream.Stream;
  * @param forcedByRun the run of the operator's command that began this generation, or 0
  */
 record LaneConfiguration(
-    int generation, long term, long version, List<Integer> holders, List<Integer> next, Loss loss, long forcedByRun) {
+    int generation,
+    long term,
+    long version,
+    List<Integer> holders,
+    List<Integer> next,
+    Loss loss,
+    long forcedByRun) {
 
   /** What a node knows of a lane that it has never heard of. */
   static final LaneConfiguration NONE =
@@ -49,7 +55,7 @@ record LaneConfiguration(
             in.list(WireReader::natural),
             in.list(WireReader::natural),
             in.bool() ? new Loss(in.natural(), LogPosition.natural(in), in.int64()) : Loss.NONE,
- generation > 0 ? in.int64() : 0);
+            generation > 0 ? in.int64() : 0);
     if (read.holders.isEmpty() && !read.equals(NONE)) {
       throw new MalformedException("A lane's configuration has no holders.");
     }
@@ -107,7 +113,8 @@ record LaneConfiguration(
   }
 
   LaneConfiguration changingTo(List<Integer> nextHolders) {
-    return new LaneConfiguration(generation, term, version + 1, holders, nextHolders, loss, forcedByRun);
+    return new LaneConfiguration(
+        generation, term, version + 1, holders, nextHolders, loss, forcedByRun);
   }
 
   LaneConfiguration changed() {
