@@ -4,6 +4,11 @@
 
 **Cause.** No removal waits for a joining node's lane ([as here](bug-removed-holder-stalls-joiner.md)), and this one is left without a quorum.
 
-**Not fixed.** The lane would have to be founded again, which is safe only if it has never had a leader. That was not tried. Remove the node, and add another.
+**Not fixed.** The node's status now says what has happened, and what to do: remove the node, and add another. Three fixes were thought through, and none was built:
 
-**Test.** `RemovedBeforeBirthTest.theNodeJoinsWithoutBoth` is expected to fail. `aNodeThatHasLostBothCanBeRemoved` shows the way out.
+- Let the removal wait for the lane. Holders that are dead could then not be removed until the joining node is.
+- Found the lane again. The removed holders may have elected one of themselves, and given entries to a member that has not yet learnt of their removal. Only a forced change makes it drop those.
+- Force the lane without an operator's word. No event is at stake, but an `--accept-loss` that names the joining node picks another forcer, and two could force at once.
+  It would also end the promise that only `--accept-loss` forces a lane.
+
+**Test.** `RemovedBeforeBirthTest.theNodeJoinsWithoutBoth` is expected to fail. `aNodeThatHasLostBothCanBeRemoved` shows the way out, and `aNodeThatHasLostBothSaysSo` the status.

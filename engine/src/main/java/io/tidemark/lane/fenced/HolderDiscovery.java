@@ -78,8 +78,12 @@ final class HolderDiscovery {
     }
   }
 
-  /** Whom a founder's lane still waits for, in words for an operator. */
+  /** Whom a new lane still waits for, in words for an operator. */
   Optional<String> blocker() {
+    if (host.layout().state(holders.lane) == MemberState.JOINING && hasLostMostToRemovals()) {
+      return Optional.of(
+          "Most holders of its lane were removed before it had joined. It has saved no event. Remove this node, and add another.");
+    }
     if (!asksFounders()) {
       return Optional.empty();
     }
@@ -90,6 +94,11 @@ final class HolderDiscovery {
         : Optional.of(
             "Its lane begins only once every node has said that it knows of no earlier one. Start %s, or see 'tidemark members remove --help'."
                 .formatted(String.join(", ", names)));
+  }
+
+  private boolean hasLostMostToRemovals() {
+    return holders.configuration().exists()
+        && !holders.configuration().isQuorum(node -> node >= host.layout().cluster().size() || host.layout().isMember(node));
   }
 
   private boolean isUnfoundedHome() {

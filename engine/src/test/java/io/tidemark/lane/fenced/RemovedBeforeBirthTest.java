@@ -45,6 +45,13 @@ class RemovedBeforeBirthTest {
   }
 
   @Test
+  void aNodeThatHasLostBothSaysSo() {
+    foundLaneAndRemoveHolders(2);
+
+    assertThat(nodes[JOINER].status().toString()).contains("Remove this node, and add another.");
+  }
+
+  @Test
   void aNodeThatHasLostBothCanBeRemoved() {
     foundLaneAndRemoveHolders(2);
     world.runFor(5 * SECOND);
