@@ -3,6 +3,7 @@ package io.tidemark.connect;
 import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +60,30 @@ final class EndOffsetWatch {
     while (!unreached.isEmpty() && reportIfReached(unreached.getFirst(), assigned)) {
       unreached.removeFirst();
     }
-    open = assigned.isEmpty() ? null : new Question(nowMicros, offsets.ends(Set.copyOf(assigned)));
+    open = assigned.isEmpty() ? null : new Question(nowMicros, ask(Set.copyOf(assigned)));
+  }
+
+  /** A leader that is cut off from its controller goes on answering after it has been replaced. */
+  private CompletableFuture<Map<TopicPartition, Long>> ask(Set<TopicPartition> partitions) {
+    return offsets
+        .ends(partitions)
+        .thenCombine(offsets.latestLeaderEpochs(partitions), EndOffsetWatch::fromLatestLeaders);
+  }
+
+  private static Map<TopicPartition, Long> fromLatestLeaders(
+      Map<TopicPartition, KafkaOffsets.End> ends, Map<TopicPartition, Integer> epochs) {
+    Map<TopicPartition, Long> endOffsets = new HashMap<>();
+    ends.forEach(
+        (partition, end) -> {
+          Integer latest = epochs.get(partition);
+          if (latest == null || latest != end.leaderEpoch()) {
+            throw new IllegalStateException(
+                "The leader of %s answered for epoch %d, but its replicas know of %s. If this lasts, a broker is cut off from its controller: stop it."
+                    .formatted(partition, end.leaderEpoch(), latest));
+          }
+          endOffsets.put(partition, end.offset());
+        });
+    return endOffsets;
   }
 
   private void takeAnswer(Question question) {

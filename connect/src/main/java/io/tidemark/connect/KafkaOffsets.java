@@ -8,11 +8,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a task's partitions end, and how far its consumer has read them. */
 interface KafkaOffsets {
+  /** {@code leaderEpoch} is that of the leader who gave the offset. It rises with each election. */
+  record End(long offset, int leaderEpoch) {}
+
   /** That of the Kafka cluster whose offsets these are. Null if no broker answers in time. */
   @Nullable String clusterId();
 
   /** Asks the partitions' leaders. It fails unless all of them answer. */
-  CompletableFuture<Map<TopicPartition, Long>> ends(Set<TopicPartition> partitions);
+  CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions);
+
+  /** Asks each replica that could be elected. It fails unless all of them answer. */
+  CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
+      Set<TopicPartition> partitions);
 
   /** The first offset that no poll has passed yet, or -1 if that is not known. */
   long position(TopicPartition partition);

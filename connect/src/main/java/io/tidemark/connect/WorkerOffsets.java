@@ -12,6 +12,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
@@ -34,10 +35,13 @@ final class WorkerOffsets implements KafkaOffsets {
 
   private final Consumer<?, ?> consumer;
   private final Admin admin;
+  private final LeaderEpochs epochs;
 
-  private WorkerOffsets(Consumer<?, ?> consumer, Admin admin) {
+  private WorkerOffsets(Consumer<?, ?> consumer, Map<String, Object> settings)
+      throws NoSuchMethodException {
     this.consumer = consumer;
-    this.admin = admin;
+    this.epochs = new LeaderEpochs(TIMEOUT_MS);
+    this.admin = Admin.create(settings);
   }
 
   /** Null, with a warning, in a worker that is built differently. */
@@ -45,8 +49,8 @@ final class WorkerOffsets implements KafkaOffsets {
     try {
       var consumer = (Consumer<?, ?>) field(context, "consumer");
       var worker = (AbstractConfig) field(field(context, "sinkTask"), "workerConfig");
-      return new WorkerOffsets(consumer, Admin.create(consumerSettings(worker, connector)));
-    } catch (ReflectiveOperationException | ClassCastException e) {
+      return new WorkerOffsets(consumer, consumerSettings(worker, connector));
+    } catch (ReflectiveOperationException | ClassCastException | LinkageError e) {
       LOG.warn(
           "This worker does not show how far a task has read, so its holds keep finals a whole horizon back. Use the version of Kafka that docs/kafka.md names. {}",
           e.toString());
@@ -87,7 +91,7 @@ final class WorkerOffsets implements KafkaOffsets {
 
   /** Beyond open transactions too: their records are still to be read. */
   @Override
-  public CompletableFuture<Map<TopicPartition, Long>> ends(Set<TopicPartition> partitions) {
+  public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions) {
     return admin
         .listOffsets(
             partitions.stream().collect(Collectors.toMap(each -> each, any -> OffsetSpec.latest())),
@@ -97,8 +101,18 @@ final class WorkerOffsets implements KafkaOffsets {
         .thenApply(
             ends ->
                 ends.entrySet().stream()
-                    .collect(Collectors.toMap(Map.Entry::getKey, end -> end.getValue().offset())))
+                    .collect(Collectors.toMap(Map.Entry::getKey, end -> endOf(end.getValue()))))
         .toCompletableFuture();
+  }
+
+  private static End endOf(ListOffsetsResultInfo answer) {
+    return new End(answer.offset(), answer.leaderEpoch().orElse(-1));
+  }
+
+  @Override
+  public CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
+      Set<TopicPartition> partitions) {
+    return epochs.latest(admin, partitions);
   }
 
   /** Only for the thread that calls {@code put}, which is the consumer's. */

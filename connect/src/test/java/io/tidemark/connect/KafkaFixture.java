@@ -21,6 +21,10 @@ final class KafkaFixture implements AutoCloseable {
   private final int brokerPort;
   private final int restPort;
   private final int controllerPort;
+
+  /** The second broker's way to the controller. */
+  private final CuttableLink controllerLink;
+
   private final int secondBrokerPort;
   private final Process broker;
   private Process secondBroker;
@@ -40,6 +44,7 @@ final class KafkaFixture implements AutoCloseable {
       brokerPort = first.getLocalPort();
       controllerPort = second.getLocalPort();
       restPort = third.getLocalPort();
+      controllerLink = new CuttableLink(controllerPort);
     }
     broker =
         start(
@@ -49,6 +54,7 @@ final class KafkaFixture implements AutoCloseable {
         node.id=0
         log.dirs=data
         listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d
+        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%3$d
         controller.listener.names=CONTROLLER
         controller.quorum.voters=0@127.0.0.1:%2$d
         offsets.topic.replication.factor=1
@@ -58,7 +64,7 @@ final class KafkaFixture implements AutoCloseable {
         transaction.state.log.num.partitions=1
         group.initial.rebalance.delay.ms=0
         """
-                    .formatted(brokerPort, controllerPort)
+                    .formatted(brokerPort, controllerPort, controllerLink.port())
                 + moreBrokerSettings);
   }
 
@@ -74,14 +80,16 @@ final class KafkaFixture implements AutoCloseable {
 
   /** Partition 0 is on the first broker, and 1 on the second. False until that has joined. */
   boolean tryToCreateOnBothBrokers(String name) throws Exception {
+    return tryToCreate(name, Map.of(0, List.of(0), 1, List.of(1)));
+  }
+
+  /** By partition, the brokers that have it, its leader first. False until both have joined. */
+  boolean tryToCreate(String name, Map<Integer, List<Integer>> replicas) throws Exception {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
       if (admin.describeCluster().nodes().get().size() < 2) {
         return false;
       }
-      admin
-          .createTopics(List.of(new NewTopic(name, Map.of(0, List.of(0), 1, List.of(1)))))
-          .all()
-          .get();
+      admin.createTopics(List.of(new NewTopic(name, replicas))).all().get();
       return true;
     }
   }
@@ -98,7 +106,12 @@ final class KafkaFixture implements AutoCloseable {
         controller.listener.names=CONTROLLER
         controller.quorum.voters=0@127.0.0.1:%d
         """
-                .formatted(secondBrokerPort, controllerPort));
+                .formatted(secondBrokerPort, controllerLink.port()));
+  }
+
+  /** From the controller only. Clients and the first broker still reach it. */
+  void setSecondBrokerCutOff(boolean cutOff) {
+    controllerLink.setCut(cutOff);
   }
 
   void killSecondBroker() {
@@ -136,6 +149,13 @@ final class KafkaFixture implements AutoCloseable {
         consumer.heartbeat.interval.ms=1000
         """
                 .formatted(bootstrap(), restPort));
+  }
+
+  /** By then Kafka and the worker have made their own topics. */
+  boolean hasWorkerJoined() throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
+      return !admin.listGroups().valid().get().isEmpty();
+    }
   }
 
   void killWorker() {
@@ -189,10 +209,11 @@ final class KafkaFixture implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     killWorker();
     killSecondBroker();
     broker.destroyForcibly().onExit().join();
+    controllerLink.close();
   }
 
   private Process start(String role, String properties) throws IOException {

@@ -3,7 +3,6 @@ package io.tidemark.connect;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -22,7 +21,8 @@ class StreamProgressTest {
   private final StreamProgress<TopicPartition> progress = new StreamProgress<>(2 * SECOND);
   private final Map<TopicPartition, Long> ends = new HashMap<>(Map.of(A, 0L, B, 0L));
   private final Map<TopicPartition, Long> positions = new HashMap<>(ends);
-  private final Map<TopicPartition, Long> deposedEnds = new HashMap<>();
+  private final Map<TopicPartition, Integer> epochs = new HashMap<>(Map.of(A, 0, B, 0));
+  private final Map<TopicPartition, KafkaOffsets.End> deposedEnds = new HashMap<>();
   private final Set<TopicPartition> assigned = new HashSet<>(ends.keySet());
   private CompletableFuture<Void> brokers = CompletableFuture.completedFuture(null);
   private long now = 90 * SECOND;
@@ -36,13 +36,20 @@ class StreamProgressTest {
             }
 
             @Override
-            public CompletableFuture<Map<TopicPartition, Long>> ends(Set<TopicPartition> asked) {
+            public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> asked) {
               return brokers.thenApply(
                   answered -> {
-                    Map<TopicPartition, Long> told = new HashMap<>(ends);
+                    Map<TopicPartition, End> told = new HashMap<>();
+                    ends.forEach((each, end) -> told.put(each, new End(end, epochs.get(each))));
                     told.putAll(deposedEnds);
                     return told;
                   });
+            }
+
+            @Override
+            public CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
+                Set<TopicPartition> asked) {
+              return CompletableFuture.completedFuture(Map.copyOf(epochs));
             }
 
             @Override
@@ -158,13 +165,17 @@ class StreamProgressTest {
   void aLeaderThatDoesNotKnowThatItIsDeposedHidesNoBacklog() {
     pollUntil(100, time -> {});
 
-    deposedEnds.put(B, ends.get(B));
+    deposedEnds.put(B, new KafkaOffsets.End(ends.get(B), 0));
+    epochs.put(B, 1);
     append(B, 1);
     pollUntil(110, time -> {});
 
-    KnownBug.expectFailure(
-        "sink-trusts-deposed-leader",
-        () -> assertThat(lowWater()).isLessThanOrEqualTo(100 * SECOND));
+    assertThat(lowWater()).isLessThanOrEqualTo(100 * SECOND);
+
+    deposedEnds.clear();
+    read(B, 100 * SECOND);
+    pollUntil(120, time -> {});
+    assertThat(lowWater()).isEqualTo(118 * SECOND - POLL);
   }
 
   @Test

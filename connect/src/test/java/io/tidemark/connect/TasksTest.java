@@ -63,10 +63,18 @@ class TasksTest {
         }
 
         @Override
-        public CompletableFuture<Map<TopicPartition, Long>> ends(Set<TopicPartition> partitions) {
-          Map<TopicPartition, Long> ends = new HashMap<>();
-          partitions.forEach(each -> ends.put(each, unread.contains(each) ? 1L : 0L));
+        public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions) {
+          Map<TopicPartition, End> ends = new HashMap<>();
+          partitions.forEach(each -> ends.put(each, new End(unread.contains(each) ? 1 : 0, 0)));
           return CompletableFuture.completedFuture(ends);
+        }
+
+        @Override
+        public CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
+            Set<TopicPartition> partitions) {
+          Map<TopicPartition, Integer> epochs = new HashMap<>();
+          partitions.forEach(each -> epochs.put(each, 0));
+          return CompletableFuture.completedFuture(epochs);
         }
 
         @Override
