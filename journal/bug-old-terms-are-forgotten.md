@@ -11,7 +11,7 @@ Entries that `keep` has removed, or whose loss was accepted, count as had. A ski
 A holder that starts with a gap asks each other holder for its ends, and saves those that it lacked. An accepted loss keeps the ends before it.
 The rule by which ends show an entry to be committed is unchanged, and the model leaves skipping out, so it is unchanged too.
 
-**What is left.** The ends can still be [lost with the disks that had them](bug-terms-lost-on-every-disk.md).
+**What was left.** The ends could still be [lost with the disks that had them](bug-terms-lost-on-every-disk.md).
 
 **Tests.** In `JournalTest`: `aSkipKeepsCommittedEntriesOfAnOldTerm`, `aLeaderThatSkippedThemVouchesForTheirLastCopyAfterACheckpoint`, `aLeaderThatLostItsJournalHasLearntTheTermsOfItsGapAgain`,
 `aStartWithoutAJournalFindsEveryTermInTheChunks`, `anAcceptedLossKeepsTheTermsBeforeIt` and `oldTermsAreForgottenOnceAllUsualHoldersHaveTheirEntries`.

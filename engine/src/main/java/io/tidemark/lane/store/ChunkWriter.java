@@ -109,7 +109,8 @@ final class ChunkWriter {
 
   /** For a start at which the chunks reach beyond the log: durably drops that part. */
   void truncateToLog(Runnable done) {
-    var last = new SkipPoint(hashedUpToCommitted(state.start()), state.termEnds(state.committed()));
+    long committed = state.committed();
+    var last = new SkipPoint(hashed(state.start(), committed), state.termEnds(committed));
     truncate(
         last.number(),
         () -> {
@@ -155,14 +156,18 @@ final class ChunkWriter {
     return written;
   }
 
-  /** The boundary after the last committed entry. It hashes those that have not been written. */
-  Boundary committedBoundary() {
-    return hashedUpToCommitted(isContiguous() ? written : state.start());
+  /**
+   * The boundary after the last committed entry or a later one. It hashes those that have not been
+   * written. At a start, the chunks may be ahead of the log.
+   */
+  Boundary boundaryAt(long number) {
+    boolean followsChunks = isContiguous() && written.position() <= state.committed();
+    return hashed(followsChunks ? written : state.start(), number);
   }
 
-  private Boundary hashedUpToCommitted(Boundary from) {
+  private Boundary hashed(Boundary from, long upTo) {
     Boundary boundary = from;
-    for (StoredEntry entry : state.entries(boundary.position(), state.committed())) {
+    for (StoredEntry entry : state.entries(boundary.position(), upTo)) {
       boundary = boundary.after(entry.toRecord());
     }
     return boundary;

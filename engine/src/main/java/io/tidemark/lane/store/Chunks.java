@@ -8,6 +8,9 @@ import io.tidemark.history.HistoryRecord;
 import io.tidemark.history.MissingHistoryException;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesKind;
+import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.StateFile;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -173,6 +176,30 @@ final class Chunks {
       }
     }
     return found;
+  }
+
+  /** Saves the terms of a gap beside the chunks, since the journal may be lost. */
+  static SkipPoint saveSkip(Disk disk, Catalog catalog, SkipPoint point) throws IOException {
+    skipFile(catalog).write(disk, point);
+    return point;
+  }
+
+  /** None unless the chunks still go on from that skip. An accepted loss may have come between. */
+  static List<TermEnd> termsOfLastSkip(Disk disk, Catalog catalog) throws IOException {
+    try (HistoryReader reader = catalog.reader()) {
+      Optional<SkipPoint> skip = skipFile(catalog).read(disk);
+      if (skip.isEmpty() || !skip.get().boundary().hash().isKnown()) {
+        return List.of();
+      }
+      Boundary found = reader.block(skip.get().number()).boundaryAt(skip.get().number());
+      return found.equals(skip.get().boundary()) ? skip.get().terms() : List.of();
+    } catch (MissingHistoryException | DiskUnavailableException e) {
+      return List.of();
+    }
+  }
+
+  private static StateFile<SkipPoint> skipFile(Catalog catalog) {
+    return new StateFile<>(catalog.id().folder() + "/skip", SkipPoint::read, SkipPoint::writeTo);
   }
 
   /** Drops the entries after that one, and any gap before those. Returns the last that is left. */

@@ -31,6 +31,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>They go into a draft, which joins the chunks only if it leads to the hash at which the gap
  * ends. So nothing but the committed entries can get in. The messages are {@link TailCheck}'s.
+ * It also tells all members where such a gap ends, which may confirm their {@link
+ * UnconfirmedEntries}.
  */
 final class GapSalvage {
   private static final Logger LOG = LoggerFactory.getLogger(GapSalvage.class);
@@ -82,8 +84,19 @@ final class GapSalvage {
     }
     Ranges unavailable = history.unavailable(SeriesId.lane(lane));
     for (Span gap : gaps) {
-      if (!unavailable.within(gap.range()).isEmpty() && mayFill(log, gap)) {
-        ask(log, attemptFor(lane, log, gap));
+      if (!unavailable.within(gap.range()).isEmpty() && !log.chunks().isTruncating()) {
+        sendToAll(gap.end().writeTo(TailCheck.message(TailCheck.Kind.GAP_END, lane, log)));
+        if (mayFill(log, gap)) {
+          ask(log, attemptFor(lane, log, gap));
+        }
+      }
+    }
+  }
+
+  private void sendToAll(WireWriter message) {
+    for (int node : host.layout().members()) {
+      if (node != host.self()) {
+        host.network().send(node, message);
       }
     }
   }
@@ -114,11 +127,7 @@ final class GapSalvage {
     }
     WireWriter question = TailCheck.message(TailCheck.Kind.SALVAGE, attempt.lane, log);
     end.get().writeTo(question.varint(after));
-    for (int node : host.layout().members()) {
-      if (node != host.self()) {
-        host.network().send(node, question);
-      }
-    }
+    sendToAll(question);
     read(
         attempt.lane,
         after,

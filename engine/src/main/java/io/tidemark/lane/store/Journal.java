@@ -139,6 +139,7 @@ public final class Journal {
     shareCache();
     lanes.forEach((lane, state) -> logs.put(lane, newLog(lane, state)));
     history.numbers(SeriesKind.LANE).forEach(this::log);
+    UnconfirmedEntries.list(host.disk()).forEach(one -> log(one.lane()).unconfirmed().add(one));
     for (LaneLog log : logs.values()) {
       log.recover();
     }

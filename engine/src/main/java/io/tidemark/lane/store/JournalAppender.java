@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,6 +126,16 @@ final class JournalAppender {
       holds--;
       flushSoon();
     };
+  }
+
+  /** Runs a job, if need be again and again, before any record is written that is added later. */
+  <T> void beforeNextWrite(Worker.Job<T> job, Consumer<T> done) {
+    writing.submit(
+        () -> {
+          clusterFile.requireFolder();
+          return job.run();
+        },
+        done);
   }
 
   /** As {@link #distrust}, and no sync is reported until the checkpoint's. */

@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.history.Boundary;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.wire.WireReader;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
  * WHOLE     lane  timesForced  upTo
  * SALVAGE   lane  timesForced  after  {@link TermEnd}     for a {@link GapSalvage}
  * SALVAGED  lane  timesForced  after  term  bytes*
+ * GAP_END   lane  timesForced  {@link Boundary}           for {@link UnconfirmedEntries}
  * </pre>
  */
 final class TailCheck {
@@ -37,7 +39,8 @@ final class TailCheck {
     HOW_WHOLE,
     WHOLE,
     SALVAGE,
-    SALVAGED
+    SALVAGED,
+    GAP_END
   }
 
   private final Host host;
@@ -54,7 +57,8 @@ final class TailCheck {
   void ask() {
     logs.forEach(
         (lane, log) -> {
-          if (hasOpenTail(log)) {
+          log.settleUnconfirmed();
+          if (hasOpenTail(log) || hasUnconfirmedForOthers(log)) {
             sendToHolders(log, message(Kind.QUESTION, lane, log));
           } else {
             fetch(lane, log);
@@ -107,6 +111,8 @@ final class TailCheck {
       salvage.answer(from, lane, log, in);
     } else if (kind == Kind.SALVAGED) {
       salvage.receive(lane, log, in);
+    } else if (kind == Kind.GAP_END) {
+      log.confirmBy(Boundary.read(in));
     } else if (kind == Kind.FETCH) {
       answerFetch(from, lane, log, TermEnd.readNumber(in));
     } else if (kind == Kind.ENTRY) {
@@ -122,7 +128,7 @@ final class TailCheck {
           fetch(lane, log);
         }
       }
-    } else if (hasOpenTail(log)) {
+    } else if (hasOpenTail(log) || hasUnconfirmedForOthers(log)) {
       settle(log, in.bool(), in.list(TermEnd::read));
     } else {
       in.bool();
@@ -152,9 +158,18 @@ final class TailCheck {
    */
   private static void settle(LaneLog log, boolean holderHasAll, List<TermEnd> ends) {
     log.commitBy(ends);
-    if (holderHasAll && ends.stream().anyMatch(end -> end.number() >= log.last())) {
-      log.truncateAfter(log.committed());
+    if (holderHasAll) {
+      long upTo = ends.stream().mapToLong(TermEnd::number).max().orElse(0);
+      log.unconfirmed().deleteIf(range -> range.until() <= upTo);
+      if (log.last() <= upTo) {
+        log.truncateAfter(log.committed());
+      }
     }
+  }
+
+  /** A former holder fills no gap, so it never has the committed entries in their place. */
+  private static boolean hasUnconfirmedForOthers(LaneLog log) {
+    return !log.unconfirmed().isEmpty() && !log.isHeldHere();
   }
 
   private static boolean hasOpenTail(LaneLog log) {

@@ -20,7 +20,6 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -556,7 +555,7 @@ class JournalTest {
     skipThemAndLoseTheOtherCopy(() -> {});
     loseJournalOf(2);
 
-    KnownBug.expectFailure("terms-lost-on-every-disk", this::assertTheLastCopyIsKept);
+    assertTheLastCopyIsKept();
   }
 
   @Test
