@@ -30,9 +30,8 @@ import org.slf4j.LoggerFactory;
  * that has skipped ahead can't take such entries back, and its leader may have skipped them too.
  *
  * <p>They go into a draft, which joins the chunks only if it leads to the hash at which the gap
- * ends. So nothing but the committed entries can get in. The messages are {@link TailCheck}'s.
- * It also tells all members where such a gap ends, which may confirm their {@link
- * UnconfirmedEntries}.
+ * ends. So nothing but the committed entries can get in. The messages are {@link TailCheck}'s. It
+ * also tells all members where such a gap ends, which may confirm their {@link UnconfirmedEntries}.
  */
 final class GapSalvage {
   private static final Logger LOG = LoggerFactory.getLogger(GapSalvage.class);

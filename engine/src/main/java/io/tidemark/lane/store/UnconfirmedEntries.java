@@ -146,7 +146,9 @@ final class UnconfirmedEntries {
     return written;
   }
 
-  /** Puts into the chunks what leads to that committed boundary, as far as they have a gap there. */
+  /**
+   * Puts into the chunks what leads to that committed boundary, as far as they have a gap there.
+   */
   void confirmBy(Boundary end) {
     long position = end.position() - 1;
     for (Piece piece : pieces) {

@@ -45,7 +45,9 @@ class UnconfirmedEntriesTest {
           journals[host.self()] = opened.journal();
           return opened::receive;
         });
-    booted.network().drop((from, to, message) -> !isCopying && message[0] == MessageTopic.HISTORY.ordinal());
+    booted
+        .network()
+        .drop((from, to, message) -> !isCopying && message[0] == MessageTopic.HISTORY.ordinal());
     return booted;
   }
 
@@ -176,9 +178,9 @@ class UnconfirmedEntriesTest {
   private void copySkipFile(SimulatedDisk from) throws IOException {
     String path = "history/lane-0/skip";
     byte[] bytes = new byte[(int) from.size(path)];
-from.open(path).read(0, bytes, 0, bytes.length);
-      disk(LEADER).delete(path);
-      disk(LEADER).open(path).write(0, bytes, 0, bytes.length);
+    from.open(path).read(0, bytes, 0, bytes.length);
+    disk(LEADER).delete(path);
+    disk(LEADER).open(path).write(0, bytes, 0, bytes.length);
   }
 
   private void missTheCommit() throws IOException {
