@@ -343,7 +343,7 @@ public final class SimulatedCluster {
   private static boolean hasFilesOf(SimulatedMachine machine, SeriesId series) {
     return machine.disk().paths().stream()
         .filter(path -> path.startsWith(series.folder() + "/"))
-        .anyMatch(path -> !path.matches(".*/(synced|coverage|coverage\\.new)"));
+        .anyMatch(path -> !path.matches(".*/(synced|(coverage|skip)(\\.new)?)"));
   }
 
   /** What the node says that its lanes lack, and the chunks that it keeps needlessly. */
