@@ -339,7 +339,7 @@ public final class SimulatedCluster {
     return faults;
   }
 
-  /** A series that has been released keeps two small files, which say where it ended. */
+  /** A series that has been released keeps a few small files, which say where it ended or skipped. */
   private static boolean hasFilesOf(SimulatedMachine machine, SeriesId series) {
     return machine.disk().paths().stream()
         .filter(path -> path.startsWith(series.folder() + "/"))
