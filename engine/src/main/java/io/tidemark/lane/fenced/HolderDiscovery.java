@@ -98,7 +98,10 @@ final class HolderDiscovery {
 
   private boolean hasLostMostToRemovals() {
     return holders.configuration().exists()
-        && !holders.configuration().isQuorum(node -> node >= host.layout().cluster().size() || host.layout().isMember(node));
+        && !holders
+            .configuration()
+            .isQuorum(
+                node -> node >= host.layout().cluster().size() || host.layout().isMember(node));
   }
 
   private boolean isUnfoundedHome() {

@@ -339,7 +339,9 @@ public final class SimulatedCluster {
     return faults;
   }
 
-  /** A series that has been released keeps a few small files, which say where it ended or skipped. */
+  /**
+   * A series that has been released keeps a few small files, which say where it ended or skipped.
+   */
   private static boolean hasFilesOf(SimulatedMachine machine, SeriesId series) {
     return machine.disk().paths().stream()
         .filter(path -> path.startsWith(series.folder() + "/"))
