@@ -207,11 +207,15 @@ public final class HistoryWriter implements Appender {
     }
   }
 
-  /** Makes the records durable, and returns the mark that says so. */
-  SyncMark sync(long sequence) throws IOException {
+  void syncRecords() throws IOException {
     if (syncedBytes < index.bytes()) {
       writeBack();
     }
+  }
+
+  /** Makes the records durable, and returns the mark that says so. */
+  SyncMark sync(long sequence) throws IOException {
+    syncRecords();
     return new SyncMark(sequence, written, emptyUntil, index.bytes());
   }
 

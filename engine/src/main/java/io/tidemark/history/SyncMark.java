@@ -73,8 +73,8 @@ record SyncMark(long sequence, Span written, long emptyUntil, long bytes) {
   }
 
   /**
-   * Notes a position after the two slots, without a sync. So after a power cut the note may say
-   * more than the files do, until a start has taken it back.
+   * Notes, after the two slots, a position up to which the files are durable. The note itself is not
+   * synced, so after a power cut it may say less.
    */
   static void noteEnd(Disk disk, SeriesId series, long position) throws IOException {
     WireWriter note = Checksums.prefixed(new WireWriter().int64(position).toBytes());

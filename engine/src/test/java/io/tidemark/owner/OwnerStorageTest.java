@@ -203,7 +203,7 @@ class OwnerStorageTest {
   }
 
   @Test
-  void aTornTailIsReportedAsUnsyncedAndAStartRedoesIt() throws IOException {
+  void aTailThatIsCutShortIsReportedAndAStartRedoesIt() throws IOException {
     OwnerFixture fixture = new OwnerFixture(steady(5, 4));
     fixture.settle(ms(5000));
     fixture.machine.kill();
@@ -211,7 +211,7 @@ class OwnerStorageTest {
 
     try (ArchiveReader reader = reader(fixture)) {
       assertThat(reader.damage()).extracting(DamagedException::window).containsExactly(ms(4000));
-      assertThat(reader.damage().get(0)).hasMessageContaining("not been synced");
+      assertThat(reader.damage().get(0)).hasMessageContaining("were written, but are gone");
       assertThat(reader.finals(ms(4000), "")).isEmpty();
       assertThat(
               reader

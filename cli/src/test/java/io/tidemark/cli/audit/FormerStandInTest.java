@@ -37,7 +37,7 @@ class FormerStandInTest {
   }
 
   @Test
-  void finalsThatAPowerCutToreAreDamageOnlyUntilTheNodeHasStarted() throws IOException {
+  void finalsThatWereCutShortAreDamageOnlyUntilTheNodeHasStarted() throws IOException {
     cluster.await(() -> segments().size() > 1);
     cluster.world.runFor(SECOND);
     standIn.kill();

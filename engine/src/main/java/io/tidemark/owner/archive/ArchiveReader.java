@@ -122,7 +122,7 @@ public final class ArchiveReader implements Closeable {
           new DamagedException(
               untilMicros,
               notedEndMicros,
-              "The windows of partition %d from %d on were written, but are gone. They had not been synced, so a power cut may have torn them."
+              "The windows of partition %d from %d on were written, but are gone."
                   .formatted(id.number(), untilMicros)));
     }
     return found;

@@ -23,6 +23,9 @@ public final class ArchiveWriter {
   /** Small enough that one sync does not keep the lanes' syncs waiting for long. */
   private static final long SYNC_BYTES = 512 << 10;
 
+  /** Noting the end takes a sync, so shorter windows share one. */
+  private static final long NOTE_PERIOD_MICROS = Micros.SECOND;
+
   /** Left for the lanes, which can't wait as an archive can. */
   private static final long RESERVE_BYTES = 64 << 20;
 
@@ -63,6 +66,7 @@ public final class ArchiveWriter {
   private final List<WindowFinals.Part> attachedParts = new ArrayList<>();
 
   private long syncedBeforeMicros = Micros.BEGINNING;
+  private long notedBeforeMicros = Micros.BEGINNING;
   private long unsyncedBytes;
   private boolean hasUnsyncedWindows = true;
 
@@ -127,8 +131,10 @@ public final class ArchiveWriter {
           sync();
         }
         syncedBeforeMicros = end;
-      } else {
+        notedBeforeMicros = end;
+      } else if (end - notedBeforeMicros >= NOTE_PERIOD_MICROS) {
         sink.noteEnd();
+        notedBeforeMicros = end;
       }
       if (!exact.isEmpty() && endsSegment(exact)) {
         sink.closeSegment();
