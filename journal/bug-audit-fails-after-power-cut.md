@@ -3,7 +3,7 @@
 **How it showed.** The power failed, and the folders were audited before their nodes had started again. The audit exited with 1, and said that windows "were written, but are gone. They had not been synced".
 Nothing was lost: a start computed them again, and the audit then passed.
 
-**Found by.** Reading [the audit's list of suspects](suspects/audit.md).
+**Found by.** Reading. It was among [the suspects](suspects/audit.md).
 
 **Cause.** An archive was synced every 10 s, but its end was noted after each window, without a sync. The note could survive a power cut that the windows didn't.
 

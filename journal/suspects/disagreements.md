@@ -24,5 +24,5 @@ The stronger promise is still not kept in W5, W6, W11 and W18. Each has an expec
 | W15 | Two documents leave "has learnt who holds every lane" out of `whole` | The stronger stands. OpenAPI, history.md and operations.md now have it | 75, 80 |
 | W16 | An empty node "catches up before it votes", but also "votes at once" | Both hold: it catches up with the present first (P63), and only `whole` makes the next disk safe to lose (P64). deployment.md and history.md now say that | 51, 75, 93 |
 | W17 | SIGTERM takes at most six seconds, or five | Both stand. The steps end within 5 s (`GracefulShutdown.LIMIT_MICROS`), which 66 requires. A node whose loop is stuck is ended a second later, so six is what holds "whatever happens" | 66; outside `terms`: at most 4.4 s with hung, failing and full disks |
-| W18 | The audit leaves out the last 15 s and the first two horizons, and calls torn finals damage | P7 stands. Every stored final is compared, and the last 15 s are excused only for not being stored yet. Logs outlive their windows by two horizons (`Retention`), so the windows that are left out are those that `keep` has passed. **Open**: on folders as a power cut left them, the audit can exit with 1 though nothing is lost, against P88 | [audit-fails-after-power-cut](../bug-audit-fails-after-power-cut.md), with its expected failure; 24, 42; outside `audits_keep` |
+| W18 | The audit leaves out the last 15 s and the first two horizons, and calls torn finals damage | P7 stands. Every stored final is compared, and the last 15 s are excused only for not being stored yet. Logs outlive their windows by two horizons (`Retention`), so the windows that are left out are those that `keep` has passed. On folders as a power cut left them, the audit could exit with 1 though nothing was lost, against P88. That is fixed | [audit-fails-after-power-cut](../bug-audit-fails-after-power-cut.md); 24, 42; outside `audits_keep` |
 | W19 | A cluster of one node acknowledges on one disk | Dismissed. P1 and P12 stand there too: the receipt follows the sync. Only P13 needs a second disk. Such a cluster is for development, and can't grow into one that promises more | 76, 89 |

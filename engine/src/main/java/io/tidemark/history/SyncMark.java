@@ -73,8 +73,8 @@ record SyncMark(long sequence, Span written, long emptyUntil, long bytes) {
   }
 
   /**
-   * Notes, after the two slots, a position up to which the files are durable. The note itself is not
-   * synced, so after a power cut it may say less.
+   * Notes, after the two slots, a position up to which the files are durable. The note itself is
+   * not synced, so after a power cut it may say less.
    */
   static void noteEnd(Disk disk, SeriesId series, long position) throws IOException {
     WireWriter note = Checksums.prefixed(new WireWriter().int64(position).toBytes());
