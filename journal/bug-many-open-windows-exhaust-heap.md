@@ -32,4 +32,4 @@ A postponed event is written a few times, and finals wait while a long bucket is
 - While a full disk took no postponed events, the shard took no more events, and every query waited behind those, even one for an old final. Now queries go ahead,
   except look-ups that could be about a waiting event (`finalsAreStillReadWhileAFullDiskTakesNoPostponedEvents`).
 
-**What is left.** The windows that the oldest one needs for its pairs [are not held to the limit](bug-long-reach-exhausts-heap.md).
+**What was left.** The windows that the oldest one needs for its pairs were not held to the limit, until [a later fix](bug-long-reach-exhausts-heap.md).

@@ -9,4 +9,4 @@ so all windows from an authorization's own to its `latest + within` stay open to
 
 **Test.** `SettingsTest.noEventMayReachOverMoreWindowsThanAHeapHolds`. `check/extremes.py stamps-over-most-windows` runs at the limit.
 
-**Cost.** Settings that were allowed are refused. A day needs a window of at least 8.64 s, and a window of 10 ms allows 100 s. A wide stamp [no longer opens every window](bug-many-open-windows-exhaust-heap.md), but those that have events of their own [still lie outside `memory_mb`](bug-long-reach-exhausts-heap.md): up to 15,000 for each partition.
+**Cost.** Settings that were allowed are refused. A day needs a window of at least 8.64 s, and a window of 10 ms allows 100 s. A wide stamp [no longer opens every window](bug-many-open-windows-exhaust-heap.md), and those that have events of their own [are now held to `memory_mb` too](bug-long-reach-exhausts-heap.md).

@@ -6,7 +6,7 @@
 | The slots of pages, and what the heap keeps of spilled ids, are outside `memory_mb` | Fixed for stored windows | The same file |
 | The table of ids overflows an `int` | Dismissed | It is 512 tables, and one would need over 700 million slots on the heap, so 4 TB in all. On the disk its counts are `long`s |
 | Very many open windows, under `grace` or a hold, exhaust the heap | Fixed | [many-open-windows-exhaust-heap](../bug-many-open-windows-exhaust-heap.md) |
-| A `within` of thousands of windows keeps them all on the heap | Open | [long-reach-exhausts-heap](../bug-long-reach-exhausts-heap.md) |
+| A `within` of thousands of windows keeps them all on the heap | Fixed | [long-reach-exhausts-heap](../bug-long-reach-exhausts-heap.md) |
 | One partition's finals of one window are one array, and a read of them is not charged | Fixed | [finals-of-one-window-exhaust-heap](../bug-finals-of-one-window-exhaust-heap.md) |
 | Finals of over 128 MB in one partition and window end every unfiltered subscription | Open | The same cause and file. The subscriber is told why |
 | Provisional lists of a window whose keys don't fit silently lack keys | Fixed | [provisional-list-lacks-keys](../bug-provisional-list-lacks-keys.md) |

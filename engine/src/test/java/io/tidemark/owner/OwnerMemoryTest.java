@@ -18,7 +18,6 @@ import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
@@ -305,8 +304,42 @@ class OwnerMemoryTest {
     }
     long heldBytes = heldBy(fixture.feed());
 
-    KnownBug.expectFailure(
-        "long-reach-exhausts-heap", () -> assertThat(heldBytes).isLessThan(4 * BUDGET));
+    assertThat(heldBytes).isLessThan(4 * BUDGET);
+  }
+
+  @Test
+  @Tag("slow")
+  void aLongWithinIsFinalizedWithinTheBudget() {
+    Settings settings =
+        Settings.of(Map.of("window", "10ms", "horizon", "1m", "within", "20s", "partitions", "1"));
+    List<Event> events = new ArrayList<>(steady(25, 100));
+    for (int i = 0; i < 25; i++) {
+      events.add(EventFixtures.signal("s" + i, 1_000 * i, 1_000 * i));
+    }
+    OwnerFixture fixture = new OwnerFixture(1, settings, BUDGET, events);
+
+    for (long time = 0; time <= 46_000; time += 1_000) {
+      fixture.settle(ms(time));
+      assertThat(heldBy(fixture.feed())).isLessThan(4 * BUDGET);
+    }
+
+    assertAgrees(new Oracle(settings, events), fixture.finals(ms(25_000)));
+  }
+
+  @Test
+  void theWindowsInWhichWideStampsAreFiledStayWithinTheBudget() {
+    Settings settings =
+        Settings.of(
+            Map.of(
+                "window", "10ms", "horizon", "1h", "max_uncertainty", "100s", "partitions", "1"));
+    List<Event> events =
+        IntStream.range(0, 4_000)
+            .mapToObj(i -> authorization("a" + i, 1, 0, 20_000 + 20 * i))
+            .toList();
+    OwnerFixture fixture = new OwnerFixture(1, settings, BUDGET, events);
+    fixture.settle(ms(0), ms(1));
+
+    assertThat(heldBy(fixture.feed())).isLessThan(2 * BUDGET);
   }
 
   private static List<Event> oneForEachKey(int keys) {

@@ -93,6 +93,47 @@ class PostponedEventsTest {
     assertAgrees(new Oracle(settings, events), fixture.finals(ms(END)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void parkedWindowsHaveTheContractsFinals(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Settings settings =
+        Settings.of(
+            Map.of(
+                "window", "10ms",
+                "within", "600ms",
+                "max_uncertainty", "400ms",
+                "horizon", seed % 2 == 0 ? "600ms" : "1h",
+                "partitions", "1"));
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      long from = random.nextInt(4_000);
+      long to = from + random.nextInt(random.nextInt(10) == 0 ? 400 : 5);
+      events.add(
+          random.nextBoolean()
+              ? EventFixtures.signal("s" + i % 200, from, to)
+              : EventFixtures.authorization("a" + i % 200, random.nextInt(-50, 100), from, to));
+    }
+    Oracle oracle = new Oracle(settings, events);
+    OwnerFixture fixture = withRoomFor(1 + random.nextInt(32), seed, settings, events);
+    for (long time = 0; time < END; time += random.nextInt(400)) {
+      fixture.feed().deliver(ms(time), ms(END), 0.2);
+      fixture.advanceTo(ms(time));
+      long window = settings.windowOf(ms(time - random.nextInt(1_000)));
+      if (fixture.ask(new Query.KeyResult(0, KEY, window), 0) instanceof Answer.OneResult one
+          && one.result().stage() != Stage.PROVISIONAL) {
+        assertThat(one.result().totals()).isEqualTo(oracle.totals(KEY, window));
+      }
+      if (random.nextInt(12) == 0) {
+        fixture.machine.crash();
+        fixture.machine.start();
+      }
+    }
+    fixture.settle(ms(END));
+
+    assertAgrees(oracle, fixture.finals(ms(END)));
+  }
+
   private static long earliest(List<Event> events, int index) {
     return events.get(index).savedStamp().earliest();
   }

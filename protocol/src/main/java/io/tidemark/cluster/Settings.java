@@ -40,8 +40,9 @@ public record Settings(
     ClockFaults clockFaults) {
 
   /**
-   * One event has a result in each window that its stamp touches, and the windows within its reach
-   * all stay in memory until its pairs are final. So without a limit, one event can fill any heap.
+   * One event has a result in each window that its stamp touches, and the heap keeps a little of
+   * each window within its reach until its pairs are final. So without a limit, one event can fill
+   * any heap.
    */
   private static final long MAX_REACH_WINDOWS = 10_000;
 

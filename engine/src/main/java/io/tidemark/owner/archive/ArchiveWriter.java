@@ -140,6 +140,15 @@ public final class ArchiveWriter {
     }
   }
 
+  /** Writes pages that are not stored yet to the spill files, unless the disk refuses. */
+  public Optional<List<PageLocation>> spill(List<PageView> pages) throws IOException {
+    try {
+      return Optional.of(spill.write(pages));
+    } catch (DiskUnavailableException full) {
+      return Optional.empty();
+    }
+  }
+
   /** Moves the parts of finals that are not stored yet out of memory, unless the disk refuses. */
   public Optional<WindowFinals> spill(WindowFinals finals) throws IOException {
     try {

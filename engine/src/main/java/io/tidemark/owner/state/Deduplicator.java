@@ -290,7 +290,7 @@ public final class Deduplicator {
           && copies.get(i + 1).earliest() - kept.earliest() <= state.influence.repeatsMicros()) {
         state.ids.remove(identity, middle.slot().locator(middle.index()));
         // A job may be storing the marks of a closed window.
-        if (middle.earliest() >= state.frontier) {
+        if (middle.earliest() >= state.settledBeforeMicros) {
           middle.slot().marks.set(middle.index(), CopyFlags.FORGOTTEN);
         }
       } else {

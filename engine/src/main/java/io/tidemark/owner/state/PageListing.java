@@ -2,6 +2,7 @@ package io.tidemark.owner.state;
 
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageView;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,19 @@ final class PageListing {
     }
     Map.Entry<Long, TreeMap<Long, PageView>> first = known.firstEntry();
     return first == null ? List.of() : List.copyOf(first.getValue().values());
+  }
+
+  /** The pages of a range of windows, in the same order. This does not use the listing up. */
+  List<PageView> between(long fromMicros, long untilMicros) throws DamagedException {
+    PageListing copy = new PageListing(List.copyOf(unread), firstNumberOnHeap, onHeap);
+    known.forEach((window, pages) -> copy.known.put(window, new TreeMap<>(pages)));
+    List<PageView> all = new ArrayList<>();
+    for (List<PageView> pages = copy.firstFrom(fromMicros);
+        !pages.isEmpty() && pages.get(0).window() < untilMicros;
+        pages = copy.firstFrom(pages.get(0).window() + 1)) {
+      all.addAll(pages);
+    }
+    return all;
   }
 
   void add(long firstNumber, List<PageView> pages) {

@@ -3,6 +3,7 @@ package io.tidemark.owner.state;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.history.Catalog;
+import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.DamagedException;
@@ -15,6 +16,7 @@ import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -29,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,7 @@ public final class PartitionState {
   private static final long MAX_LISTING_BYTES = 16 << 20;
 
   private static final int WINDOW_BYTES = 200;
+  private static final int SKIPPED_WINDOW_BYTES = 32;
 
   public final Settings settings;
   public final InfluenceBounds influence;
@@ -60,7 +64,8 @@ public final class PartitionState {
 
   /**
    * The same, but it stays before the end of a window that {@linkplain WindowState#lacksKeys lacks
-   * keys}, until that is final. So no answer takes such totals for final ones.
+   * keys}, until that is final. So no answer takes such totals for final ones. It goes back when
+   * windows are parked.
    */
   long frontier = Micros.BEGINNING;
 
@@ -78,6 +83,13 @@ public final class PartitionState {
 
   /** Earlier windows have left {@link #windows} for lack of memory, though their ids are known. */
   private long unlistedBeforeMicros = Micros.BEGINNING;
+
+  /**
+   * Earlier windows were stored or <i>parked</i>: all their copies had come, but not all that pair
+   * with them, and there was no room to wait. A parked window is {@link #skipped}. Its pages stay
+   * in the spill files until they expire, and only {@link #pages} lists them.
+   */
+  long parkedBeforeMicros = Micros.BEGINNING;
 
   /** This node's {@code keep} has passed the earlier windows, though their files may remain. */
   private long keptFromMicros = Micros.BEGINNING;
@@ -116,10 +128,13 @@ public final class PartitionState {
   private long mostWindows = Long.MAX_VALUE;
 
   /**
-   * Where a wide stamp has made no windows, for lack of memory. One that is made there later lacks
-   * keys from the start, and so is counted from the pages.
+   * Where a wide stamp has made no windows, or they were parked, for lack of memory. One that is
+   * made there later lacks keys from the start, and so is counted from the pages.
    */
   private Ranges skipped = Ranges.NONE;
+
+  /** The {@link WindowState#lastLatest} of each skipped window that has authorizations. */
+  private final Long2LongOpenHashMap skippedLastLatest = new Long2LongOpenHashMap();
 
   /**
    * While any window is skipped, this is an earlier one that is open and lacks keys. So neither the
@@ -196,25 +211,82 @@ public final class PartitionState {
 
   /** What the windows and their pages' slots take on the heap, without events or results. */
   long listingBytes() {
-    return pages.slotBytes() + (long) WINDOW_BYTES * windows.size();
+    return pages.slotBytes()
+        + (long) WINDOW_BYTES * windows.size()
+        + (long) SKIPPED_WINDOW_BYTES * skippedLastLatest.size();
   }
 
   /**
-   * If the listing takes too much, gives up the stored windows that no open one needs. Returns the
-   * slots of such windows that can go to the disk, if any.
+   * If the listing takes too much, gives up the stored windows that no open one needs, or all if
+   * open ones need too many. Returns the slots of such windows and of parked ones that can go to
+   * the disk, if any.
    *
    * @param untilMicros later windows stay
    */
   @Nullable SlotSpill shortenListing(long limitBytes, long untilMicros) {
+    long marginMicros = influence.marginMicros();
+    long keptMicros = marginMicros / settings.windowMicros() > mostWindows ? 0 : marginMicros;
     long until =
-        Math.min(
-            untilMicros,
-            Math.min(releasedBeforeMicros, storedBeforeMicros - influence.marginMicros()));
+        Math.min(untilMicros, Math.min(releasedBeforeMicros, storedBeforeMicros - keptMicros));
     if (listingBytes() > Math.min(limitBytes, MAX_LISTING_BYTES) && until > listedFromMicros()) {
       windows.headMap(until).clear();
       unlistedBeforeMicros = until;
     }
-    return pages.beginSpill(unlistedBeforeMicros);
+    return pages.beginSpill(pooledBeforeMicros());
+  }
+
+  /** The slots of earlier windows never change, and {@link #windows} may lack them. */
+  long pooledBeforeMicros() {
+    return Math.max(unlistedBeforeMicros, parkedBeforeMicros);
+  }
+
+  /** The pages of a range of windows before {@link #pooledBeforeMicros}. */
+  PageScope.Unlisted pooled(long fromMicros, long untilMicros) {
+    if (fromMicros >= untilMicros) {
+      return PageScope.Unlisted.NONE;
+    }
+    PageListing listing = pages.listing(fromMicros);
+    return () -> listing.between(fromMicros, untilMicros);
+  }
+
+  /** The oldest open windows that can be parked, if there is no room and they take half of it. */
+  List<WindowState> windowsToPark() {
+    long from = Math.max(finalBeforeMicros, parkedBeforeMicros);
+    long until = settings.windowOf(settledBeforeMicros);
+    long count = Math.max(1, mostWindows / 2);
+    if (heldWindows() < mostWindows || (until - from) / settings.windowMicros() < count) {
+      return List.of();
+    }
+    List<WindowState> oldest = new ArrayList<>();
+    for (WindowState window : windows.subMap(from, until).values()) {
+      oldest.add(window);
+      if (oldest.size() == count) {
+        return oldest;
+      }
+    }
+    return List.of();
+  }
+
+  /** Their pages must be on the disk, as must those of all earlier windows. */
+  void park(List<WindowState> oldest) {
+    for (WindowState window : oldest) {
+      window.pages.forEach(pages::evict);
+      dropTotals(window);
+      windows.remove(window.startMicros);
+      if (window.lastLatest > Micros.BEGINNING) {
+        skippedLastLatest.put(window.startMicros, window.lastLatest);
+      }
+      if (window.startMicros == guardMicros) {
+        guardMicros = Micros.NEVER;
+      }
+      parkedBeforeMicros = window.endMicros;
+    }
+    skipped =
+        skipped.with(
+            new Ranges(
+                oldest.stream().map(one -> new Range(one.startMicros, one.endMicros)).toList()));
+    guardSkipped();
+    settleBefore(settledBeforeMicros);
   }
 
   /** Whether a copy that may have this identity is marked as dropped, but may yet count. */
@@ -399,6 +471,14 @@ public final class PartitionState {
         window.lacksKeys = true;
         incompleteEnds.add(window.endMicros);
       }
+      if (skippedLastLatest.containsKey(startMicros)) {
+        window.lastLatest = skippedLastLatest.remove(startMicros);
+        // No midpoint is before the start.
+        window.firstEarliest =
+            startMicros
+                - Math.min(
+                    window.lastLatest - startMicros, (settings.maxUncertaintyMicros() + 1) / 2);
+      }
       windows.put(startMicros, window);
     }
     return window;
@@ -439,8 +519,13 @@ public final class PartitionState {
     long first = Math.max(earliest, Math.max(finalBeforeMicros, expiredBeforeMicros));
     if (isTooWide(latest - first)) {
       // The window in which it is filed must know how long to wait for its pairs.
-      openAt(Math.max(first, Stamp.midpoint(earliest, latest)));
+      long filed = settings.windowOf(Math.max(first, Stamp.midpoint(earliest, latest)));
       long start = openAt(first).startMicros;
+      if (heldWindows() < mostWindows || windows.containsKey(filed)) {
+        openAt(filed);
+      } else if (IntStream.range(from, to).anyMatch(i -> batch.events.signal(i) == 0)) {
+        skippedLastLatest.mergeLong(filed, latest, Math::max);
+      }
       for (WindowState window :
           windows.subMap(start, true, latest, true).descendingMap().values()) {
         tally(window, batch, from, to, weight);
@@ -546,6 +631,7 @@ public final class PartitionState {
       dropTotals(window);
     }
     expired.clear();
+    skippedLastLatest.keySet().removeIf((long start) -> start < timeMicros);
     expiredBeforeMicros = timeMicros;
     guardSkipped();
     releasedBeforeMicros = Math.max(releasedBeforeMicros, timeMicros);
@@ -564,22 +650,26 @@ public final class PartitionState {
   public PageScope scope(long fromMicros, long toMicros) {
     long first = settings.windowOf(fromMicros - settings.maxUncertaintyMicros());
     // A partition state that stores nothing has nothing to look for in the archive.
-    long knownFrom = Math.min(listedFromMicros(), storedBeforeMicros);
+    long unneededBefore =
+        Math.min(unlistedBeforeMicros, storedBeforeMicros - influence.marginMicros());
+    long knownFrom = Math.min(Math.max(expiredBeforeMicros, unneededBefore), storedBeforeMicros);
     if (fromMicros - settings.maxUncertaintyMicros()
         < exactFromMicros - influence.neighboursMicros()) {
       knownFrom = Math.max(knownFrom, exactFromMicros);
     }
     long start = Math.max(first, knownFrom);
+    long until = Math.max(start, Math.max(first, toMicros) + 1);
+    long pooledUntil = Math.max(start, Math.min(until, pooledBeforeMicros()));
     List<PageView> views = new ArrayList<>();
-    for (WindowState window :
-        windows.subMap(start, Math.max(start, Math.max(first, toMicros) + 1)).values()) {
+    for (WindowState window : windows.subMap(pooledUntil, until).values()) {
       for (PageSlot slot : window.pages) {
         if (slot.overlaps(fromMicros, toMicros)) {
           views.add(slot.view());
         }
       }
     }
-    return new PageScope(first, Math.min(toMicros + 1, knownFrom), views);
+    return new PageScope(
+        first, Math.min(toMicros + 1, knownFrom), pooled(start, pooledUntil), views);
   }
 
   /** What the pages of these views take that have since been evicted, and so are in no budget. */

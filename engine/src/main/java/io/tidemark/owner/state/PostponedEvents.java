@@ -22,10 +22,11 @@ import org.jspecify.annotations.Nullable;
  * Copies that wait as bytes, mostly on the disk, because a shard has too many open windows. To the
  * partition state they are copies that have not come yet, so its frontier stays before them.
  *
- * <p>Copies that the first unfinished window may need never wait. Later ones go to buckets of time,
- * which are the longer the further ahead they lie, so there are few. The earliest bucket is opened
- * when it is needed or there is room. Its first copies are then taken, and the others go to shorter
- * buckets. Copies may come in any order, so neither step sorts them.
+ * <p>Copies that the first unfinished window may need never wait, if their windows fit. If not,
+ * they are taken in the order of time, as fast as the windows before them are parked. Later ones go
+ * to buckets of time, which are the longer the further ahead they lie, so there are few. The
+ * earliest bucket is opened when it is needed or there is room. Its first copies are then taken,
+ * and the others go to shorter buckets. Copies may come in any order, so neither step sorts them.
  */
 public final class PostponedEvents {
   /** What may wait on the heap, for each window that may be open. */
@@ -92,13 +93,15 @@ public final class PostponedEvents {
   }
 
   private void followFinals() {
+    long windowMicros = state.settings.windowMicros();
+    long endMicros = state.firstUnstoredMicros() + windowMicros;
     // That window's last authorization, and the signals that may pair with it.
-    needBefore(
-        state.firstUnstoredMicros()
-            + state.settings.windowMicros()
-            + state.settings.maxUncertaintyMicros() / 2
-            + state.settings.withinMicros()
-            + stepMicros);
+    long reachMicros = state.settings.maxUncertaintyMicros() / 2 + state.settings.withinMicros();
+    long roomMicros = mostWindows / 2 * windowMicros;
+    needBefore(endMicros + Math.min(reachMicros, roomMicros) + stepMicros);
+    if (reachMicros > roomMicros && state.windowsToPark().isEmpty()) {
+      needBefore(Math.min(endMicros + reachMicros, state.settledBeforeMicros) + stepMicros);
+    }
   }
 
   private void needBefore(long timeMicros) {

@@ -12,8 +12,8 @@ import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link PageSlot}s with some consecutive numbers, on the disk. Their windows are stored, so
- * nothing about them changes any more. Any thread may read them.
+ * The {@link PageSlot}s with some consecutive numbers, on the disk. Their windows are stored or
+ * parked, so nothing about them changes any more. Any thread may read them.
  */
 record SpilledSlots(
     long firstNumber,

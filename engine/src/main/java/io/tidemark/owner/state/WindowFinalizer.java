@@ -104,7 +104,11 @@ public final class WindowFinalizer {
     }
     state.finalBeforeMicros =
         Math.min(state.totalsFinalBeforeMicros(), next == null ? Micros.NEVER : next.getKey());
-    if (next == null || !isComplete(next.getValue()) || mustStoreFirst(next.getValue())) {
+    if (next != null && !isComplete(next.getValue())) {
+      park();
+      return;
+    }
+    if (next == null || mustStoreFirst(next.getValue())) {
       return;
     }
     Counted before = partly;
@@ -136,6 +140,37 @@ public final class WindowFinalizer {
           if (partly == null) {
             state.finish(window, counted.finals());
             window.digest = counted.digest();
+          }
+          onProgress.run();
+        });
+  }
+
+  /** Makes room for the copies that the next window's pairs wait for, if there is none. */
+  private void park() {
+    if (state.firstUnstoredMicros() < state.finalBeforeMicros || loop.nowMicros() < retryAtMicros) {
+      return;
+    }
+    List<WindowState> windows = state.windowsToPark();
+    if (windows.isEmpty()) {
+      return;
+    }
+    List<PageSlot> slots =
+        windows.stream().flatMap(one -> one.pages.stream()).filter(slot -> slot.count > 0).toList();
+    List<PageView> views = slots.stream().map(PageSlot::view).toList();
+    counting = true;
+    jobs.run(
+        ShardJobs.Line.WRITE,
+        () -> writer.spill(views),
+        spilled -> {
+          counting = false;
+          if (spilled.isPresent()) {
+            for (int i = 0; i < slots.size(); i++) {
+              slots.get(i).location = spilled.get().get(i);
+            }
+            diskFull = false;
+            state.park(windows);
+          } else {
+            retryLater();
           }
           onProgress.run();
         });
@@ -266,6 +301,8 @@ public final class WindowFinalizer {
     if (slices > 1 && loop.nowMicros() < nextSliceAtMicros) {
       return;
     }
+    PageScope.Unlisted parked =
+        state.pooled(finals.window(), Math.min(end, state.parkedBeforeMicros));
     List<PageView> views = slots.stream().map(PageSlot::view).toList();
     long from = state.storedBeforeMicros;
     long exactFrom = state.exactFromMicros;
@@ -274,7 +311,9 @@ public final class WindowFinalizer {
     storing = true;
     jobs.read(
         ShardJobs.Line.WRITE,
-        archive -> writer.store(archive, from, exactFrom, finals, views, slices),
+        archive ->
+            writer.store(
+                archive, from, exactFrom, finals, views.isEmpty() ? parked.read() : views, slices),
         outcome -> {
           storing = false;
           if (outcome instanceof ArchiveWriter.Outcome.Stored stored) {
