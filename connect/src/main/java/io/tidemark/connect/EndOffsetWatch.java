@@ -1,5 +1,6 @@
 package io.tidemark.connect;
 
+import io.tidemark.connect.KafkaOffsets.End;
 import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,14 +19,21 @@ import org.slf4j.LoggerFactory;
  * end. Once the consumer has passed those offsets, all that is still to come was appended after the
  * question. Polls can't show that: an idle partition's look like those of one that is paused, waits
  * for its turn, or has no broker.
+ *
+ * <p>While Kafka is in trouble, producers keep their records, and each delivers them in its own
+ * time afterwards. So a question counts only if Kafka had been seen working for a while before it.
  */
 final class EndOffsetWatch {
   private static final Logger LOG = LoggerFactory.getLogger(EndOffsetWatch.class);
   private static final long PERIOD_MICROS = 100 * Micros.MILLI;
-  private static final long OVERDUE_MICROS = Micros.SECOND;
+  static final long OVERDUE_MICROS = Micros.SECOND;
+
+  /** The time that producers get to deliver what they kept. */
+  private static final long RECONNECT_MICROS = 4 * Micros.SECOND;
+
   private static final int MAX_UNREACHED = 100;
 
-  private record Question(long atMicros, CompletableFuture<Map<TopicPartition, Long>> ends) {}
+  private record Question(long atMicros, CompletableFuture<Map<TopicPartition, End>> ends) {}
 
   private final KafkaOffsets offsets;
   private final StreamProgress<TopicPartition> progress;
@@ -36,6 +44,12 @@ final class EndOffsetWatch {
   private @Nullable Question open;
   private boolean failing;
 
+  /** Those of the last answer. */
+  private Map<TopicPartition, Integer> leaderEpochs = Map.of();
+
+  /** Earlier questions don't count. Never, from an interruption until the next answer. */
+  private long countsFromMicros = Micros.NEVER;
+
   EndOffsetWatch(KafkaOffsets offsets, StreamProgress<TopicPartition> progress) {
     this.offsets = offsets;
     this.progress = progress;
@@ -43,15 +57,18 @@ final class EndOffsetWatch {
 
   /** Call it only when every record that has been polled is dealt with. */
   void advance(Set<TopicPartition> assigned, long nowMicros) {
-    if (open != null) {
+    if (open == null) {
+      interrupted();
+    } else {
       long ageMicros = Math.abs(nowMicros - open.atMicros());
-      if (!open.ends().isDone() && ageMicros > OVERDUE_MICROS) {
-        progress.interrupted();
+      // An old answer means that the task was held up, and may have missed an outage.
+      if (ageMicros > (open.ends().isDone() ? RECONNECT_MICROS : OVERDUE_MICROS)) {
+        interrupted();
       }
       if (!open.ends().isDone() || ageMicros < PERIOD_MICROS) {
         return;
       }
-      takeAnswer(open);
+      takeAnswer(open, nowMicros);
     }
     // The newest may be reached first, if a log has been cut back.
     if (!unreached.isEmpty() && reportIfReached(unreached.getLast(), assigned)) {
@@ -64,15 +81,14 @@ final class EndOffsetWatch {
   }
 
   /** A leader that is cut off from its controller goes on answering after it has been replaced. */
-  private CompletableFuture<Map<TopicPartition, Long>> ask(Set<TopicPartition> partitions) {
+  private CompletableFuture<Map<TopicPartition, End>> ask(Set<TopicPartition> partitions) {
     return offsets
         .ends(partitions)
         .thenCombine(offsets.latestLeaderEpochs(partitions), EndOffsetWatch::fromLatestLeaders);
   }
 
-  private static Map<TopicPartition, Long> fromLatestLeaders(
-      Map<TopicPartition, KafkaOffsets.End> ends, Map<TopicPartition, Integer> epochs) {
-    Map<TopicPartition, Long> endOffsets = new HashMap<>();
+  private static Map<TopicPartition, End> fromLatestLeaders(
+      Map<TopicPartition, End> ends, Map<TopicPartition, Integer> epochs) {
     ends.forEach(
         (partition, end) -> {
           Integer latest = epochs.get(partition);
@@ -81,14 +97,14 @@ final class EndOffsetWatch {
                 "The leader of %s answered for epoch %d, but its replicas know of %s. If this lasts, a broker is cut off from its controller: stop it."
                     .formatted(partition, end.leaderEpoch(), latest));
           }
-          endOffsets.put(partition, end.offset());
         });
-    return endOffsets;
+    return ends;
   }
 
-  private void takeAnswer(Question question) {
+  private void takeAnswer(Question question, long nowMicros) {
+    Map<TopicPartition, Integer> epochs = new HashMap<>();
     try {
-      question.ends().join();
+      question.ends().join().forEach((partition, end) -> epochs.put(partition, end.leaderEpoch()));
     } catch (CompletionException e) {
       if (!failing) {
         LOG.warn(
@@ -96,23 +112,41 @@ final class EndOffsetWatch {
             String.valueOf(e.getCause()));
       }
       failing = true;
-      progress.interrupted();
+      interrupted();
       return;
     }
     failing = false;
+    if (!epochs.equals(leaderEpochs)) {
+      // A new leader, which producers have yet to find, or a partition that was not watched.
+      leaderEpochs = epochs;
+      interrupted();
+    }
+    if (countsFromMicros == Micros.NEVER) {
+      countsFromMicros = nowMicros + RECONNECT_MICROS;
+    }
+    if (question.atMicros() < countsFromMicros) {
+      return;
+    }
     if (unreached.size() == MAX_UNREACHED) {
       unreached.removeLast();
     }
     unreached.add(question);
   }
 
+  private void interrupted() {
+    countsFromMicros = Micros.NEVER;
+    progress.interrupted();
+  }
+
   private boolean reportIfReached(Question question, Set<TopicPartition> assigned) {
-    Map<TopicPartition, Long> ends = question.ends().join();
+    Map<TopicPartition, End> ends = question.ends().join();
     boolean reached =
         ends.entrySet().stream()
             .filter(end -> assigned.contains(end.getKey()))
             .allMatch(
-                end -> end.getValue() >= 0 && offsets.position(end.getKey()) >= end.getValue());
+                end ->
+                    end.getValue().offset() >= 0
+                        && offsets.position(end.getKey()) >= end.getValue().offset());
     if (reached) {
       ends.keySet().forEach(partition -> progress.readUntil(partition, question.atMicros()));
     }

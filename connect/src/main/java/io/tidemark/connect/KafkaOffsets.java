@@ -14,7 +14,10 @@ interface KafkaOffsets {
   /** That of the Kafka cluster whose offsets these are. Null if no broker answers in time. */
   @Nullable String clusterId();
 
-  /** Asks the partitions' leaders. It fails unless all of them answer. */
+  /**
+   * Asks the partitions' leaders. It fails unless all of them answer, take records, and get those
+   * replicated.
+   */
   CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions);
 
   /** Asks each replica that could be elected. It fails unless all of them answer. */

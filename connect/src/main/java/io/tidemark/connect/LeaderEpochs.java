@@ -1,7 +1,5 @@
 package io.tidemark.connect;
 
-import java.lang.reflect.Method;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,16 +9,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.KafkaAdminClient;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.admin.internals.AdminApiFuture;
-import org.apache.kafka.clients.admin.internals.AdminApiHandler;
-import org.apache.kafka.clients.admin.internals.AdminApiLookupStrategy;
-import org.apache.kafka.clients.admin.internals.StaticBrokerStrategy;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
@@ -28,18 +20,12 @@ import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
 /**
  * Finds partitions' latest leader epochs. Any one broker may be cut off from the controller, and
  * not know them. But a new leader knows its own, so each replica that could be elected is asked.
- * Kafka's public calls can't choose the broker for that, so this uses a private one.
  */
 final class LeaderEpochs {
-  private final int timeoutMs;
-  private final Method invokeDriver;
+  private final BrokerCalls calls;
 
-  LeaderEpochs(int timeoutMs) throws NoSuchMethodException {
-    this.timeoutMs = timeoutMs;
-    invokeDriver =
-        KafkaAdminClient.class.getDeclaredMethod(
-            "invokeDriver", AdminApiHandler.class, AdminApiFuture.class, Integer.class);
-    invokeDriver.setAccessible(true);
+  LeaderEpochs(BrokerCalls calls) {
+    this.calls = calls;
   }
 
   /** It fails unless all of those replicas answer. */
@@ -47,7 +33,7 @@ final class LeaderEpochs {
       Admin admin, Set<TopicPartition> partitions) {
     List<String> topics = partitions.stream().map(TopicPartition::topic).distinct().toList();
     return admin
-        .describeTopics(topics, new DescribeTopicsOptions().timeoutMs(timeoutMs))
+        .describeTopics(topics, new DescribeTopicsOptions().timeoutMs(BrokerCalls.TIMEOUT_MS))
         .allTopicNames()
         .toCompletionStage()
         .toCompletableFuture()
@@ -102,36 +88,8 @@ final class LeaderEpochs {
   }
 
   private CompletableFuture<MetadataResponse> ask(Admin admin, int broker, List<String> topics) {
-    var answer = AdminApiFuture.<Integer, MetadataResponse>forKeys(Set.of(broker));
-    try {
-      invokeDriver.invoke(admin, new MetadataCall(broker, topics), answer, timeoutMs);
-    } catch (ReflectiveOperationException e) {
-      return CompletableFuture.failedFuture(e);
-    }
-    return answer.get(broker).toCompletionStage().toCompletableFuture();
-  }
-
-  private record MetadataCall(int broker, List<String> topics)
-      implements AdminApiHandler<Integer, MetadataResponse> {
-    @Override
-    public String apiName() {
-      return "metadata of broker " + broker;
-    }
-
-    @Override
-    public AdminApiLookupStrategy<Integer> lookupStrategy() {
-      return new StaticBrokerStrategy<>(broker);
-    }
-
-    @Override
-    public Collection<RequestAndKeys<Integer>> buildRequest(int to, Set<Integer> keys) {
-      return List.of(new RequestAndKeys<>(new MetadataRequest.Builder(topics, false), keys));
-    }
-
-    @Override
-    public ApiResult<Integer, MetadataResponse> handleResponse(
-        Node from, Set<Integer> keys, AbstractResponse response) {
-      return ApiResult.completed(broker, (MetadataResponse) response);
-    }
+    return calls
+        .send(admin, broker, new MetadataRequest.Builder(topics, false))
+        .thenApply(MetadataResponse.class::cast);
   }
 }

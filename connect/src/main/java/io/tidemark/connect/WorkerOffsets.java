@@ -7,18 +7,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.WakeupException;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,31 +28,51 @@ import org.slf4j.LoggerFactory;
  */
 final class WorkerOffsets implements KafkaOffsets {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerOffsets.class);
-  private static final int TIMEOUT_MS = 5_000;
 
   private final Consumer<?, ?> consumer;
   private final Admin admin;
   private final LeaderEpochs epochs;
+  private final PartitionEnds ends;
 
   private WorkerOffsets(Consumer<?, ?> consumer, Map<String, Object> settings)
       throws NoSuchMethodException {
     this.consumer = consumer;
-    this.epochs = new LeaderEpochs(TIMEOUT_MS);
+    var calls = new BrokerCalls();
     this.admin = Admin.create(settings);
+    this.epochs = new LeaderEpochs(calls);
+    this.ends = new PartitionEnds(admin, calls);
   }
 
   /** Null, with a warning, in a worker that is built differently. */
   static @Nullable KafkaOffsets of(SinkTaskContext context, AbstractConfig connector) {
     try {
       var consumer = (Consumer<?, ?>) field(context, "consumer");
-      var worker = (AbstractConfig) field(field(context, "sinkTask"), "workerConfig");
-      return new WorkerOffsets(consumer, consumerSettings(worker, connector));
+      return new WorkerOffsets(consumer, consumerSettings(workerConfig(context), connector));
     } catch (ReflectiveOperationException | ClassCastException | LinkageError e) {
       LOG.warn(
           "This worker does not show how far a task has read, so its holds keep finals a whole horizon back. Use the version of Kafka that docs/kafka.md names. {}",
           e.toString());
       return null;
     }
+  }
+
+  /** By default a consumer also reads aborted transactions, and a connector can't change that. */
+  static void requireReadCommitted(SinkTaskContext context, AbstractConfig connector) {
+    Map<String, Object> settings;
+    try {
+      settings = consumerSettings(workerConfig(context), connector);
+    } catch (ReflectiveOperationException | ClassCastException hiddenWorker) {
+      settings = connector.originalsWithPrefix("consumer.override.");
+    }
+    if (!"read_committed".equals(String.valueOf(settings.get("isolation.level")).trim())) {
+      throw new ConnectException(
+          "The sink would count the records of aborted transactions. Set consumer.override.isolation.level=read_committed.");
+    }
+  }
+
+  private static AbstractConfig workerConfig(SinkTaskContext context)
+      throws ReflectiveOperationException {
+    return (AbstractConfig) field(field(context, "sinkTask"), "workerConfig");
   }
 
   private static Object field(Object owner, String name) throws ReflectiveOperationException {
@@ -79,7 +96,8 @@ final class WorkerOffsets implements KafkaOffsets {
 
   @Override
   public @Nullable String clusterId() {
-    var described = admin.describeCluster(new DescribeClusterOptions().timeoutMs(TIMEOUT_MS));
+    var described =
+        admin.describeCluster(new DescribeClusterOptions().timeoutMs(BrokerCalls.TIMEOUT_MS));
     try {
       return described.clusterId().toCompletionStage().toCompletableFuture().join();
     } catch (CompletionException e) {
@@ -89,24 +107,9 @@ final class WorkerOffsets implements KafkaOffsets {
     }
   }
 
-  /** Beyond open transactions too: their records are still to be read. */
   @Override
   public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions) {
-    return admin
-        .listOffsets(
-            partitions.stream().collect(Collectors.toMap(each -> each, any -> OffsetSpec.latest())),
-            new ListOffsetsOptions().timeoutMs(TIMEOUT_MS))
-        .all()
-        .toCompletionStage()
-        .thenApply(
-            ends ->
-                ends.entrySet().stream()
-                    .collect(Collectors.toMap(Map.Entry::getKey, end -> endOf(end.getValue()))))
-        .toCompletableFuture();
-  }
-
-  private static End endOf(ListOffsetsResultInfo answer) {
-    return new End(answer.offset(), answer.leaderEpoch().orElse(-1));
+    return ends.find(partitions);
   }
 
   @Override

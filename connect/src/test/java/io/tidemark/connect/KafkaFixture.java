@@ -25,7 +25,11 @@ final class KafkaFixture implements AutoCloseable {
   /** The second broker's way to the controller. */
   private final CuttableLink controllerLink;
 
+  /** The second broker's way to the first, over which it copies that one's partitions. */
+  private final CuttableLink replicationLink;
+
   private final int secondBrokerPort;
+  private final int secondReplicationPort;
   private final Process broker;
   private Process secondBroker;
   private Process worker;
@@ -36,10 +40,16 @@ final class KafkaFixture implements AutoCloseable {
 
   KafkaFixture(Path dir, String moreBrokerSettings) throws IOException {
     this.dir = Files.createDirectories(dir);
+    int replicationPort;
     try (var first = new ServerSocket(0);
         var second = new ServerSocket(0);
         var third = new ServerSocket(0);
-        var fourth = new ServerSocket(0)) {
+        var fourth = new ServerSocket(0);
+        var fifth = new ServerSocket(0);
+        var sixth = new ServerSocket(0)) {
+      replicationPort = fifth.getLocalPort();
+      secondReplicationPort = sixth.getLocalPort();
+      replicationLink = new CuttableLink(replicationPort);
       secondBrokerPort = fourth.getLocalPort();
       brokerPort = first.getLocalPort();
       controllerPort = second.getLocalPort();
@@ -53,8 +63,10 @@ final class KafkaFixture implements AutoCloseable {
         process.roles=broker,controller
         node.id=0
         log.dirs=data
-        listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d
-        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%3$d
+        listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,BROKER://127.0.0.1:%4$d
+        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%3$d,BROKER://127.0.0.1:%5$d
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,BROKER:PLAINTEXT
+        inter.broker.listener.name=BROKER
         controller.listener.names=CONTROLLER
         controller.quorum.voters=0@127.0.0.1:%2$d
         offsets.topic.replication.factor=1
@@ -64,7 +76,12 @@ final class KafkaFixture implements AutoCloseable {
         transaction.state.log.num.partitions=1
         group.initial.rebalance.delay.ms=0
         """
-                    .formatted(brokerPort, controllerPort, controllerLink.port())
+                    .formatted(
+                        brokerPort,
+                        controllerPort,
+                        controllerLink.port(),
+                        replicationPort,
+                        replicationLink.port())
                 + moreBrokerSettings);
   }
 
@@ -102,16 +119,23 @@ final class KafkaFixture implements AutoCloseable {
         process.roles=broker
         node.id=1
         log.dirs=second-data
-        listeners=PLAINTEXT://127.0.0.1:%d
+        listeners=PLAINTEXT://127.0.0.1:%d,BROKER://127.0.0.1:%d
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,BROKER:PLAINTEXT
+        inter.broker.listener.name=BROKER
         controller.listener.names=CONTROLLER
         controller.quorum.voters=0@127.0.0.1:%d
         """
-                .formatted(secondBrokerPort, controllerLink.port()));
+                .formatted(secondBrokerPort, secondReplicationPort, controllerLink.port()));
   }
 
   /** From the controller only. Clients and the first broker still reach it. */
   void setSecondBrokerCutOff(boolean cutOff) {
     controllerLink.setCut(cutOff);
+  }
+
+  /** The second broker copies nothing from the first. Clients and the controller still reach it. */
+  void setReplicationCut(boolean cut) {
+    replicationLink.setCut(cut);
   }
 
   void killSecondBroker() {
@@ -145,6 +169,7 @@ final class KafkaFixture implements AutoCloseable {
         session.timeout.ms=6000
         heartbeat.interval.ms=1000
         scheduled.rebalance.max.delay.ms=0
+        consumer.isolation.level=read_committed
         consumer.session.timeout.ms=6000
         consumer.heartbeat.interval.ms=1000
         """
@@ -214,6 +239,7 @@ final class KafkaFixture implements AutoCloseable {
     killSecondBroker();
     broker.destroyForcibly().onExit().join();
     controllerLink.close();
+    replicationLink.close();
   }
 
   private Process start(String role, String properties) throws IOException {

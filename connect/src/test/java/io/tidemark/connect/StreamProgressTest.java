@@ -65,6 +65,7 @@ class StreamProgressTest {
 
   @Test
   void theSlowestPartitionDecidesUntilItFallsSilent() {
+    now = 86 * SECOND;
     pollUntil(91, time -> pass(A, time));
     assertThat(lowWater()).isNegative();
 
@@ -85,7 +86,7 @@ class StreamProgressTest {
 
     now = 120 * SECOND;
     pollUntil(130, time -> {});
-    assertThat(lowWater()).isEqualTo(98 * SECOND);
+    assertThat(lowWater()).isEqualTo(98 * SECOND - POLL);
   }
 
   @Test
@@ -158,6 +159,53 @@ class StreamProgressTest {
     assertThat(lowWater()).as("and what producers have kept").isEqualTo(98 * SECOND);
     pollUntil(120, time -> pass(A, time));
     assertThat(lowWater()).isEqualTo(118 * SECOND - POLL);
+  }
+
+  @Test
+  void theFirstProducerThatIsBackDoesNotMoveTheHoldPastWhatOthersHaveKept() {
+    pollUntil(100, this::passOnBoth);
+    brokers = new CompletableFuture<>();
+    pollUntil(110, time -> {});
+
+    brokers.complete(null);
+
+    assertThatProducersGetFourSecondsToDeliverFrom(100);
+  }
+
+  @Test
+  void producersGetTheirTimeAfterAnElectionThatDelayedNoAnswer() {
+    pollUntil(100, this::passOnBoth);
+
+    epochs.put(B, 1);
+
+    assertThatProducersGetFourSecondsToDeliverFrom(100);
+  }
+
+  @Test
+  void producersGetTheirTimeAfterAnOutageThatTheTaskMayHaveMissed() {
+    pollUntil(100, this::passOnBoth);
+
+    now = 110 * SECOND;
+
+    assertThatProducersGetFourSecondsToDeliverFrom(100);
+  }
+
+  @Test
+  void producersGetTheirTimeWhenATaskStarts() {
+    assertThatProducersGetFourSecondsToDeliverFrom(0);
+  }
+
+  private void assertThatProducersGetFourSecondsToDeliverFrom(int second) {
+    int back = (int) (now / SECOND);
+    pollUntil(back + 4, this::passOnBoth);
+    assertThat(lowWater()).isLessThanOrEqualTo((second - 2) * SECOND);
+
+    pollUntil(back + 5, this::passOnBoth);
+    assertThat(lowWater()).isEqualTo(now - 2 * SECOND - POLL);
+  }
+
+  private void passOnBoth(long timeMicros) {
+    assigned.forEach(partition -> pass(partition, timeMicros));
   }
 
   /** It still answers the task, with the end that it had, and producers write to its successor. */

@@ -400,6 +400,7 @@ class TasksTest {
     values.put("tidemark.token", token(Permission.HOLD));
     values.put("tidemark.authority", cluster.file().security().authority().toString());
     values.put("errors.deadletterqueue.topic.name", "dead");
+    values.put("consumer.override.isolation.level", "read_committed");
     values.putAll(more);
     return values;
   }
