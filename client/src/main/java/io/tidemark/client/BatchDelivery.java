@@ -29,7 +29,7 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   private final BatchProducer producer;
   private final Loop loop;
   private final InFlightLimiter limiter;
-  private final int wanted;
+  private final Destination wanted;
   private final byte[] run;
   private final int count;
   private final BatchListener listener;
@@ -44,7 +44,8 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   /** Made only if the first attempt does not settle everything. */
   private @Nullable BatchOutcomes outcomes;
 
-  BatchDelivery(BatchProducer producer, int wanted, byte[] run, int count, BatchListener listener) {
+  BatchDelivery(
+      BatchProducer producer, Destination wanted, byte[] run, int count, BatchListener listener) {
     this.producer = producer;
     this.loop = producer.loop();
     this.limiter = producer.limiter();
@@ -72,11 +73,22 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
     if (settled || (outcomes != null && !outcomes.wantsResend())) {
       return;
     }
-    Optional<NodeSelector.Choice> choice =
-        newest == null
-            ? producer.nodeSelector().first(wanted)
-            : producer.nodeSelector().next(newest.choice, this::isOpenAt);
-    choice.ifPresentOrElse(this::send, () -> wakeIn(BETWEEN_TRIES_MICROS));
+    choose().ifPresentOrElse(this::send, () -> wakeIn(BETWEEN_TRIES_MICROS));
+  }
+
+  private Optional<NodeSelector.Choice> choose() {
+    if (newest == null) {
+      return producer.nodeSelector().first(wanted.node());
+    }
+    if (mayHaveHold() && outcomes != null && outcomes.needsChosenNode()) {
+      return producer.nodeSelector().only(wanted.node(), this::isOpenAt);
+    }
+    return producer.nodeSelector().next(newest.choice, this::isOpenAt);
+  }
+
+  /** If so, no other node's frontier says that an event is too late. */
+  private boolean mayHaveHold() {
+    return wanted.isChosen() && producer.nodeSelector().isActive(wanted.node());
   }
 
   @Override
@@ -171,13 +183,17 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
     if (left) {
       listener.onAttempt(attempt.choice.node(), attempt.positions, receipts);
     }
+    boolean frontierDecides = attempt.choice.node() == wanted.node() || !mayHaveHold();
     if (settled) {
       tellIfDone();
-    } else if (receipts != null && conclusive && outcomes == null) {
+    } else if (receipts != null
+        && conclusive
+        && outcomes == null
+        && (frontierDecides || !anyBehindFrontier(receipts))) {
       settle(receipts);
     } else {
       if (left) {
-        outcomes().record(attempt.positions, receipts);
+        outcomes().record(attempt.positions, receipts, frontierDecides);
       }
       review(attempt);
     }
@@ -210,6 +226,11 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   private boolean isConclusive(Receipts receipts) {
     return (BatchOutcomes.isConclusive(receipts.usual()) || receipts.exceptions().size() == count)
         && receipts.exceptions().values().stream().allMatch(BatchOutcomes::isConclusive);
+  }
+
+  private static boolean anyBehindFrontier(Receipts receipts) {
+    return BatchOutcomes.isBehindFrontier(receipts.usual())
+        || receipts.exceptions().values().stream().anyMatch(BatchOutcomes::isBehindFrontier);
   }
 
   private BatchOutcomes outcomes() {

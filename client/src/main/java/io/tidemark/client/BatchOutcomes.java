@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What is known of each event of a batch, from all its attempts together. */
 final class BatchOutcomes {
+  private static final Receipt NOT_AT_CHOSEN_NODE =
+      new Receipt.Refused(
+          Refusal.UNAVAILABLE,
+          "The chosen node did not take it in time, and another's frontier has passed it. Send it again.");
+
   private final byte[] run;
   private final int count;
   private final Receipt[] known;
@@ -22,6 +27,9 @@ final class BatchOutcomes {
 
   /** In an attempt that ended without saying whether it saved them. */
   private final BitSet doubtful = new BitSet();
+
+  /** Behind the frontier of a node other than the chosen one, which may have a hold for them. */
+  private final BitSet passedElsewhere = new BitSet();
 
   BatchOutcomes(byte[] run, int count) {
     this.run = run;
@@ -36,13 +44,28 @@ final class BatchOutcomes {
         || (receipt instanceof Receipt.Refused refused && !refused.refusal().tryAnotherNode());
   }
 
+  static boolean isBehindFrontier(Receipt receipt) {
+    return receipt instanceof Receipt.Refused refused
+        && refused.refusal() == Refusal.FRONTIER_PASSED;
+  }
+
   /** Takes an attempt's end, in the terms of {@link BatchListener#onAttempt}. */
   void record(int @Nullable [] positions, @Nullable Receipts receipts) {
+    record(positions, receipts, true);
+  }
+
+  /** {@code frontierDecides} is false if another node's frontier may be further back. */
+  void record(int @Nullable [] positions, @Nullable Receipts receipts, boolean frontierDecides) {
     for (int i = 0; i < (positions == null ? count : positions.length); i++) {
       int position = positions == null ? i : positions[i];
       Receipt receipt = receipts == null ? null : receipts.get(i);
       if (receipt == null || receipt instanceof Receipt.Unknown) {
         doubtful.set(position);
+      } else if (!frontierDecides && isBehindFrontier(receipt)) {
+        passedElsewhere.set(position);
+        if (known[position] == null) {
+          known[position] = NOT_AT_CHOSEN_NODE;
+        }
       } else if (wanted.get(position)
           || (receipt instanceof Receipt.Saved && !isCertain(position))) {
         known[position] = receipt;
@@ -53,6 +76,11 @@ final class BatchOutcomes {
 
   boolean wantsResend() {
     return !wanted.isEmpty();
+  }
+
+  /** Whether only the chosen node may still take the events that are left. */
+  boolean needsChosenNode() {
+    return wanted.stream().allMatch(passedElsewhere::get);
   }
 
   /** The events to send again; null for all. */

@@ -66,8 +66,8 @@ final class BatchProducer {
   }
 
   /** Any thread may call it, with room reserved for the run. */
-  void deliver(int node, byte[] run, int count, BatchListener listener) {
-    loop.execute(() -> limiter.join(new BatchDelivery(this, node, run, count, listener)));
+  void deliver(Destination to, byte[] run, int count, BatchListener listener) {
+    loop.execute(() -> limiter.join(new BatchDelivery(this, to, run, count, listener)));
   }
 
   ClientLoop loop() {

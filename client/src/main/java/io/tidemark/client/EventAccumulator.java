@@ -17,14 +17,14 @@ final class EventAccumulator {
   private static final int MAX_EVENT_BYTES = 640;
 
   private final BatchProducer producer;
-  private final int node;
+  private final Destination destination;
   private final long lingerMicros;
   private final EventWriter run = new EventWriter(1024);
   private List<CompletableFuture<Receipt>> futures = new ArrayList<>();
 
-  EventAccumulator(BatchProducer producer, int node, long lingerMicros) {
+  EventAccumulator(BatchProducer producer, Destination destination, long lingerMicros) {
     this.producer = producer;
-    this.node = node;
+    this.destination = destination;
     this.lingerMicros = lingerMicros;
   }
 
@@ -67,7 +67,7 @@ final class EventAccumulator {
     if (run.count() > 0) {
       List<CompletableFuture<Receipt>> waiting = futures;
       producer.deliver(
-          node,
+          destination,
           run.toBytes(),
           run.count(),
           outcome -> {

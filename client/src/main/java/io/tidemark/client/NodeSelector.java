@@ -55,11 +55,20 @@ final class NodeSelector {
 
   Optional<Choice> first(int wanted) {
     Choice choice = new Choice(wanted, -1);
-    return nodes.layout().state(wanted) == MemberState.ACTIVE
-            && limiter.hasRoom(wanted)
-            && isFit(wanted)
+    return isActive(wanted) && limiter.hasRoom(wanted) && isFit(wanted)
         ? Optional.of(choice)
         : next(choice, node -> false);
+  }
+
+  boolean isActive(int node) {
+    return nodes.layout().state(node) == MemberState.ACTIVE;
+  }
+
+  /** That node, though it may be failing. Empty if it has no room, or is {@code busy}. */
+  Optional<Choice> only(int node, IntPredicate busy) {
+    return limiter.hasRoom(node) && !busy.test(node)
+        ? Optional.of(new Choice(node, -1))
+        : Optional.empty();
   }
 
   /** Empty if every node with room is {@code busy} with this batch already. */

@@ -48,7 +48,7 @@ public final class TidemarkClient implements AutoCloseable {
   private final BatchProducer producer;
 
   private final long lingerMicros;
-  private final Map<Integer, EventAccumulator> batchers = new ConcurrentHashMap<>();
+  private final Map<Destination, EventAccumulator> batchers = new ConcurrentHashMap<>();
   private final HedgedReads reads;
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
   private final Set<ResultStream> streams = ConcurrentHashMap.newKeySet();
@@ -117,21 +117,29 @@ public final class TidemarkClient implements AutoCloseable {
    * is in flight.
    */
   public CompletableFuture<Receipt> send(Event event) {
-    return send(homeNode(), event);
+    return send(new Destination(homeNode(), false), event);
   }
 
-  /** The same, starting at a chosen node, such as one that has a {@link #hold}. */
+  /**
+   * The same, starting at a chosen node, such as one that has a {@link #hold}. While that is a
+   * member, only it can refuse the event as {@code frontier-passed}. An event that another node's
+   * frontier has passed waits for the chosen one until its time is up.
+   */
   public CompletableFuture<Receipt> send(int firstNode, Event event) {
+    return send(new Destination(firstNode, true), event);
+  }
+
+  private CompletableFuture<Receipt> send(Destination destination, Event event) {
     require(nodes.rights().maySend(), "send");
-    Objects.checkIndex(firstNode, layout().cluster().size());
+    Objects.checkIndex(destination.node(), layout().cluster().size());
     return batchers
-        .computeIfAbsent(firstNode, node -> new EventAccumulator(producer, node, lingerMicros))
+        .computeIfAbsent(destination, to -> new EventAccumulator(producer, to, lingerMicros))
         .add(event);
   }
 
   /**
-   * Like {@link #send}, for a run that an {@link io.tidemark.event.EventWriter} has written, with
-   * {@code sent} set. The caller must not change it afterwards.
+   * Like {@link #send(int, Event)}, for a run that an {@link io.tidemark.event.EventWriter} has
+   * written, with {@code sent} set. The caller must not change it afterwards.
    *
    * @return false, with nothing sent, if too much is in flight
    */
@@ -145,7 +153,7 @@ public final class TidemarkClient implements AutoCloseable {
     }
     boolean room = producer.tryReserve(run.length);
     if (room) {
-      producer.deliver(firstNode, run, count, listener);
+      producer.deliver(new Destination(firstNode, true), run, count, listener);
     }
     return room;
   }

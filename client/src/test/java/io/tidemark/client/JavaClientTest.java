@@ -229,6 +229,27 @@ class JavaClientTest {
   }
 
   @Test
+  void anotherNodesFrontierDoesNotRefuseAnEventForTheChosenNode() throws Exception {
+    long past = now() - 10 * Micros.SECOND;
+    Event event = Event.signal("s", "chosen").withStamp(new Stamp(past, past));
+    ClientConfig config =
+        config(cluster.token()).region(regionOf(VICTIM + 1)).deadline(Duration.ofSeconds(5));
+    try (TidemarkClient client = TidemarkClient.connect(config)) {
+      client.warmUp().get();
+      cluster.kill(VICTIM);
+      while (!isRefusedForGood(client.send(event).get())) {
+        Thread.sleep(100);
+      }
+
+      assertThat(client.send(VICTIM, event).get()).matches(receipt -> !isRefusedForGood(receipt));
+    }
+  }
+
+  private static boolean isRefusedForGood(Receipt receipt) {
+    return receipt instanceof Receipt.Refused refused && !refused.refusal().tryAnotherNode();
+  }
+
+  @Test
   void aHoldKeepsAWindowOpenForEventsWithTheirOwnStamps() throws Exception {
     // A node that stalls for 400 ms loses its lane, and its holds with it. This one shares its
     // process with a majority, so nobody can take the lane meanwhile.

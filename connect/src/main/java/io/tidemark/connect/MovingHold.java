@@ -37,6 +37,9 @@ final class MovingHold {
   private static final long PERIOD_MICROS = 100 * Micros.MILLI;
   private static final long CHANGE_NODE_AFTER_MICROS = 2 * Micros.SECOND;
 
+  /** Only records show whether a node takes them again, and a try that fails delays them. */
+  private static final long RETURN_AFTER_MICROS = 60 * Micros.SECOND;
+
   /** What one node has of these holds: how many, and the earliest. */
   private record Found(int count, long fromMicros) {}
 
@@ -60,6 +63,9 @@ final class MovingHold {
 
   /** The nodes that would not take the holds, although they were given time. */
   private final Set<Integer> passedOver = new HashSet<>();
+
+  /** When the task last left or chose each node because records were not taken. */
+  private final Map<Integer, Long> changedAtMicros = new HashMap<>();
 
   /** {@code connector} is the same for all of a connector's tasks, and after a restart. */
   MovingHold(TidemarkClient client, String connector) {
@@ -96,10 +102,30 @@ final class MovingHold {
 
   /** Whether a spare should still take the event. If so, that is {@link #node} from now on. */
   boolean turnsToSpareFor(Event event) {
-    if (event.stamp() == null) {
-      return false;
+    return event.stamp() != null && turnsToSpareThatReaches(event.stamp().earliest());
+  }
+
+  /**
+   * {@link #node} did not take the event, though it may still take holds: its clock may be wrong,
+   * or its disk full. The spares get their turns, if they cover the event as well as it did.
+   */
+  void leaveAfterFailureOf(Event event) {
+    int failed = node;
+    if (event.stamp() != null
+        && stands()
+        && turnsToSpareThatReaches(Math.max(event.stamp().earliest(), fromMicros))) {
+      changedAtMicros.put(failed, triedAtMicros);
+      changedAtMicros.put(node, triedAtMicros);
     }
-    Optional<Integer> spare = spares.takeOneThatReaches(event.stamp().earliest());
+  }
+
+  private long changedAtMicros(int each) {
+    return changedAtMicros.getOrDefault(each, Long.MIN_VALUE);
+  }
+
+  private boolean turnsToSpareThatReaches(long timeMicros) {
+    Optional<Integer> spare =
+        spares.takeOneThatReaches(timeMicros, Comparator.comparingLong(this::changedAtMicros));
     if (spare.isPresent()) {
       node = spare.get();
       turned = true;
@@ -145,7 +171,8 @@ final class MovingHold {
     }
     if (stands()) {
       int usual = usualNode();
-      node = spares.isKnownToReach(usual, wantedMicros) ? usual : node;
+      boolean isRested = changedAtMicros(usual) <= nowMicros - RETURN_AFTER_MICROS;
+      node = isRested && spares.isKnownToReach(usual, wantedMicros) ? usual : node;
       moveSpares(wantedMicros);
       place(wantedMicros);
     } else {

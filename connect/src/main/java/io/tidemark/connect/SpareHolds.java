@@ -89,13 +89,18 @@ final class SpareHolds {
     return spare != null && spare.answers && spare.fromMicros <= timeMicros;
   }
 
-  /** The node that reaches furthest back, if it reaches that time. It is then no longer a spare. */
-  Optional<Integer> takeOneThatReaches(long timeMicros) {
+  /**
+   * Of the nodes that reach that time, the first in that order, and then the one that reaches
+   * furthest back. It is then no longer a spare.
+   */
+  Optional<Integer> takeOneThatReaches(long timeMicros, Comparator<Integer> order) {
     Optional<Integer> best =
         spares.entrySet().stream()
             .map(each -> Map.entry(each.getKey(), each.getValue().reachMicros()))
             .filter(each -> each.getValue() <= timeMicros)
-            .min(Comparator.comparingLong(Map.Entry::getValue))
+            .min(
+                Map.Entry.<Integer, Long>comparingByKey(order)
+                    .thenComparing(Map.Entry.comparingByValue()))
             .map(Map.Entry::getKey);
     best.ifPresent(spares::remove);
     return best;

@@ -215,6 +215,41 @@ class TasksTest {
     assertThat(deadLettersOnceCommitted(sink)).isEmpty();
   }
 
+  /** The seventh node shares the first one's region, and so holds no copy of its lane. */
+  @Test
+  void aBacklogOutlivesANodeThatTakesHoldsButNoRecords() throws Exception {
+    startCluster(7);
+    EventsTask sink = sink(0, holdNear(0), 0);
+    unread.add(partition(0));
+    put(sink, plain(0, now()));
+    TidemarkClient client = client();
+    var name = new MovingHold(client, "kafka/test").nameOf(partition(0));
+    int[] near = client.layout().nodesIn(client.layout().cluster().region(0));
+    int home = client.findHold(near[0], name).get().isPresent() ? near[0] : near[1];
+    for (int holder : client.layout().holders(home)) {
+      while (client.findHold(holder, name).get().isEmpty()) {
+        Thread.sleep(100);
+        put(sink);
+      }
+    }
+    long start = now();
+
+    cluster.faults().jumpClock(home, 3_600_000);
+    Thread.sleep(3_000);
+    int retries = 0;
+    for (int poll = 0; poll < 10; poll++) {
+      try {
+        sink.put(List.of(stamped(0, start)));
+      } catch (RetriableException again) {
+        retries++;
+      }
+      Thread.sleep(300);
+    }
+
+    assertThat(retries).isLessThan(5);
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
+  }
+
   @Test
   void aBacklogOutlivesANodeThatHasLostItsHoldsUnnoticed() throws Exception {
     startCluster(3);
