@@ -3,10 +3,11 @@ package io.tidemark.connect;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Where a task's partitions end, and how far its consumer has read them. */
+/** Where a task's partitions end, how far its consumer has read them, and what it has committed. */
 interface KafkaOffsets {
   /** {@code leaderEpoch} is that of the leader who gave the offset. It rises with each election. */
   record End(long offset, int leaderEpoch) {}
@@ -23,6 +24,12 @@ interface KafkaOffsets {
 
   /** The first offset that no poll has passed yet, or -1 if that is not known. */
   long position(TopicPartition partition);
+
+  /** The group's, where it has any. Throws a {@code KafkaException} if no answer comes in time. */
+  Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions);
+
+  /** Returns once Kafka has them, or throws in the same way. */
+  void commit(Map<TopicPartition, OffsetAndMetadata> offsets);
 
   default void close() {}
 }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Records that were refused as too late. One may be late only because it is being delivered again,
  * and count already, so each is looked up before it is a dead letter. Meanwhile later records go
- * on, but no offset is committed beyond it.
+ * on, but no offset is committed beyond it. So it is with those that {@link RefusalNotes} cover.
  *
  * <p>They are looked up in rounds, many at once, since an owner then searches once for them all.
  */

@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -34,14 +35,24 @@ final class WorkerOffsets implements KafkaOffsets {
   private static final int TIMEOUT_MS = 5_000;
 
   private final Consumer<?, ?> consumer;
-  private final Admin admin;
+  private final Map<String, Object> settings;
   private final LeaderEpochs epochs;
+
+  /** Null until it is needed, which without a hold it never is. */
+  private @Nullable Admin admin;
 
   private WorkerOffsets(Consumer<?, ?> consumer, Map<String, Object> settings)
       throws NoSuchMethodException {
     this.consumer = consumer;
     this.epochs = new LeaderEpochs(TIMEOUT_MS);
-    this.admin = Admin.create(settings);
+    this.settings = settings;
+  }
+
+  private Admin admin() {
+    if (admin == null) {
+      admin = Admin.create(settings);
+    }
+    return admin;
   }
 
   /** Null, with a warning, in a worker that is built differently. */
@@ -52,7 +63,7 @@ final class WorkerOffsets implements KafkaOffsets {
       return new WorkerOffsets(consumer, consumerSettings(worker, connector));
     } catch (ReflectiveOperationException | ClassCastException | LinkageError e) {
       LOG.warn(
-          "This worker does not show how far a task has read, so its holds keep finals a whole horizon back. Use the version of Kafka that docs/kafka.md names. {}",
+          "This worker does not show how far a task has read, so its holds keep finals a whole horizon back, and a dead letter from the future may count after a crash. Use the version of Kafka that docs/kafka.md names. {}",
           e.toString());
       return null;
     }
@@ -79,7 +90,7 @@ final class WorkerOffsets implements KafkaOffsets {
 
   @Override
   public @Nullable String clusterId() {
-    var described = admin.describeCluster(new DescribeClusterOptions().timeoutMs(TIMEOUT_MS));
+    var described = admin().describeCluster(new DescribeClusterOptions().timeoutMs(TIMEOUT_MS));
     try {
       return described.clusterId().toCompletionStage().toCompletableFuture().join();
     } catch (CompletionException e) {
@@ -92,7 +103,7 @@ final class WorkerOffsets implements KafkaOffsets {
   /** Beyond open transactions too: their records are still to be read. */
   @Override
   public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions) {
-    return admin
+    return admin()
         .listOffsets(
             partitions.stream().collect(Collectors.toMap(each -> each, any -> OffsetSpec.latest())),
             new ListOffsetsOptions().timeoutMs(TIMEOUT_MS))
@@ -112,7 +123,7 @@ final class WorkerOffsets implements KafkaOffsets {
   @Override
   public CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
       Set<TopicPartition> partitions) {
-    return epochs.latest(admin, partitions);
+    return epochs.latest(admin(), partitions);
   }
 
   /** Only for the thread that calls {@code put}, which is the consumer's. */
@@ -129,7 +140,29 @@ final class WorkerOffsets implements KafkaOffsets {
   }
 
   @Override
+  public Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
+    try {
+      return consumer.committed(partitions, Duration.ofMillis(TIMEOUT_MS));
+    } catch (WakeupException forTheWorker) {
+      consumer.wakeup();
+      throw forTheWorker;
+    }
+  }
+
+  @Override
+  public void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    try {
+      consumer.commitSync(offsets, Duration.ofMillis(TIMEOUT_MS));
+    } catch (WakeupException forTheWorker) {
+      consumer.wakeup();
+      throw forTheWorker;
+    }
+  }
+
+  @Override
   public void close() {
-    admin.close(Duration.ZERO);
+    if (admin != null) {
+      admin.close(Duration.ZERO);
+    }
   }
 }

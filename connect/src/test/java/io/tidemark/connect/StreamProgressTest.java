@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,16 @@ class StreamProgressTest {
             @Override
             public long position(TopicPartition partition) {
               return positions.get(partition);
+            }
+
+            @Override
+            public Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> asked) {
+              throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+              throw new UnsupportedOperationException();
             }
           },
           progress);

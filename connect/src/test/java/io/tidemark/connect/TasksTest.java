@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.event.Event;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
@@ -14,6 +15,7 @@ import io.tidemark.server.security.Credentials;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -50,6 +52,7 @@ class TasksTest {
   private final List<Runnable> stops = new ArrayList<>();
   private final List<String> deadLetters = new ArrayList<>();
   private final Map<TopicPartition, OffsetAndMetadata> delivered = new HashMap<>();
+  private final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
   private long offset;
 
   /** The partitions that have a record waiting. The task has read all others to their ends. */
@@ -80,6 +83,16 @@ class TasksTest {
         @Override
         public long position(TopicPartition partition) {
           return 0;
+        }
+
+        @Override
+        public Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
+          return Map.copyOf(committed);
+        }
+
+        @Override
+        public void commit(Map<TopicPartition, OffsetAndMetadata> next) {
+          committed.putAll(next);
         }
       };
 
@@ -361,6 +374,32 @@ class TasksTest {
         .startsWith("past-horizon");
     assertThatThrownBy(() -> sink(0, Map.of("tidemark.token", token(Permission.SEND))))
         .hasMessageContainingAll("read", "hold.token");
+  }
+
+  @Test
+  void aDeadLetterFromTheFutureDoesNotCountWhenItIsDeliveredAgainInItsTime() throws Exception {
+    startCluster(1);
+    EventsTask crashed = sink(0, HOLD, 0);
+    put(crashed, plain(0, now()));
+    unread.add(partition(0));
+    long soon = now() + 5 * SECOND;
+    // The note covers the second too, which the node stamps and saves.
+    SinkRecord[] poll = {stamped(0, soon), plain(0, soon), stamped(0, soon + MILLI)};
+    put(crashed, poll);
+    assertThat(deadLetters).hasSize(2).allMatch(letter -> letter.startsWith("in-the-future"));
+    assertThat(committed.getOrDefault(partition(0), new OffsetAndMetadata(0)).offset()).isZero();
+
+    // A task that commits before it has had those records must keep the note.
+    committed.putAll(sink(0, HOLD, 0).preCommit(Map.of(partition(0), new OffsetAndMetadata(1))));
+    Thread.sleep(5_500);
+    deadLetters.clear();
+    EventsTask next = sink(0, HOLD, 0);
+    put(next, poll);
+
+    assertThat(deadLettersOnceCommitted(next)).hasSize(2);
+    Event first = EventRecords.toEvent(poll[0], client().layout().settings(), List.of());
+    assertThat(client().findEvent("m42", first.kind(), first.id(), soon, Duration.ZERO).get())
+        .isEmpty();
   }
 
   @Test

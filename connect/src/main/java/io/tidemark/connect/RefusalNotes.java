@@ -1,0 +1,123 @@
+package io.tidemark.connect;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a record that is a dead letter for being in the future from counting when it is delivered
+ * again, and its time has come. Before such a letter is written, a note goes into the metadata of
+ * the partition's committed offset. No task sends a record that the note covers.
+ */
+final class RefusalNotes {
+  private static final Pattern FORMAT = Pattern.compile("tidemark judged (\\d+) (-?\\d+)");
+
+  /**
+   * Each record before that offset has been saved or refused. It covers those of them whose time is
+   * {@code fromMicros} or later, which all that were in the future are.
+   */
+  record Note(long untilOffset, long fromMicros) {
+    static final Note NONE = new Note(0, Long.MAX_VALUE);
+
+    static Note of(@Nullable OffsetAndMetadata committed) {
+      Matcher text = FORMAT.matcher(committed == null ? "" : committed.metadata());
+      return text.matches()
+          ? new Note(Long.parseLong(text.group(1)), Long.parseLong(text.group(2)))
+          : NONE;
+    }
+
+    Note and(Note other) {
+      return new Note(
+          Math.max(untilOffset, other.untilOffset), Math.min(fromMicros, other.fromMicros));
+    }
+
+    OffsetAndMetadata at(long offset) {
+      return new OffsetAndMetadata(offset, "tidemark judged " + untilOffset + " " + fromMicros);
+    }
+  }
+
+  private final KafkaOffsets offsets;
+  private final Map<TopicPartition, Note> notes = new HashMap<>();
+
+  /** Where a next task would have to begin if no offset has been committed. */
+  private final Map<TopicPartition, Long> firstOffsets = new HashMap<>();
+
+  RefusalNotes(KafkaOffsets offsets) {
+    this.offsets = offsets;
+  }
+
+  /** Reads the notes that it lacks. False if Kafka does not give them now. */
+  boolean knows(Set<TopicPartition> partitions) {
+    Set<TopicPartition> unknown = new HashSet<>(partitions);
+    unknown.removeAll(notes.keySet());
+    try {
+      if (!unknown.isEmpty()) {
+        Map<TopicPartition, OffsetAndMetadata> committed = offsets.committed(unknown);
+        unknown.forEach(partition -> notes.put(partition, Note.of(committed.get(partition))));
+      }
+      return true;
+    } catch (KafkaException notNow) {
+      return false;
+    }
+  }
+
+  void delivered(TopicPartition partition, long offset) {
+    firstOffsets.merge(partition, offset, Math::min);
+  }
+
+  boolean covers(TopicPartition partition, long offset, long timeMicros) {
+    Note note = notes.getOrDefault(partition, Note.NONE);
+    return offset < note.untilOffset() && timeMicros >= note.fromMicros();
+  }
+
+  /** Returns once Kafka has these too. It moves no offset. */
+  void add(Map<TopicPartition, Note> more) {
+    Map<TopicPartition, OffsetAndMetadata> noted = new HashMap<>();
+    try {
+      Map<TopicPartition, OffsetAndMetadata> committed = offsets.committed(more.keySet());
+      more.forEach(
+          (partition, note) -> {
+            OffsetAndMetadata last = committed.get(partition);
+            long offset =
+                last != null ? last.offset() : requireNonNull(firstOffsets.get(partition));
+            Note before = notes.getOrDefault(partition, Note.NONE);
+            noted.put(
+                partition, (offset < before.untilOffset() ? note.and(before) : note).at(offset));
+          });
+      offsets.commit(noted);
+    } catch (KafkaException e) {
+      throw new RetriableException("Kafka has not taken the note of a refusal yet.", e);
+    }
+    noted.forEach((partition, committed) -> notes.put(partition, Note.of(committed)));
+  }
+
+  /** The same offsets, with the notes that they have not passed. None if it lacks some notes. */
+  Map<TopicPartition, OffsetAndMetadata> keptIn(Map<TopicPartition, OffsetAndMetadata> next) {
+    Map<TopicPartition, OffsetAndMetadata> noted = new HashMap<>();
+    if (knows(next.keySet())) {
+      next.forEach(
+          (partition, plain) -> {
+            Note note = notes.getOrDefault(partition, Note.NONE);
+            noted.put(
+                partition, plain.offset() < note.untilOffset() ? note.at(plain.offset()) : plain);
+          });
+    }
+    return noted;
+  }
+
+  void forget(Collection<TopicPartition> partitions) {
+    partitions.forEach(notes::remove);
+    partitions.forEach(firstOffsets::remove);
+  }
+}
