@@ -10,6 +10,6 @@ covered them all along. A pause of 1 s did the same to a third of a trickle.
 **Fix.** If the caller has named a node, only that node's `frontier-passed` is final, for as long as it is a member. Events that another's frontier has passed are then sent only to the named one,
 whenever it has room. If their time runs out, the receipt is one that allows a retry. `send(event)` names no node, and is as before.
 
-**Test.** `JavaClientTest.anotherNodesFrontierDoesNotRefuseAnEventForTheChosenNode`.
+**Test.** `JavaClientTest.anotherNodesFrontierDoesNotRefuseAnEventForTheChosenNode`. On the real nodes, all 2,000,000 events and the whole trickle are now saved.
 
 **Cost.** While the named node is away, an event that is really too late gets no final refusal. It keeps its batch waiting for the client's whole deadline, and is then `unavailable` or `overloaded`.
