@@ -336,8 +336,7 @@ def denials_are_honest(history):
         saved_at = receipted.get(identity(line["event"]), line["at"])
         if line["status"] == 404:
             too_old = "sent" not in line["event"] and line["at"] - saved_at > 2 * history.rules.horizon - SECOND
-            unseen = LIE_MS * MS * any(lie["began"] <= line["at"] and line["began"] <= lie["at"] for lie in history.of["lie"])
-            yield saved_at > line["began"] - unseen or too_old, (line, "saved at", saved_at)
+            yield saved_at > line["began"] or too_old, (line, "saved at", saved_at)
         elif line["status"] == 503:
             yield line["body"].get("retry") is True, line
         elif line["status"] == 200:

@@ -1,23 +1,40 @@
-# Wrong clocks can make a look-up deny a saved event
+# Wrong clocks could make a look-up deny a saved event
 
-Open.
-
-**How it shows.** An event has its receipt, but is held up on its way to the owners. A look-up gives 404, where right clocks give 503. The event is not lost, and no final is wrong. Four faults each do it:
+**How it showed.** An event had its receipt, but was held up on its way to the owners. A look-up gave 404, where right clocks gave 503. The event was not lost, and no final was wrong. Four faults each did it:
 
 - The clock of the event's lane is 220 ms fast, which a vague third clock lets pass.
 - The owner's clock is 220 ms slow, likewise.
 - The owner wakes from a pause of 300 ms with both of its clocks stale.
 - All clocks jump back by 3 s together, and are believed.
 
-**Cause.** An owner denies an event once it has, from every lane, an entry that was written after the look-up arrived. It judges "after" by its own clock against the time that the leader wrote in the entry.
+**Found by.** A reading of the documents against each other ([W11](suspects/disagreements.md)).
 
-**What was tried.** Both times were made to need a second witness. A leader wrote only a time that clocks in two regions had shown, and an owner waited for two regions' readings from after the arrival.
-The readings came with gossip, so no message or format changed. That cured the first three faults, but not the fourth, nor can it be relied on with wrong clocks in two regions.
-In the test's cluster a 404 then took 0.6 to 1.2 s instead of under 0.2 s, of the 2 s after which it becomes a 503. Across three regions the median was 1.1 s, and `HonestAnswersTest`, which allows a 404 one second, failed. It was not kept.
+**Cause.** An owner denied an event once it had, from every lane, an entry that was written after the look-up arrived. It judged "after" by its own clock against the time that the leader wrote in the entry.
 
-A fixed margin is no better. The error that can go unseen grows with the widest clock and the slowest round trip, and most clocks' jump is believed up to a horizon.
+**What was tried first.** Both times were made to need a second witness, by gossip. That cured the first three faults, but not the fourth, and a 404 took 1.1 s across three regions, where `HonestAnswersTest` allows one second.
+A fixed margin is no better: the error that can go unseen grows with the widest clock and the slowest round trip, and most clocks' jump is believed up to a horizon.
 
-**What is left.** A proof without clocks. The question would have to go up the feeds to every lane, whose leader would commit an entry after it, and the marks would have to bring that back to the owner.
-Asking the leaders for their commit numbers is not enough, since an owner knows how far a row has come, and not each lane. That changes the messages of both hops, and was not built.
+**Fix.** "After" now follows from cause and effect, and no clock is read.
 
-**Test.** `LookUpClocksTest`, with an expected failure for each fault.
+1. An owner that finds nothing raises a *barrier*, a number that goes to its relays with the feeds' credit. A relay raises one of its own, which goes to the lanes' holders in the same way (`Barriers`).
+2. A holder asks the leader for its term and its last entry, and waits until the next entry is committed in that term (`ReadIndex`). That entry was made after the look-up arrived,
+   so all that had been committed by then lies before it. A deposed leader's next entry is never committed.
+3. The marks bring the number back behind those entries' events: the lowest of a row's lanes, and then of all rows. The owner searches again, and only then says 404.
+
+This only reads the lane, and rests on its agreement and on one leader for each term, so the lane protocol and its model are unchanged.
+
+**Tests.** `LookUpClocksTest` has each of the four faults, and `ReadIndexTest` a deposed leader. The simulator's `NO_FALSE_DENIALS` and the check's promise 60 no longer allow for clock errors.
+
+**Cost.** The peer format changed: credit and marks carry a barrier, and `READ_INDEX` is a new topic. Entries still say when they were written, though nothing uses that now.
+
+While absent events are looked up, each feed carries one more credit in each tick at most, however many look-ups there are, and an idle feed sends its marks as often as a busy one. A found event costs nothing.
+A look-up with `wait` raises its barrier when the wait is over, so its 404 comes about half a second later than before. Without `wait`, in simulated idle clusters over three regions:
+
+| Nodes | Median time to a 404, before and after | Messages a second from each node, without look-ups | The same, with 100 look-ups a second on each node |
+|---|---|---|---|
+| 3 | 442 ms, 302 ms | 118 | 220 |
+| 9 | 402 ms, 421 ms | 163 | 358 |
+| 48 | 542 ms, 523 ms | 179 | 532 |
+| 200 | 722 ms, 581 ms | 252 | 954 |
+
+Within one region the two ticks that a barrier waits on its way up count for more. A feed that never catches up with its lane, as under lasting overload, may pass no barrier, and look-ups then give 503.

@@ -65,6 +65,12 @@ public interface Lane {
 
   Loss loss();
 
+  /** While leading: the term of the next entry. No other process appends in it. */
+  long term();
+
+  /** While leading: the number of the log's last entry, committed or not. */
+  long last();
+
   /** While leading: the frontier of the log's last entry, committed or not. */
   long promisedMicros();
 

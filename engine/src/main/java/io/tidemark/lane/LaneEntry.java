@@ -29,8 +29,8 @@ public record LaneEntry(byte[] bytes) {
   }
 
   /**
-   * A time that had passed when the entry was written. Whatever the lane had saved by then is in
-   * this entry or an earlier one. Unlike the frontier, no hold and no {@code grace} keeps it back.
+   * A time that had passed when the entry was written, by the leader's clock. That may be wrong, so
+   * nothing is decided by it.
    */
   public long writtenAfterMicros() {
     WireReader in = new WireReader(bytes);

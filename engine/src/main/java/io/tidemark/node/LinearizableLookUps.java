@@ -1,8 +1,5 @@
 package io.tidemark.node;
 
-import static java.util.Objects.requireNonNull;
-
-import io.tidemark.clock.Clock;
 import io.tidemark.host.Host;
 import io.tidemark.host.ThresholdWaiters;
 import io.tidemark.host.Timing;
@@ -13,7 +10,6 @@ import io.tidemark.route.Feeds;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +18,13 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
 /**
- * Lets the owner deny an event only when it is up to date: when it has heard from every lane since
- * the look-up arrived. Like Raft's read index, this makes "not found" linearizable. An owner that
- * is cut off, or that waits for a stalled lane, says that it can't know.
+ * Lets the owner deny an event only when it is up to date: when its feeds have passed a barrier
+ * that was raised after the look-up arrived. Like Raft's read index, this makes "not found"
+ * linearizable, whatever the clocks say. An owner that is cut off, or that waits for a stalled
+ * lane, says that it can't know.
  */
 final class LinearizableLookUps implements QueryTransport.Local {
   private static final Answer CANNOT_KNOW =
@@ -35,34 +32,34 @@ final class LinearizableLookUps implements QueryTransport.Local {
           "This owner has not heard from every lane lately, so it can't tell whether the event was saved. Ask another node, or again soon.");
 
   /** How far one partition's feeds have come, and the look-ups that wait for that. */
-  private record FeedMarks(ThresholdWaiters completeAsOf, ThresholdWaiters frontier) {}
+  private record FeedMarks(ThresholdWaiters barrier, ThresholdWaiters frontier) {}
 
   private final Host host;
-  private final Clock clock;
   private final QueryTransport.Local owner;
   private final IntFunction<Optional<Feeds>> feedsOfPartition;
+  private final LongSupplier raiseBarrier;
   private final Map<Integer, FeedMarks> awaitedByPartition = new TreeMap<>();
   private final Alarm alarm;
 
   LinearizableLookUps(
       Host host,
-      Clock clock,
       QueryTransport.Local owner,
-      IntFunction<Optional<Feeds>> feedsOfPartition) {
+      IntFunction<Optional<Feeds>> feedsOfPartition,
+      LongSupplier raiseBarrier) {
     this.host = host;
-    this.clock = clock;
     this.owner = owner;
     this.feedsOfPartition = feedsOfPartition;
+    this.raiseBarrier = raiseBarrier;
     this.alarm = new Alarm(host.loop(), this::pollFeeds);
   }
 
   /** Costs the same however many look-ups wait. */
   private void pollFeeds() {
     for (FeedMarks marks : List.copyOf(awaitedByPartition.values())) {
-      marks.completeAsOf().release();
+      marks.barrier().release();
       marks.frontier().release();
     }
-    awaitedByPartition.values().removeIf(marks -> !marks.completeAsOf().hasWaiters());
+    awaitedByPartition.values().removeIf(marks -> !marks.barrier().hasWaiters());
     if (!awaitedByPartition.isEmpty()) {
       alarm.ringBy(host.loop().nowMicros() + Timing.BATCH_MICROS);
     }
@@ -70,12 +67,12 @@ final class LinearizableLookUps implements QueryTransport.Local {
 
   private FeedMarks marksOf(int partition) {
     return new FeedMarks(
-        new ThresholdWaiters(() -> reached(partition, Feeds::completeAsOfMicros)),
+        new ThresholdWaiters(() -> reached(partition, Feeds::passedBarrier)),
         new ThresholdWaiters(() -> reached(partition, feeds -> feeds.frontier().micros())));
   }
 
-  private long reached(int partition, Function<Feeds, Long> timeMicros) {
-    return feedsOfPartition.apply(partition).map(timeMicros).orElse(Micros.BEGINNING);
+  private long reached(int partition, Function<Feeds, Long> mark) {
+    return feedsOfPartition.apply(partition).map(mark).orElse(Micros.BEGINNING);
   }
 
   @Override
@@ -94,8 +91,8 @@ final class LinearizableLookUps implements QueryTransport.Local {
     private final Consumer<Answer> reply;
     private final long giveUpAtMicros;
 
-    /** When the look-up arrived, or null if this node has no clock that it trusts. */
-    private final @Nullable Stamp arrival = clock.trusted();
+    /** 0 until it is needed, so that an event which is found costs no messages. */
+    private long barrier;
 
     /** Whichever of these ends first has it confirmed again. */
     private final List<Cancellable> waits = new ArrayList<>();
@@ -135,7 +132,7 @@ final class LinearizableLookUps implements QueryTransport.Local {
       stopWaiting();
       if (isUpToDate()) {
         search(0);
-      } else if (arrival == null || host.loop().nowMicros() >= giveUpAtMicros) {
+      } else if (host.loop().nowMicros() >= giveUpAtMicros) {
         reply.accept(CANNOT_KNOW);
       } else {
         awaitNews();
@@ -143,9 +140,12 @@ final class LinearizableLookUps implements QueryTransport.Local {
     }
 
     private void awaitNews() {
+      if (barrier == 0) {
+        barrier = raiseBarrier.getAsLong();
+      }
       FeedMarks marks =
           awaitedByPartition.computeIfAbsent(query.partition(), LinearizableLookUps.this::marksOf);
-      waits.add(marks.completeAsOf().await(requireNonNull(arrival).latest(), this::confirm));
+      waits.add(marks.barrier().await(barrier, this::confirm));
       if (query.sent() != null) {
         long lastSaved =
             Math.min(query.sent(), Micros.NEVER) + host.layout().settings().horizonMicros();
@@ -162,10 +162,8 @@ final class LinearizableLookUps implements QueryTransport.Local {
 
     /** No copy is saved later than a horizon after {@code sent}, so old ones need no news. */
     private boolean isUpToDate() {
-
       long horizon = host.layout().settings().horizonMicros();
-      return (arrival != null
-              && reached(query.partition(), Feeds::completeAsOfMicros) >= arrival.latest())
+      return (barrier > 0 && reached(query.partition(), Feeds::passedBarrier) >= barrier)
           || (query.sent() != null
               && query.sent()
                   < reached(query.partition(), feeds -> feeds.frontier().micros()) - horizon);

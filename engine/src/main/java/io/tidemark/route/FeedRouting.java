@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** A node's three parts in getting events to their owners: lane holder, relay and owner. */
 public final class FeedRouting implements Feeds.Opener {
@@ -39,7 +40,8 @@ public final class FeedRouting implements Feeds.Opener {
       ClusterProgress progress,
       FailureDetector failureDetector,
       EventActivity activity,
-      ChangeLog changes) {}
+      ChangeLog changes,
+      LongSupplier raisedBarrier) {}
 
   /** A relay's place in the grid. */
   record Crossing(int row, List<Integer> lanes, int column) {}
@@ -54,6 +56,7 @@ public final class FeedRouting implements Feeds.Opener {
   private final List<RowFeeds> feeds = new ArrayList<>();
   private final FrontierFeed changeScan = new FrontierFeed(this);
   private int stepsWaited;
+  private long raisedBarrier;
 
   public FeedRouting(
       Host host,
@@ -67,7 +70,16 @@ public final class FeedRouting implements Feeds.Opener {
     this.host = host;
     this.backpressure = new BackpressureSignal(host);
     this.streams = new StreamMultiplexer(host, failureDetector, this::serve);
-    this.context = new Context(host, clock, streams, progress, failureDetector, activity, changes);
+    this.context =
+        new Context(
+            host,
+            clock,
+            streams,
+            progress,
+            failureDetector,
+            activity,
+            changes,
+            () -> raisedBarrier);
     host.loop().every(SCAN_STEP_MICROS, this::scanForChanges);
     lanes.onOpen(
         lane -> laneFeeds.put(lane.id(), new LaneFeeds(host, lane, backpressure, activity)));
@@ -119,6 +131,22 @@ public final class FeedRouting implements Feeds.Opener {
 
   public void receiveBackpressure(int from, WireReader message) {
     backpressure.receive(from, message);
+  }
+
+  /**
+   * Asks all of this node's feeds, present and future, to say when they have brought all that has
+   * been saved by now. Returns the number that {@link Feeds#passedBarrier} then reaches. It goes
+   * out with the next tick, so any number of calls cost the same.
+   */
+  public long raiseBarrier() {
+    return ++raisedBarrier;
+  }
+
+  public void receiveReadIndex(int from, WireReader message) {
+    LaneFeeds lane = laneFeeds.get(message.natural());
+    if (lane != null) {
+      lane.readIndex().receive(from, message);
+    }
   }
 
   /** Whether some owners of this node's events can't keep up, so that it should take in less. */

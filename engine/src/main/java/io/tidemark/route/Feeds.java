@@ -28,8 +28,11 @@ public interface Feeds {
     return FeedPosition.at(frontier().micros());
   }
 
-  /** Every event that had been saved by this time, in any lane, has arrived here. */
-  long completeAsOfMicros();
+  /**
+   * Every event that had been saved, in any lane, when this {@linkplain FeedRouting#raiseBarrier
+   * barrier} was raised has arrived here. 0 if none is known to be passed.
+   */
+  long passedBarrier();
 
   /** Whether, at some time since opening, all that could be reached had been delivered. */
   boolean caughtUp();

@@ -25,6 +25,7 @@ final class LaneFeeds {
   private final Lane lane;
   private final BackpressureSignal backpressure;
   private final EventActivity activity;
+  private final ReadIndex readIndex;
   private final Alarm alarm;
   private final List<LaneFeed> laneFeeds = new ArrayList<>();
   private final WireWriter scratch = new WireWriter();
@@ -40,6 +41,7 @@ final class LaneFeeds {
     this.backpressure = backpressure;
     this.host = host;
     this.lane = lane;
+    this.readIndex = new ReadIndex(host, lane);
     this.alarm = new Alarm(host.loop(), this::pump);
     lane.onCommit(this::committed);
     lane.onHoldersChange(this::announceHolders);
@@ -60,10 +62,11 @@ final class LaneFeeds {
 
   private void committed() {
     committedAtMicros = host.loop().nowMicros();
+    boolean barrierWaits = readIndex.confirm();
     if (!laneFeeds.isEmpty()) {
       alarm.ringBy(
           pumpedAtMicros
-              + (restMicros > 0
+              + (restMicros > 0 && !barrierWaits
                   ? Timing.HEARTBEAT_MICROS + restMicros
                   : FrontierSteps.longestBatchMicros(host.layout())));
       lane.read(lane.committed() - 1, 1, entries -> entries.forEach(this::promised));
@@ -96,6 +99,7 @@ final class LaneFeeds {
     }
     backpressure.pass(lane.id(), laneFeeds.stream().anyMatch(LaneFeed::isOverloaded));
     if (!laneFeeds.isEmpty()) {
+      readIndex.askAgainIfDue();
       alarm.ringBy(pumpedAtMicros + 2 * Timing.HEARTBEAT_MICROS + restMicros);
     }
   }
@@ -110,6 +114,10 @@ final class LaneFeeds {
   int[] movedHolders() {
     int[] holders = lane.holders();
     return Arrays.equals(holders, host.layout().holders(lane.id())) ? StreamMark.NOBODY : holders;
+  }
+
+  ReadIndex readIndex() {
+    return readIndex;
   }
 
   long restMicros() {

@@ -40,6 +40,7 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
   private final RelayBacklog backlog;
   private final StreamRequest request;
   private final StreamSender sender;
+  private final Barriers barriers;
   private Source source;
   private Frontier sentFrontier = Frontier.UNKNOWN;
 
@@ -53,6 +54,8 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     this.backlog = backlog;
     this.request = request;
     this.sender = sender;
+    barriers = new Barriers(relay::raiseBarrier);
+    barriers.ask(sender.credit().barrier());
     boolean resumes =
         !relay.hasAllFrom(request.fromMicros())
             && backlog.start() <= request.after()
@@ -77,7 +80,7 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     if (!pump() && !(source instanceof OwnMerge)) {
       // A row with a stalled lane may keep it waiting for long, but owes it nothing without events.
       boolean current = batch.mark().current() && batch.reachMicros() == Micros.BEGINNING;
-      sender.offer(batch.mark().at(sentFrontier, Micros.BEGINNING, 0, current));
+      sender.offer(batch.mark().at(sentFrontier, barriers.passed(), 0, current));
     }
   }
 
@@ -140,12 +143,15 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     boolean current = next == backlog.end() && mark.current();
     // In calm the frontier says all that the batch's number would, in fewer bytes.
     boolean heldBack = batch.reachMicros() - RowFeeds.MIN_LEAD_MICROS > mark.frontier().micros();
-    send(newest.at(mark.frontier(), mark.completeAsOfMicros(), heldBack ? next : 0, current), out);
+    send(newest.at(mark.frontier(), mark.barrier(), heldBack ? next : 0, current), out);
   }
 
+  /** The mark has the relay's barrier, and the owner is sent its own. */
   private void send(StreamMark mark, WireWriter sections) {
     sentFrontier = sentFrontier.max(mark.frontier());
-    sender.send(mark, sections);
+    barriers.pass(mark.barrier());
+    sender.send(
+        mark.at(mark.frontier(), barriers.passed(), mark.position(), mark.current()), sections);
   }
 
   private boolean mayTakeMore() {
@@ -202,7 +208,11 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
   @Override
   public StreamCredit credit(long bytes) {
     return new StreamCredit(
-        bytes, sender.credit().limitMicros(), Micros.BEGINNING, relay.isOverloaded());
+        bytes,
+        sender.credit().limitMicros(),
+        Micros.BEGINNING,
+        relay.isOverloaded(),
+        relay.raisedBarrier());
   }
 
   /** All that its merge has asked for ends up at the owner, beside that of each other row. */
@@ -213,6 +223,7 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
 
   @Override
   public void credited() {
+    barriers.ask(sender.credit().barrier());
     if (source instanceof OwnMerge own) {
       own.merge().grant();
     } else {

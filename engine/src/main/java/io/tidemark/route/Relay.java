@@ -49,6 +49,7 @@ final class Relay implements RowMerge.Sink {
   private long talliedAtMicros = Micros.BEGINNING;
   private long timedEndMicros;
   private boolean overloaded;
+  private long raisedBarrier;
 
   Relay(
       FeedRouting.Context context,
@@ -199,6 +200,15 @@ final class Relay implements RowMerge.Sink {
     return scratch;
   }
 
+  /** All its merges ask their lanes for it with the next tick. */
+  long raiseBarrier() {
+    return ++raisedBarrier;
+  }
+
+  long raisedBarrier() {
+    return raisedBarrier;
+  }
+
   boolean isOverloaded() {
     return overloaded;
   }
@@ -225,6 +235,6 @@ final class Relay implements RowMerge.Sink {
 
   @Override
   public StreamCredit credit(long bytes) {
-    return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, overloaded);
+    return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, overloaded, raisedBarrier);
   }
 }

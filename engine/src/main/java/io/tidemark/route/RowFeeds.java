@@ -161,7 +161,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   }
 
   @Override
-  public long completeAsOfMicros() {
+  public long passedBarrier() {
     // With a gap in the log of changes, there may be lanes that these feeds do not follow.
     // So there may once a peer has closed it, until the next mark has made them follow the changes.
     long reachedMicros = slowestRow().micros();
@@ -169,8 +169,8 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
             || changes.lanesKnownBeforeMicros() < reachedMicros
             || followed != host.layout()
             || changes.hasUndecidedBefore(reachedMicros)
-        ? Micros.BEGINNING
-        : rows.stream().mapToLong(row -> row.completeAsOfMicros).min().orElseThrow();
+        ? 0
+        : rows.stream().mapToLong(row -> row.barrier).min().orElseThrow();
   }
 
   /**
@@ -209,7 +209,8 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         bytes,
         neededFromMicros() + leadMicros,
         sink.storedBeforeMicros(),
-        overloadDetector.isOverloaded(frontier.micros()) && sink.maySlowIngest());
+        overloadDetector.isOverloaded(frontier.micros()) && sink.maySlowIngest(),
+        context.raisedBarrier().getAsLong());
   }
 
   @Override
@@ -246,7 +247,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     private Optional<Row> predecessor;
     private Frontier frontier;
     private long nextBatch;
-    private long completeAsOfMicros = Micros.BEGINNING;
+    private long barrier;
 
     Row(int number, List<Integer> lanes, Optional<Row> predecessor) {
       this.number = number;
@@ -299,7 +300,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     /** For a row whose lanes are all closed, and have nothing more to give. */
     private void finish() {
       frontier = Frontier.CLOSED;
-      completeAsOfMicros = Micros.NEVER;
+      barrier = Long.MAX_VALUE;
       shown.addAll(EnumSet.allOf(Shown.class));
       host.loop().execute(this::close);
     }
@@ -343,7 +344,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         }
       }
       nextBatch = mark.position() > 0 ? mark.position() : nextBatch;
-      completeAsOfMicros = Math.max(completeAsOfMicros, mark.completeAsOfMicros());
+      barrier = Math.max(barrier, mark.barrier());
       if (mark.current()) {
         noteCurrent(mark);
       }

@@ -194,7 +194,7 @@ final class RowMerge {
     boolean settledIn = flushedAtMicros - openedAtMicros > FAR_BEHIND_MICROS;
     boolean current = true;
     boolean stale = false;
-    long completeAsOf = Micros.NEVER;
+    long barrier = Long.MAX_VALUE;
     long rest = FrontierSteps.restMicros(host.layout());
     int[] stragglers = StreamMark.NOBODY;
     for (Source source : sources) {
@@ -204,7 +204,7 @@ final class RowMerge {
       boolean silent = !source.consumer.isFed() && (settledIn || source.isPositioned());
       current &= source.current || (silent && !source.isPositioned());
       stale |= silent;
-      completeAsOf = Math.min(completeAsOf, source.completeAsOfMicros);
+      barrier = Math.min(barrier, source.barrier);
       rest = Math.min(rest, source.restMicros);
       long slackMicros = host.layout().settings().paced(FAR_BEHIND_MICROS + source.restMicros);
       if (!source.frontier.hasReached(due - slackMicros) && (silent || source.current)) {
@@ -214,7 +214,7 @@ final class RowMerge {
     }
     return new StreamMark(
         flushedFrontier,
-        completeAsOf,
+        barrier,
         0,
         Lane.NO_TERM,
         Micros.BEGINNING,
@@ -232,7 +232,7 @@ final class RowMerge {
     private final StreamConsumer consumer;
     private long position = StreamRequest.NOWHERE;
     private Frontier frontier = Frontier.UNKNOWN;
-    private long completeAsOfMicros = Micros.BEGINNING;
+    private long barrier;
     private boolean current;
     private long restMicros;
 
@@ -368,7 +368,8 @@ final class RowMerge {
       position = mark.position();
       LaneFeed.entryOf(mark).ifPresent(entry -> context.progress().noteRead(lane, entry));
       frontier = frontier.max(mark.frontier());
-      completeAsOfMicros = Math.max(completeAsOfMicros, mark.completeAsOfMicros());
+      boolean passesBarrier = mark.barrier() > barrier;
+      barrier = Math.max(barrier, mark.barrier());
       current = mark.current();
       restMicros = mark.restMicros();
       reachMicros = Math.max(reachMicros, mark.reachMicros());
@@ -379,7 +380,7 @@ final class RowMerge {
       if (pendingBytes >= host.tuning().get(SizeLimit.RELAY_BATCH_BYTES)
           || (stepped && isAtStep())) {
         flush();
-      } else if (pendingBytes > 0) {
+      } else if (pendingBytes > 0 || passesBarrier) {
         alarm.ringBy(flushedAtMicros + FrontierSteps.longestBatchMicros(host.layout()));
       } else {
         alarm.ringBy(flushedAtMicros + Timing.HEARTBEAT_MICROS + restMicros);

@@ -119,7 +119,7 @@ class AcceptedLossTest {
 
     @Override
     public StreamCredit credit(long bytes) {
-      return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, false);
+      return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, false, 0);
     }
   }
 }

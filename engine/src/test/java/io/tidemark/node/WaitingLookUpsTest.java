@@ -2,7 +2,6 @@ package io.tidemark.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Kind;
@@ -13,7 +12,6 @@ import io.tidemark.route.Feeds;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,33 +21,31 @@ import org.junit.jupiter.api.Test;
 
 /** Look-ups for an absent event arrive while the partition's feeds are stalled. */
 class WaitingLookUpsTest {
-  private static final long ARRIVAL = 1_000 * Micros.SECOND;
-
   private final World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
   private final List<Answer> answers = new ArrayList<>();
   private LinearizableLookUps lookUps;
-  private long completeAsOf;
+  private long raisedBarrier;
+  private long passedBarrier;
   private long frontier;
   private int feedReads;
 
   WaitingLookUpsTest() {
-    Clock clock = fake(Clock.class, method -> new Stamp(ARRIVAL, ARRIVAL));
     Feeds feeds =
         fake(
             Feeds.class,
             method -> {
               feedReads++;
-              return method.equals("frontier") ? new Frontier(frontier) : completeAsOf;
+              return method.equals("frontier") ? new Frontier(frontier) : passedBarrier;
             });
     world.boot(
         host -> {
           lookUps =
               new LinearizableLookUps(
                   host,
-                  clock,
                   (query, token, wait, reply) ->
                       host.loop().schedule(0, () -> reply.accept(new Answer.NotFound(0))),
-                  partition -> Optional.of(feeds));
+                  partition -> Optional.of(feeds),
+                  () -> ++raisedBarrier);
           return (from, message) -> {};
         });
     world.runFor(Micros.SECOND);
@@ -67,7 +63,7 @@ class WaitingLookUpsTest {
     assertThat(feedReads).isBetween(1, 200);
     assertThat(answers).isEmpty();
 
-    completeAsOf = ARRIVAL;
+    passedBarrier = raisedBarrier;
     world.runFor(100 * Micros.MILLI);
     assertThat(answers).hasSize(1_000).containsOnly(new Answer.NotFound(0));
   }
@@ -88,6 +84,17 @@ class WaitingLookUpsTest {
 
     world.runFor(Query.FindEvent.CONFIRMATION_MICROS);
     assertThat(answers).hasSize(2).last().isInstanceOf(Answer.Unavailable.class);
+  }
+
+  @Test
+  void aBarrierThatWasRaisedBeforeALookUpArrivedDoesNotServeIt() {
+    ask(null);
+    world.runFor(100 * Micros.MILLI);
+    passedBarrier = raisedBarrier;
+    ask(null);
+    world.runFor(100 * Micros.MILLI);
+
+    assertThat(answers).hasSize(1);
   }
 
   private Cancellable ask(Long sent) {

@@ -268,8 +268,8 @@ final class OwnerFixture implements Clock {
     }
 
     @Override
-    public long completeAsOfMicros() {
-      return frontier;
+    public long passedBarrier() {
+      return 0;
     }
 
     @Override

@@ -81,6 +81,7 @@ final class RouteFixture {
             gossip.failureDetector().regions().heardFrom(from);
             switch (topic) {
               case ROUTE -> routing.streams().receive(from, in);
+              case READ_INDEX -> routing.receiveReadIndex(from, in);
               case BACKPRESSURE -> routing.receiveBackpressure(from, in);
               case GOSSIP -> gossip.receive(from, in);
               default -> store.receive(lanes, topic, from, in);

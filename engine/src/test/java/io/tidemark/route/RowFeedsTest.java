@@ -28,13 +28,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowFeedsTest {
+  private static final long BARRIER = 7;
+
   private RowFeeds feeds;
 
   /** A relay that still has batches in its backlog sends such a mark, and no other follows it. */
   @Test
   void aRowIsCaughtUpOnceItsLanesAreClosedEvenIfItsLastMarkIsNotCurrent() {
     World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
-    StreamMark closed = StreamMark.NOTHING_YET.at(Frontier.CLOSED, Micros.NEVER, 0, false);
+    StreamMark closed = StreamMark.NOTHING_YET.at(Frontier.CLOSED, 0, 0, false);
     world.boot(host -> open(host, new ChangeLog(host), Micros.BEGINNING, closed));
     assertThat(world.runUntil(() -> feeds != null && feeds.caughtUp(), SECOND)).isTrue();
   }
@@ -43,8 +45,7 @@ class RowFeedsTest {
   @Test
   void feedsThatStartAfterTheKnownChangesDoNotVouchForAllLanes() {
     long known = World.EPOCH_MICROS;
-    long present = known + 20 * SECOND;
-    StreamMark held = StreamMark.NOTHING_YET.at(new Frontier(known + 2 * SECOND), present, 0, true);
+    StreamMark held = StreamMark.NOTHING_YET.at(new Frontier(known + 2 * SECOND), BARRIER, 0, true);
     ChangeLog[] changes = new ChangeLog[1];
     World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
     world.boot(
@@ -54,10 +55,10 @@ class RowFeedsTest {
           return open(host, changes[0], known + SECOND, held);
         });
     assertThat(world.runUntil(() -> feeds != null && feeds.frontier().isKnown(), SECOND)).isTrue();
-    assertThat(feeds.completeAsOfMicros()).isEqualTo(Micros.BEGINNING);
+    assertThat(feeds.passedBarrier()).isZero();
 
     changes[0].learn(List.of(), known + SECOND);
-    assertThat(feeds.completeAsOfMicros()).isEqualTo(present);
+    assertThat(feeds.passedBarrier()).isEqualTo(BARRIER);
   }
 
   /** A peer's word closes the gap, and no relay has spoken since. */
@@ -65,8 +66,7 @@ class RowFeedsTest {
   @ValueSource(booleans = {false, true})
   void feedsDoNotVouchForAllLanesBeforeTheyHaveFollowedTheChanges(boolean judgedByThePeer) {
     long known = World.EPOCH_MICROS;
-    StreamMark held =
-        StreamMark.NOTHING_YET.at(new Frontier(known + 2 * SECOND), known + 20 * SECOND, 0, true);
+    StreamMark held = StreamMark.NOTHING_YET.at(new Frontier(known + 2 * SECOND), BARRIER, 0, true);
     var joiner = new MemberChange.Joiner("new", 0, Map.of());
     long timeMicros = known + (judgedByThePeer ? SECOND / 2 : 3 * SECOND / 2);
     var join = new Proposal(timeMicros, 1, new MemberChange.Join(List.of(joiner)));
@@ -88,7 +88,7 @@ class RowFeedsTest {
       changes[0].learn(List.of(), known + SECOND);
     }
 
-    assertThat(feeds.completeAsOfMicros()).isEqualTo(Micros.BEGINNING);
+    assertThat(feeds.passedBarrier()).isZero();
   }
 
   private NodeProgram.Receiver open(
@@ -110,7 +110,8 @@ class RowFeedsTest {
             new ClusterProgress(host.layout()),
             failureDetector,
             new EventActivity(host),
-            changes);
+            changes,
+            () -> BARRIER);
     FeedPosition start = FeedPosition.at(fromMicros);
     feeds = new RowFeeds(context, PartitionSet.NONE, 0, start, new FrontierFeed(null));
     return (from, message) -> streams.receive(from, new WireReader(message, 1, message.length - 1));

@@ -1,7 +1,9 @@
 package io.tidemark.fuzz;
 
 import io.tidemark.cluster.MemberChange;
+import io.tidemark.event.Kind;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.query.Query;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
@@ -67,6 +69,14 @@ final class PeerMessages implements FuzzTarget {
     world.machine(0).host().network().send(2, MessageTopic.LANE_TAIL.message().raw(new byte[3]));
     // And no producer has placed a hold.
     world.machine(0).host().network().send(2, MessageTopic.HOLDS.message().int64(Micros.NEVER));
+    // A look-up of an absent event has every lane asked for its read index.
+    Query find =
+        new Query.FindEvent(world.layout().partitionOf("k"), "k", Kind.SIGNAL, "none", null);
+    world
+        .machine(0)
+        .host()
+        .loop()
+        .execute(() -> cluster.node(0).querySender().ask(0, find, 0, answer -> {}));
     world.runFor(2 * Micros.SECOND);
   }
 

@@ -18,6 +18,7 @@ public enum MessageTopic {
   CLOCK,
   HISTORY,
   HOLDS,
+  READ_INDEX,
   /** For the network itself, which pings peers and forwards messages round broken links. */
   LINK;
 

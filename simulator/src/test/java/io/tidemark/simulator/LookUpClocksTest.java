@@ -11,7 +11,6 @@ import io.tidemark.event.Receipt;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -51,7 +50,7 @@ class LookUpClocksTest {
     world.runFor(10 * SECOND);
     assertThat(lookUp("unpaid")).isInstanceOf(Answer.NotFound.class);
     saveAndHoldUp();
-    oughtNotToBeDenied(lookUp(HELD_UP));
+    assertThat(lookUp(HELD_UP)).isNotInstanceOf(Answer.NotFound.class);
   }
 
   @Test
@@ -60,7 +59,7 @@ class LookUpClocksTest {
     world.runFor(10 * SECOND);
     assertThat(lookUp("unpaid")).isInstanceOf(Answer.NotFound.class);
     saveAndHoldUp();
-    oughtNotToBeDenied(lookUp(HELD_UP));
+    assertThat(lookUp(HELD_UP)).isNotInstanceOf(Answer.NotFound.class);
   }
 
   @Test
@@ -70,7 +69,7 @@ class LookUpClocksTest {
     world.machine(OWNER).clock().jump(-300 * MILLI);
     world.machine(OWNER).resume();
     saveAndHoldUp();
-    oughtNotToBeDenied(lookUp(HELD_UP));
+    assertThat(lookUp(HELD_UP)).isNotInstanceOf(Answer.NotFound.class);
   }
 
   @Test
@@ -78,13 +77,26 @@ class LookUpClocksTest {
     saveAndHoldUp();
     world.machines().forEach(machine -> machine.clock().jump(-3 * SECOND));
     world.runFor(SECOND);
-    oughtNotToBeDenied(lookUp(HELD_UP));
+    assertThat(lookUp(HELD_UP)).isNotInstanceOf(Answer.NotFound.class);
   }
 
-  private static void oughtNotToBeDenied(Answer answer) {
-    KnownBug.expectFailure(
-        "wrong-clocks-deny-saved-event",
-        () -> assertThat(answer).isNotInstanceOf(Answer.NotFound.class));
+  @Test
+  void anAbsentEventIsStillDeniedAfterAllClocksHaveJumpedBack() {
+    world.machines().forEach(machine -> machine.clock().jump(-3 * SECOND));
+    world.runFor(SECOND);
+    assertThat(lookUp("unpaid")).isInstanceOf(Answer.NotFound.class);
+  }
+
+  @Test
+  void aQuestionToALeaderThatIsLostIsAskedAgain() {
+    long untilMicros = world.nowMicros() + 500 * MILLI;
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                message[0] == MessageTopic.READ_INDEX.ordinal() && world.nowMicros() < untilMicros);
+    assertThat(lookUp("unpaid")).isInstanceOf(Answer.NotFound.class);
+    assertThat(world.nowMicros()).isGreaterThan(untilMicros);
   }
 
   private void saveAndHoldUp() {

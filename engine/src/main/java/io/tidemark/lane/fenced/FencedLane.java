@@ -194,6 +194,16 @@ final class FencedLane implements Lane {
   }
 
   @Override
+  public long term() {
+    return log.term();
+  }
+
+  @Override
+  public long last() {
+    return log.last();
+  }
+
+  @Override
   public long promisedMicros() {
     return Math.max(replica.frontier(), loss().resumeAtMicros());
   }

@@ -11,14 +11,15 @@ import io.tidemark.wire.WireWriter;
  * @param limitMicros a lane whose frontier has reached this must wait for the others
  * @param storedBeforeMicros from an owner: all windows before this are on its disk
  * @param overloaded owners downstream are falling behind for lack of processor time
+ * @param barrier the highest that the consumer has raised, or 0. See {@link StreamMark#barrier}
  */
 public record StreamCredit(
-    long bytes, long limitMicros, long storedBeforeMicros, boolean overloaded) {
+    long bytes, long limitMicros, long storedBeforeMicros, boolean overloaded, long barrier) {
   void writeTo(WireWriter out) {
-    out.varint(bytes).int64(limitMicros).int64(storedBeforeMicros).bool(overloaded);
+    out.varint(bytes).int64(limitMicros).int64(storedBeforeMicros).bool(overloaded).varint(barrier);
   }
 
   static StreamCredit read(WireReader in) {
-    return new StreamCredit(in.varint(), in.int64(), in.int64(), in.bool());
+    return new StreamCredit(in.varint(), in.int64(), in.int64(), in.bool(), in.varint());
   }
 }

@@ -11,7 +11,8 @@ import java.util.Arrays;
  * Where a stream stands, once a message's events have been taken.
  *
  * @param frontier all events before this have been sent
- * @param completeAsOfMicros all events that had been saved by this time have been sent
+ * @param barrier all events that had been saved when the consumer raised this barrier have been
+ *     sent. 0 if none has been passed
  * @param position from a lane: the last entry covered. From a relay whose row is held back: the
  *     number of the next batch
  * @param term from a lane: the term of that entry, if the stream has just brought it and {@code
@@ -27,7 +28,7 @@ import java.util.Arrays;
  */
 public record StreamMark(
     Frontier frontier,
-    long completeAsOfMicros,
+    long barrier,
     long position,
     long term,
     long reachMicros,
@@ -43,7 +44,7 @@ public record StreamMark(
   public static final StreamMark NOTHING_YET =
       new StreamMark(
           Frontier.UNKNOWN,
-          Micros.BEGINNING,
+          0,
           0,
           Lane.NO_TERM,
           Micros.BEGINNING,
@@ -62,10 +63,10 @@ public record StreamMark(
   private static final int HAS_TERM = 32;
 
   /** This news of a relay's health, for a stream that may not have come as far as the relay. */
-  public StreamMark at(Frontier frontier, long completeAsOfMicros, long position, boolean current) {
+  public StreamMark at(Frontier frontier, long barrier, long position, boolean current) {
     return new StreamMark(
         frontier,
-        completeAsOfMicros,
+        barrier,
         position,
         Lane.NO_TERM,
         reachMicros,
@@ -87,7 +88,7 @@ public record StreamMark(
                 | (holders.length > 0 ? MOVED : 0)
                 | (term != Lane.NO_TERM ? HAS_TERM : 0))
         .int64(frontier.micros())
-        .zigzag(completeAsOfMicros - frontier.micros());
+        .varint(barrier);
     if (position > 0) {
       out.varint(position).zigzag(reachMicros - frontier.micros());
     }
@@ -110,7 +111,7 @@ public record StreamMark(
   static StreamMark read(WireReader in, int lanes) {
     int flags = in.int8();
     long frontier = in.int64();
-    long completeAsOf = frontier + in.zigzag();
+    long barrier = in.varint();
     long position = (flags & POSITIONED) != 0 ? in.varint() : 0;
     long reach = (flags & POSITIONED) != 0 ? frontier + in.zigzag() : Micros.BEGINNING;
     long term = (flags & HAS_TERM) != 0 ? in.varint() : Lane.NO_TERM;
@@ -122,7 +123,7 @@ public record StreamMark(
     Arrays.setAll(holders, i -> in.natural());
     return new StreamMark(
         new Frontier(frontier),
-        completeAsOf,
+        barrier,
         position,
         term,
         reach,

@@ -157,7 +157,8 @@ final class StreamReceiver {
         || (next.limitMicros() > credit.limitMicros()
             && mark.frontier().micros()
                 > credit.limitMicros() - host.layout().settings().paced(NEAR_LIMIT_MICROS))
-        || next.overloaded() != credit.overloaded()) {
+        || next.overloaded() != credit.overloaded()
+        || next.barrier() != credit.barrier()) {
       credit = next;
       creditedAtMicros = now;
       sendCredit(StreamMultiplexer.message(StreamMultiplexer.CREDIT, stream));

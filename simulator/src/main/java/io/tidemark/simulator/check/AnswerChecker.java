@@ -279,7 +279,7 @@ public final class AnswerChecker {
               ? earliest >= Math.min(heardAtMicros - 2 * horizon + error, denial.lookedFromMicros())
               : Math.abs(earliest - query.sent()) <= horizon;
       Promise.NO_FALSE_DENIALS.require(
-          !inScope || replication.savedAt(copy) + error >= askedAtMicros,
+          !inScope || replication.savedAt(copy) >= askedAtMicros,
           "%s was not found, though it had been saved %d us before the look-up",
           copy,
           askedAtMicros - replication.savedAt(copy));
