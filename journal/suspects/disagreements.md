@@ -3,7 +3,7 @@
 [ALL-PROMISES.md](../../check/ALL-PROMISES.md#where-a-document-weakens-or-contradicts-the-brief-or-another-document) lists 19 places where a document of b356b388 was weaker than the brief, or than another document.
 Each was read again against the documents and the code of 95de744a. Plain numbers are those of [check/PROMISES.md](../../check/PROMISES.md), and "outside" is the check with real power cuts. [The check's page](../promise-check.md) says how they fared.
 
-The stronger promise is still not kept in W5, W6, W11 and W18. Each has an expected failure, and a line under the README's known issues.
+The stronger promise is still not kept in W5, W6 and W18. Each has an expected failure, and a line under the README's known issues.
 
 | | What was suspected | Verdict, and what stands | Evidence |
 |---|---|---|---|
@@ -17,7 +17,7 @@ The stronger promise is still not kept in W5, W6, W11 and W18. Each has an expec
 | W8 | OpenAPI says that equal digests mean equal lists, and the contract excepts ids that were chosen to collide | Dismissed. The contract stands, and OpenAPI now agrees. A digest is a sum of 64-bit hashes (`Join`), so collisions can be made, and the contract excepts just that. It gives no wrong answer: no count, list, total or test for a repeat is taken from this digest. It is only shown, and compared by the checks that raise an alarm. Owners' lists are equal because their events are (P3), and the audit compares those field by field. So a collision could only hide another bug from an alarm | By reading every use of `PairCounts.digest`; 10, 11, 24 |
 | W9 | Finals stall in cases that "one node away" seems to cover | Dismissed. P52 stands. Each case has two nodes away, or all stopped, and the brief allows a delay. A node that starts can't know whether its disk is old, so going on would risk P2. A hold needs a right of its own, and lasts at most a horizon | 18, 20, 38, 49, 51, 79 |
 | W10 | Wrong clocks can close windows early | Dismissed. P9 stands, and speaks of one clock (P117). An error smaller than a round trip can't be told from delay, nor most clocks' jump from the truth. Finals agree in all of those cases | 21, 73, 74, 125, 126 |
-| W11 | A 404 is promised flatly, but an unseen clock error or a missing `sent` can make it miss an event | The second is fixed: a 404 says how far back it looked (P110). The first is **open**, and a test shows it. An owner takes "since the call began" from its own clock, and from the times that leaders write in entries | [wrong-clocks-deny-saved-event](../bug-wrong-clocks-deny-saved-event.md), with its expected failures; 60, 107 |
+| W11 | A 404 is promised flatly, but an unseen clock error or a missing `sent` can make it miss an event | The second is fixed: a 404 says how far back it looked (P110). So is the first: an owner took "since the call began" from clocks, and now asks every lane | [wrong-clocks-deny-saved-event](../bug-wrong-clocks-deny-saved-event.md); 60, 107 |
 | W12 | A window gives 410 "as soon as" `keep` has passed, but also later | Dismissed. P16 and P17 stand: never early, and never zeros. `keep` passes in running time (`Retention`), and archives.md now says so. A window that is read again has its right values | 46, 86, 114 |
 | W13 | Sums wrap at 64 bits | Already fixed. "To the cent" stands (P109) | [sum-overflows-silently](../bug-sum-overflows-silently.md); 124 |
 | W14 | A replaced process is never heard again, unless it hung while it was starting | Dismissed. P18 stands for every process that has been admitted. One that hung before its first message can't be told from a new start on an old disk, which must be let in. So the later to hear from the holders is the replacement, and the contract now says so too | 65; `ReplacedProcessTest` |

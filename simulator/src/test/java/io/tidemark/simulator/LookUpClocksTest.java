@@ -88,7 +88,7 @@ class LookUpClocksTest {
   }
 
   @Test
-  void aQuestionToALeaderThatIsLostIsAskedAgain() {
+  void aLostQuestionToALeaderIsAskedAgain() {
     long untilMicros = world.nowMicros() + 500 * MILLI;
     world
         .network()
