@@ -27,8 +27,8 @@ This only reads the lane, and rests on its agreement and on one leader for each 
 
 **Cost.** The peer format changed: credit and marks carry a barrier, and `READ_INDEX` is a new topic. Entries still say when they were written, though nothing uses that now.
 
-While absent events are looked up, each feed carries one more credit in each tick at most, however many look-ups there are, and an idle feed sends its marks as often as a busy one. A found event costs nothing.
-A look-up with `wait` raises its barrier when the wait is over, so its 404 comes about half a second later than before. Without `wait`, in simulated idle clusters over three regions:
+While absent events are looked up, each feed carries one more credit in each tick at most, however many look-ups there are, and an idle feed sends its marks as often as a busy one.
+A look-up with `wait` raises its barrier at once, so that the 404 does not come later. One without costs nothing if it finds the event. In simulated idle clusters over three regions:
 
 | Nodes | Median time to a 404, before and after | Messages a second from each node, without look-ups | The same, with 100 look-ups a second on each node |
 |---|---|---|---|

@@ -81,6 +81,10 @@ final class LinearizableLookUps implements QueryTransport.Local {
       return owner.ask(query, token, waitMicros, reply);
     }
     LookUp lookUp = new LookUp(find, token, waitMicros, reply);
+    if (waitMicros > 0) {
+      // It is passed during the wait, and so adds nothing to it.
+      lookUp.needBarrier();
+    }
     lookUp.search(waitMicros);
     return lookUp;
   }
@@ -91,7 +95,7 @@ final class LinearizableLookUps implements QueryTransport.Local {
     private final Consumer<Answer> reply;
     private final long giveUpAtMicros;
 
-    /** 0 until it is needed, so that an event which is found costs no messages. */
+    /** 0 until it is needed, so that an event which is found without a wait costs no messages. */
     private long barrier;
 
     /** Whichever of these ends first has it confirmed again. */
@@ -139,10 +143,14 @@ final class LinearizableLookUps implements QueryTransport.Local {
       }
     }
 
-    private void awaitNews() {
+    void needBarrier() {
       if (barrier == 0) {
         barrier = raiseBarrier.getAsLong();
       }
+    }
+
+    private void awaitNews() {
+      needBarrier();
       FeedMarks marks =
           awaitedByPartition.computeIfAbsent(query.partition(), LinearizableLookUps.this::marksOf);
       waits.add(marks.barrier().await(barrier, this::confirm));
