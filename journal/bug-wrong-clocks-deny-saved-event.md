@@ -21,11 +21,13 @@ A fixed margin is no better: the error that can go unseen grows with the widest 
    so all that had been committed by then lies before it. A deposed leader's next entry is never committed.
 3. The marks bring the number back behind those entries' events: the lowest of a row's lanes, and then of all rows. The owner searches again, and only then says 404.
 
+Behind a one-way cut a feed goes on for 10 s though its credit is lost, and at first look-ups then gave 503 (`DetoursTest`). So credit with a new barrier goes round broken links.
+
 This only reads the lane, and rests on its agreement and on one leader for each term, so the lane protocol and its model are unchanged.
 
 **Tests.** `LookUpClocksTest` has each of the four faults, and `ReadIndexTest` a deposed leader. The simulator's `NO_FALSE_DENIALS` and the check's promise 60 no longer allow for clock errors.
 
-**Cost.** The peer format changed: credit and marks carry a barrier, and `READ_INDEX` is a new topic. Entries still say when they were written, though nothing uses that now.
+**Cost.** The peer format changed: credit and marks carry a barrier, and `BARRIER` and `READ_INDEX` are new topics. Entries still say when they were written, though nothing uses that now.
 
 While absent events are looked up, each feed carries one more credit in each tick at most, however many look-ups there are, and an idle feed sends its marks as often as a busy one.
 A look-up with `wait` raises its barrier at once, so that the 404 does not come later. One without costs nothing if it finds the event. In simulated idle clusters over three regions:

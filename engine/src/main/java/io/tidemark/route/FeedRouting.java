@@ -124,7 +124,10 @@ public final class FeedRouting implements Feeds.Opener {
         : layout.columnOfPartition(partitions.first());
   }
 
-  /** The streams take this node's messages of {@link MessageTopic#ROUTE}. */
+  /**
+   * The streams take this node's messages of {@link MessageTopic#ROUTE} and {@link
+   * MessageTopic#BARRIER}.
+   */
   public StreamMultiplexer streams() {
     return streams;
   }

@@ -80,7 +80,7 @@ final class RouteFixture {
             MessageTopic topic = MessageTopic.values()[in.int8()];
             gossip.failureDetector().regions().heardFrom(from);
             switch (topic) {
-              case ROUTE -> routing.streams().receive(from, in);
+              case ROUTE, BARRIER -> routing.streams().receive(from, in);
               case READ_INDEX -> routing.receiveReadIndex(from, in);
               case BACKPRESSURE -> routing.receiveBackpressure(from, in);
               case GOSSIP -> gossip.receive(from, in);

@@ -18,6 +18,11 @@ public enum MessageTopic {
   CLOCK,
   HISTORY,
   HOLDS,
+  /**
+   * A feed's credit with a new barrier. It takes detours, since a feed whose credit is lost goes on
+   * for a while.
+   */
+  BARRIER,
   READ_INDEX,
   /** For the network itself, which pings peers and forwards messages round broken links. */
   LINK;

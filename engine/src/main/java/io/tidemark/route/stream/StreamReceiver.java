@@ -1,6 +1,7 @@
 package io.tidemark.route.stream;
 
 import io.tidemark.host.Host;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.time.Micros;
@@ -159,9 +160,11 @@ final class StreamReceiver {
                 > credit.limitMicros() - host.layout().settings().paced(NEAR_LIMIT_MICROS))
         || next.overloaded() != credit.overloaded()
         || next.barrier() != credit.barrier()) {
+      MessageTopic topic =
+          next.barrier() != credit.barrier() ? MessageTopic.BARRIER : MessageTopic.ROUTE;
       credit = next;
       creditedAtMicros = now;
-      sendCredit(StreamMultiplexer.message(StreamMultiplexer.CREDIT, stream));
+      sendCredit(topic.message().varint(StreamMultiplexer.CREDIT).int64(stream));
     }
   }
 
