@@ -35,8 +35,8 @@ A look-up with `wait` raises its barrier at once, so that the 404 does not come 
 | Nodes | Median time to a 404, before and after | Messages a second from each node, without look-ups | The same, with 100 look-ups a second on each node |
 |---|---|---|---|
 | 3 | 442 ms, 302 ms | 118 | 220 |
-| 9 | 402 ms, 421 ms | 163 | 358 |
-| 48 | 542 ms, 523 ms | 179 | 532 |
+| 9 | 402 ms, 420 ms | 163 | 363 |
+| 48 | 542 ms, 502 ms | 179 | 534 |
 | 200 | 722 ms, 581 ms | 252 | 954 |
 
 Within one region the two ticks that a barrier waits on its way up count for more. A feed that never catches up with its lane, as under lasting overload, may pass no barrier, and look-ups then give 503.
