@@ -40,28 +40,26 @@ final class PartitionEnds {
   /** Brokers since Kafka 2.1 know this version of the request. */
   private static final short LIST_OFFSETS_VERSION = 4;
 
-  private final Admin admin;
   private final BrokerCalls calls;
 
-  PartitionEnds(Admin admin, BrokerCalls calls) {
-    this.admin = admin;
+  PartitionEnds(BrokerCalls calls) {
     this.calls = calls;
   }
 
   /** The high watermarks, once they have passed all that the leaders had when they were asked. */
-  CompletableFuture<Map<TopicPartition, End>> find(Set<TopicPartition> partitions) {
+  CompletableFuture<Map<TopicPartition, End>> find(Admin admin, Set<TopicPartition> partitions) {
     List<String> topics = partitions.stream().map(TopicPartition::topic).distinct().toList();
     return admin
         .describeTopics(topics, new DescribeTopicsOptions().timeoutMs(BrokerCalls.TIMEOUT_MS))
         .allTopicNames()
         .toCompletionStage()
         .toCompletableFuture()
-        .thenCompose(described -> logEnds(partitions, described))
-        .thenCompose(logEnds -> awaitReplicated(logEnds, MovingHold.monotonicMicros()));
+        .thenCompose(described -> logEnds(admin, partitions, described))
+        .thenCompose(logEnds -> awaitReplicated(admin, logEnds, MovingHold.monotonicMicros()));
   }
 
   private CompletableFuture<Map<TopicPartition, Long>> logEnds(
-      Set<TopicPartition> partitions, Map<String, TopicDescription> topics) {
+      Admin admin, Set<TopicPartition> partitions, Map<String, TopicDescription> topics) {
     List<CompletableFuture<Void>> steps = new ArrayList<>();
     Map<Integer, List<TopicPartition>> byLeader = new HashMap<>();
     Map<String, Integer> fewestInSync = new HashMap<>();
@@ -77,15 +75,15 @@ final class PartitionEnds {
         fewestInSync.merge(partition.topic(), info.isr().size(), Math::min);
       }
     }
-    fewestInSync.forEach((topic, inSync) -> steps.add(requireEnough(topic, inSync)));
+    fewestInSync.forEach((topic, inSync) -> steps.add(requireEnough(admin, topic, inSync)));
     Map<TopicPartition, Long> logEnds = new ConcurrentHashMap<>();
     byLeader.forEach(
-        (leader, led) -> steps.add(askLeader(leader, led).thenAccept(logEnds::putAll)));
+        (leader, led) -> steps.add(askLeader(admin, leader, led).thenAccept(logEnds::putAll)));
     return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> logEnds);
   }
 
-  private CompletableFuture<Void> requireEnough(String topic, int inSync) {
+  private CompletableFuture<Void> requireEnough(Admin admin, String topic, int inSync) {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     var options = new DescribeConfigsOptions().timeoutMs(BrokerCalls.TIMEOUT_MS);
     return requireNonNull(admin.describeConfigs(List.of(resource), options).values().get(resource))
@@ -110,7 +108,7 @@ final class PartitionEnds {
 
   /** A consumer is told the high watermark, but a debugging tool the end of the log. */
   private CompletableFuture<Map<TopicPartition, Long>> askLeader(
-      int leader, List<TopicPartition> partitions) {
+      Admin admin, int leader, List<TopicPartition> partitions) {
     Map<TopicPartition, ListOffsetsPartition> wanted = new HashMap<>();
     for (TopicPartition each : partitions) {
       wanted.put(
@@ -140,8 +138,8 @@ final class PartitionEnds {
   }
 
   private CompletableFuture<Map<TopicPartition, End>> awaitReplicated(
-      Map<TopicPartition, Long> logEnds, long sinceMicros) {
-    return highWatermarks(logEnds.keySet())
+      Admin admin, Map<TopicPartition, Long> logEnds, long sinceMicros) {
+    return highWatermarks(admin, logEnds.keySet())
         .thenCompose(
             ends -> {
               List<TopicPartition> behind =
@@ -159,13 +157,13 @@ final class PartitionEnds {
               }
               return new CompletableFuture<Boolean>()
                   .completeOnTimeout(true, ASK_AGAIN_MS, MILLISECONDS)
-                  .thenCompose(due -> awaitReplicated(logEnds, sinceMicros));
+                  .thenCompose(due -> awaitReplicated(admin, logEnds, sinceMicros));
             });
   }
 
   /** Beyond open transactions too: their records are still to be read. */
   private CompletableFuture<Map<TopicPartition, End>> highWatermarks(
-      Set<TopicPartition> partitions) {
+      Admin admin, Set<TopicPartition> partitions) {
     return admin
         .listOffsets(
             partitions.stream().collect(Collectors.toMap(each -> each, any -> OffsetSpec.latest())),

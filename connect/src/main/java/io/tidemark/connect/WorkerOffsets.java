@@ -1,5 +1,7 @@
 package io.tidemark.connect;
 
+import static io.tidemark.connect.BrokerCalls.TIMEOUT_MS;
+
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashMap;
@@ -11,6 +13,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -30,17 +33,27 @@ final class WorkerOffsets implements KafkaOffsets {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerOffsets.class);
 
   private final Consumer<?, ?> consumer;
-  private final Admin admin;
+  private final Map<String, Object> settings;
   private final LeaderEpochs epochs;
   private final PartitionEnds ends;
+
+  /** Null until it is needed, which without a hold it never is. */
+  private @Nullable Admin admin;
 
   private WorkerOffsets(Consumer<?, ?> consumer, Map<String, Object> settings)
       throws NoSuchMethodException {
     this.consumer = consumer;
     var calls = new BrokerCalls();
-    this.admin = Admin.create(settings);
     this.epochs = new LeaderEpochs(calls);
-    this.ends = new PartitionEnds(admin, calls);
+    this.ends = new PartitionEnds(calls);
+    this.settings = settings;
+  }
+
+  private Admin admin() {
+    if (admin == null) {
+      admin = Admin.create(settings);
+    }
+    return admin;
   }
 
   /** Null, with a warning, in a worker that is built differently. */
@@ -50,7 +63,7 @@ final class WorkerOffsets implements KafkaOffsets {
       return new WorkerOffsets(consumer, consumerSettings(workerConfig(context), connector));
     } catch (ReflectiveOperationException | ClassCastException | LinkageError e) {
       LOG.warn(
-          "This worker does not show how far a task has read, so its holds keep finals a whole horizon back. Use the version of Kafka that docs/kafka.md names. {}",
+          "This worker does not show how far a task has read, so its holds keep finals a whole horizon back, and a dead letter from the future may count after a crash. Use the version of Kafka that docs/kafka.md names. {}",
           e.toString());
       return null;
     }
@@ -96,8 +109,7 @@ final class WorkerOffsets implements KafkaOffsets {
 
   @Override
   public @Nullable String clusterId() {
-    var described =
-        admin.describeCluster(new DescribeClusterOptions().timeoutMs(BrokerCalls.TIMEOUT_MS));
+    var described = admin().describeCluster(new DescribeClusterOptions().timeoutMs(TIMEOUT_MS));
     try {
       return described.clusterId().toCompletionStage().toCompletableFuture().join();
     } catch (CompletionException e) {
@@ -109,13 +121,13 @@ final class WorkerOffsets implements KafkaOffsets {
 
   @Override
   public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions) {
-    return ends.find(partitions);
+    return ends.find(admin(), partitions);
   }
 
   @Override
   public CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
       Set<TopicPartition> partitions) {
-    return epochs.latest(admin, partitions);
+    return epochs.latest(admin(), partitions);
   }
 
   /** Only for the thread that calls {@code put}, which is the consumer's. */
@@ -132,7 +144,29 @@ final class WorkerOffsets implements KafkaOffsets {
   }
 
   @Override
+  public Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
+    try {
+      return consumer.committed(partitions, Duration.ofMillis(TIMEOUT_MS));
+    } catch (WakeupException forTheWorker) {
+      consumer.wakeup();
+      throw forTheWorker;
+    }
+  }
+
+  @Override
+  public void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    try {
+      consumer.commitSync(offsets, Duration.ofMillis(TIMEOUT_MS));
+    } catch (WakeupException forTheWorker) {
+      consumer.wakeup();
+      throw forTheWorker;
+    }
+  }
+
+  @Override
   public void close() {
-    admin.close(Duration.ZERO);
+    if (admin != null) {
+      admin.close(Duration.ZERO);
+    }
   }
 }
