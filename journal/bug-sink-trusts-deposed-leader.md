@@ -18,7 +18,7 @@ whether the link heals or that broker is killed. `StreamProgressTest.aLeaderThat
 
 **Cost.** Up to ten times a second, each task with a hold also describes its topics, and fetches their metadata from each such replica. It needs no further rights. Finals now also wait, by up to a horizon,
 while a follower that is in sync does not answer the worker (a dead one, until Kafka drops it after about 9 s), and while fewer than `min.insync.replicas` are in sync.
-A question takes three round trips, and a silent partition counts as caught up only if they take under 1 s together.
+This takes three round trips, and a silent partition counts as caught up only if they take under 1 s together.
 Kafka's public calls can't choose the broker, so the sink uses a private method of the admin client. In a version without it, finals run a horizon behind.
 
 **What it can't do.** The horizon still applies: the worker's consumer may stay with the deposed leader for as long as that runs, and records that wait longer are `past-horizon`.

@@ -28,6 +28,8 @@ import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartiti
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
  * Finds where partitions end. What Kafka calls the latest offset is the high watermark, and that
@@ -37,7 +39,7 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 final class PartitionEnds {
   private static final long ASK_AGAIN_MS = 20;
 
-  /** Brokers since Kafka 2.1 know this version of the request. */
+  /** The first version of the request whose answer has the leader's epoch. */
   private static final short LIST_OFFSETS_VERSION = 4;
 
   private final BrokerCalls calls;
@@ -58,11 +60,10 @@ final class PartitionEnds {
         .thenCompose(logEnds -> awaitReplicated(admin, logEnds, MovingHold.monotonicMicros()));
   }
 
-  private CompletableFuture<Map<TopicPartition, Long>> logEnds(
+  private CompletableFuture<Map<TopicPartition, End>> logEnds(
       Admin admin, Set<TopicPartition> partitions, Map<String, TopicDescription> topics) {
     List<CompletableFuture<Void>> steps = new ArrayList<>();
     Map<Integer, List<TopicPartition>> byLeader = new HashMap<>();
-    Map<String, Integer> fewestInSync = new HashMap<>();
     for (TopicPartition partition : partitions) {
       TopicPartitionInfo info =
           requireNonNull(topics.get(partition.topic())).partitions().stream()
@@ -71,16 +72,44 @@ final class PartitionEnds {
               .findAny()
               .orElseThrow(() -> new KafkaException(partition + " has no leader."));
       byLeader.computeIfAbsent(info.leader().id(), any -> new ArrayList<>()).add(partition);
-      if (info.isr().size() < info.replicas().size()) {
-        fewestInSync.merge(partition.topic(), info.isr().size(), Math::min);
-      }
     }
-    fewestInSync.forEach((topic, inSync) -> steps.add(requireEnough(admin, topic, inSync)));
-    Map<TopicPartition, Long> logEnds = new ConcurrentHashMap<>();
+    Map<TopicPartition, End> logEnds = new ConcurrentHashMap<>();
     byLeader.forEach(
-        (leader, led) -> steps.add(askLeader(admin, leader, led).thenAccept(logEnds::putAll)));
+        (leader, led) -> {
+          steps.add(requireWritable(admin, leader, led));
+          steps.add(askLeader(admin, leader, led).thenAccept(logEnds::putAll));
+        });
     return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> logEnds);
+  }
+
+  /** The leader itself is asked: another broker may be cut off, and out of date. */
+  private CompletableFuture<Void> requireWritable(
+      Admin admin, int leader, List<TopicPartition> led) {
+    List<String> topics = led.stream().map(TopicPartition::topic).distinct().toList();
+    return calls
+        .send(admin, leader, new MetadataRequest.Builder(topics, false))
+        .thenCompose(
+            response -> {
+              Map<String, Integer> fewestInSync = new HashMap<>();
+              for (var topic : ((MetadataResponse) response).topicMetadata()) {
+                for (var one : topic.partitionMetadata()) {
+                  if (!led.contains(one.topicPartition)) {
+                    continue;
+                  }
+                  if (one.leaderId.orElse(-1) != leader) {
+                    throw new KafkaException("The brokers disagree on who leads " + one.topicPartition + ".");
+                  }
+                  if (one.inSyncReplicaIds.size() < one.replicaIds.size()) {
+                    fewestInSync.merge(topic.topic(), one.inSyncReplicaIds.size(), Math::min);
+                  }
+                }
+              }
+              return CompletableFuture.allOf(
+                  fewestInSync.entrySet().stream()
+                      .map(each -> requireEnough(admin, each.getKey(), each.getValue()))
+                      .toArray(CompletableFuture<?>[]::new));
+            });
   }
 
   private CompletableFuture<Void> requireEnough(Admin admin, String topic, int inSync) {
@@ -107,7 +136,7 @@ final class PartitionEnds {
   }
 
   /** A consumer is told the high watermark, but a debugging tool the end of the log. */
-  private CompletableFuture<Map<TopicPartition, Long>> askLeader(
+  private CompletableFuture<Map<TopicPartition, End>> askLeader(
       Admin admin, int leader, List<TopicPartition> partitions) {
     Map<TopicPartition, ListOffsetsPartition> wanted = new HashMap<>();
     for (TopicPartition each : partitions) {
@@ -126,26 +155,26 @@ final class PartitionEnds {
         .thenApply(response -> offsetsIn((ListOffsetsResponse) response));
   }
 
-  private static Map<TopicPartition, Long> offsetsIn(ListOffsetsResponse response) {
-    Map<TopicPartition, Long> offsets = new HashMap<>();
+  private static Map<TopicPartition, End> offsetsIn(ListOffsetsResponse response) {
+    Map<TopicPartition, End> offsets = new HashMap<>();
     for (var topic : response.topics()) {
       for (var one : topic.partitions()) {
         Errors.forCode(one.errorCode()).maybeThrow();
-        offsets.put(new TopicPartition(topic.name(), one.partitionIndex()), one.offset());
+        offsets.put(new TopicPartition(topic.name(), one.partitionIndex()), new End(one.offset(), one.leaderEpoch()));
       }
     }
     return offsets;
   }
 
   private CompletableFuture<Map<TopicPartition, End>> awaitReplicated(
-      Admin admin, Map<TopicPartition, Long> logEnds, long sinceMicros) {
+      Admin admin, Map<TopicPartition, End> logEnds, long sinceMicros) {
     return highWatermarks(admin, logEnds.keySet())
         .thenCompose(
             ends -> {
               List<TopicPartition> behind =
                   logEnds.entrySet().stream()
                       .filter(
-                          log -> requireNonNull(ends.get(log.getKey())).offset() < log.getValue())
+                          log -> !covers(requireNonNull(ends.get(log.getKey())), log.getValue()))
                       .map(Map.Entry::getKey)
                       .toList();
               if (behind.isEmpty()) {
@@ -153,12 +182,16 @@ final class PartitionEnds {
               }
               if (MovingHold.monotonicMicros() - sinceMicros > EndOffsetWatch.OVERDUE_MICROS) {
                 throw new KafkaException(
-                    "Records of %s wait for a replica that does not copy them.".formatted(behind));
+                    "Records of %s wait for a replica that does not copy them, or its leader has changed.".formatted(behind));
               }
               return new CompletableFuture<Boolean>()
                   .completeOnTimeout(true, ASK_AGAIN_MS, MILLISECONDS)
                   .thenCompose(due -> awaitReplicated(admin, logEnds, sinceMicros));
             });
+  }
+
+  private static boolean covers(End highWatermark, End log) {
+    return highWatermark.leaderEpoch() == log.leaderEpoch() && highWatermark.offset() >= log.offset();
   }
 
   /** Beyond open transactions too: their records are still to be read. */
