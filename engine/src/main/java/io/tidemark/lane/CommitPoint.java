@@ -19,7 +19,7 @@ public record CommitPoint(int losses, long number, long term, long frontierMicro
     return out.varint(losses).varint(number).varint(term).int64(frontierMicros);
   }
 
-  /** The later of the two. Of two that contradict each other, the earlier, which is the proof. */
+  /** The later of the two. Of two that contradict each other, the one with the earlier frontier. */
   public CommitPoint merge(CommitPoint other) {
     if (contradicts(other)) {
       return other.frontierMicros < frontierMicros ? other : this;

@@ -7,7 +7,6 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
-import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
@@ -299,15 +298,15 @@ final class RowMerge {
           partitions,
           fromMicros,
           position,
-          context.progress().lastRead(lane));
+          context.progress().seen().newest(lane));
     }
 
-    /** The holder finds that out too from the next request, and stops the lane. */
+    /** The holders are told of the entry that it contradicts, and stop the lane. */
     @Override
     public boolean contradicts(StreamMark mark) {
-      Optional<CommitPoint> lastRead = context.progress().lastRead(lane);
-      return lastRead.isPresent()
-          && LaneFeed.entryOf(mark).filter(lastRead.get()::contradicts).isPresent();
+      return LaneFeed.entryOf(mark)
+          .filter(entry -> context.progress().seen().contradicts(lane, entry))
+          .isPresent();
     }
 
     @Override

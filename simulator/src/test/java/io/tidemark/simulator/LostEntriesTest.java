@@ -11,7 +11,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.host.Disk;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.fenced.LaneRollback;
+import io.tidemark.lane.fenced.SavedMembership;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.SavedLane;
 import io.tidemark.node.DiskLoss;
@@ -89,7 +89,7 @@ class LostEntriesTest {
 
     Map<String, List<Receipt>> sent = new TreeMap<>();
     for (int i = 0; i < 400; i++) {
-      sent.put("shop-" + i, send("shop-" + i));
+      sent.put("shop-" + i, send(0, "shop-" + i));
       world.runFor(SECOND / 50);
     }
 
@@ -251,8 +251,7 @@ class LostEntriesTest {
     assertThat(copy.stranded()).isTrue();
     long term = copy.termAt(copy.committed());
     long first = copy.termAt(1);
-    KnownBug.expectFailure(
-        "rolled-back-lane-commits-before-it-stops", () -> assertThat(term).isEqualTo(first));
+    assertThat(term).isEqualTo(first);
   }
 
   /** The new leader's first entries repeat an old frontier, and displace the proof in gossip. */
@@ -264,10 +263,131 @@ class LostEntriesTest {
     List<Long> sums = finalSums(windows);
     assertThat(sums).contains(1_200L);
     boolean stops = world.runUntil(nodes[0].lanes().get(0)::stranded, 20 * SECOND);
-    KnownBug.expectFailure("gossip-forgets-rollback", () -> assertThat(stops).isTrue());
+    assertThat(stops).isTrue();
+    assertThat(sums).as("no final, or the same one").isSubsetOf(-1L, 1_200L);
+  }
+
+  /** The other nodes say nothing to the holders until the lane has gone on without their word. */
+  @Test
+  void theProofOutlastsTheEntriesOfTheLaneThatWentBack() {
+    boot(6);
+    List<SimulatedDisk> backups = backUp(0, 1, 2);
+    world.runFor(5 * SECOND);
+    long window = save("shop");
+    world.runFor(2 * SECOND);
+    Cancellable unheard = world.network().drop((from, to, message) -> from > 2 && to <= 2);
+    restoreTogether(backups);
+    world.runFor(3 * SECOND);
+    assertThat(
+            IntStream.range(0, 3).boxed().flatMap(node -> nodes[node].status().notReady().stream()))
+        .anyMatch(why -> why.contains("to say how far it had come"));
+    world.runFor(30 * SECOND);
+    assertThat(nodes[0].lanes().get(0).caughtUp()).isTrue();
+
+    unheard.cancel();
+
+    assertThat(world.runUntil(nodes[0].lanes().get(0)::stranded, 20 * SECOND)).isTrue();
+    assertThat(nodes[0].lanes().get(0).rolledBackToMicros().orElseThrow()).isLessThan(window);
+  }
+
+  /** The first that it hears on its return is an entry far beyond its own, and no contradiction. */
+  @Test
+  void aNodeThatWasCutOffShowsWhatItHadHeardOf() {
+    boot(6);
+    List<SimulatedDisk> backups = backUp(0, 1, 2, 3, 4);
+    long window = save("shop");
+    world.runFor(2 * SECOND);
+    long number = nodes[0].lanes().get(0).committed();
+    Cancellable cut = world.network().isolate(5);
+    world.runFor(SECOND);
+    restoreTogether(backups);
+    world.runFor(60 * SECOND);
+    Lane after = nodes[0].lanes().get(0);
+    assertThat(after.committed()).isGreaterThan(number);
+    assertThat(after.stranded()).isFalse();
+
+    // It hears of the lane before it can tell anybody anything.
+    Cancellable unheard = world.network().drop((from, to, message) -> from == 5);
+    cut.cancel();
+    world.runFor(5 * SECOND);
+    unheard.cancel();
+
+    assertThat(world.runUntil(after::stranded, 20 * SECOND)).isTrue();
+    assertThat(after.rolledBackToMicros().orElseThrow()).isLessThan(window);
+  }
+
+  /** It is never elected, since for all that it knows it has led all along. */
+  @Test
+  void aLeaderThatSleptThroughTheLostTermsCommitsNothingMore() {
+    install(6, Settings.of(Map.of("away_after", "60s")));
+    awaitWhole();
+    Lane copy = nodes[0].lanes().get(0);
+    assertThat(world.runUntil(copy::leads, 20 * SECOND)).isTrue();
+    Cancellable cut = world.network().isolate(0);
+    world.machine(0).pause();
+    List<SimulatedDisk> backups = backUp(1, 2);
+    world.runFor(5 * SECOND);
+    world.network().drop((from, to, message) -> to <= 2 && isGossip(message));
+    world.runFor(SECOND);
+    restore(1, backups.get(0));
+    restore(2, backups.get(1));
+    world.runFor(SECOND);
+    long promised = copy.promisedMicros();
+    cut.cancel();
+    world.machine(0).resume();
+
+    assertThat(world.runUntil(copy::stranded, 20 * SECOND)).isTrue();
+    assertThat(copy.newest().frontier()).isLessThanOrEqualTo(promised);
+  }
+
+  @Test
+  void aLaneThatWentBackPastAnAcceptedLossStops() {
+    boot(6);
+    List<SimulatedDisk> backups = backUp(0, 1, 2);
+    world.runFor(5 * SECOND);
+    restoreTogether(backups);
+    assertThat(world.runUntil(nodes[0].lanes().get(0)::stranded, 20 * SECOND)).isTrue();
+    acceptLoss(Set.of(0, 1, 2));
+    awaitWhole();
+    long window = save("shop");
+    world.runFor(5 * SECOND);
+
+    restoreTogether(backups);
+
+    assertThat(world.runUntil(nodes[0].lanes().get(0)::stranded, 20 * SECOND)).isTrue();
+    assertThat(finalSums("shop", window)).isSubsetOf(-1L, 1_200L);
+    assertStopsUntilTheLossIsAccepted(Set.of(0, 1, 2), window);
+  }
+
+  /** A sound lane looks the same to its holders, if they have restarted while that node is dead. */
+  @Test
+  void aFinalHasASavedEventThoughTheOnlyNodeThatKnowsOfItIsAway() {
+    boot(6);
+    assertThat(world.layout().holders(2)).containsExactly(2, 3, 0);
+    List<SimulatedDisk> backups = backUp(2, 3);
+    List<Cancellable> cuts = IntStream.of(0, 1, 4).mapToObj(world.network()::isolate).toList();
+    long window = save(2, "shop");
+    world.runFor(2 * SECOND);
+    cutPowerOf(new int[] {2, 3});
+    world.network().isolate(5);
+    // No gossip is left on its way.
+    world.runFor(5 * SECOND);
+    restore(2, backups.get(0));
+    restore(3, backups.get(1));
+    cuts.forEach(Cancellable::cancel);
+    world.runFor(60 * SECOND);
+
+    List<Long> sums = finalSums("shop", window);
     KnownBug.expectFailure(
         "rolled-back-lane-commits-before-it-stops",
         () -> assertThat(sums).as("no final, or the same one").isSubsetOf(-1L, 1_200L));
+  }
+
+  /** The first nodes, one for each backup. Nothing that they had sent is left on its way. */
+  private void restoreTogether(List<SimulatedDisk> backups) {
+    cutPowerOf(IntStream.range(0, backups.size()).toArray());
+    world.runFor(2 * SECOND);
+    IntStream.range(0, backups.size()).forEach(node -> restore(node, backups.get(node)));
   }
 
   /**
@@ -539,7 +659,7 @@ class LostEntriesTest {
     for (SimulatedDisk disk : backUp(holders)) {
       memberships.add(JournalReader.open(disk).lane(0).membership());
     }
-    return LaneRollback.isInForce(memberships);
+    return new SavedMembership(memberships).isRolledBack();
   }
 
   private void assertSameEntries(int[] holders) throws IOException {
@@ -590,18 +710,22 @@ class LostEntriesTest {
     return losses;
   }
 
-  /** Sends node 0 an authorization of 1,200 cents. The receipt arrives in the list. */
-  private List<Receipt> send(String key) {
+  /** Sends an authorization of 1,200 cents. The receipt arrives in the list. */
+  private List<Receipt> send(int node, String key) {
     EventWriter events = new EventWriter(64);
     events.add(Event.authorization("paid", key, 1_200).withSent(world.nowMicros()));
     List<Receipt> receipts = new ArrayList<>();
-    nodes[0].submit(events.toBytes(), 0, events.size(), all -> receipts.add(all.get(0)));
+    nodes[node].submit(events.toBytes(), 0, events.size(), all -> receipts.add(all.get(0)));
     return receipts;
   }
 
-  /** Returns the event's window. */
   private long save(String key) {
-    List<Receipt> receipts = send(key);
+    return save(0, key);
+  }
+
+  /** Returns the event's window. */
+  private long save(int node, String key) {
+    List<Receipt> receipts = send(node, key);
     world.runUntil(() -> !receipts.isEmpty(), 10 * SECOND);
     assertThat(receipts).singleElement().isInstanceOf(Receipt.Saved.class);
     return windowOf(receipts.get(0));

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
+import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
-import io.tidemark.lane.fenced.LaneRollback;
+import io.tidemark.lane.SeenEntries;
+import io.tidemark.lane.fenced.SavedMembership;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.QuarantinedSegments;
 import io.tidemark.lane.store.SavedLane;
@@ -79,6 +81,8 @@ public final class CommittedLane {
     this.lane = lane;
     this.findings = findings;
     name = folders.name(lane);
+    // Running nodes go on, so the logs must be read after this.
+    Map<Integer, SeenEntries> seen = folders.seenEntries();
     DataFolders now = folders.again();
     open(now, folders.nodesWithLane(lane, now, findings));
     last = best == null ? 0 : best.last();
@@ -88,9 +92,7 @@ public final class CommittedLane {
       return;
     }
     checkSetAside();
-    if (LaneRollback.isInForce(copies.stream().map(copy -> copy.saved.membership()).toList())) {
-      findings.damage(name, "its lane has gone back, and lacks entries that it had committed");
-    }
+    checkRollback(seen);
     passWhatKeepRemoved();
     for (FolderCopy copy : copies) {
       Boundary start = copy.saved.seek(fromMicros);
@@ -273,6 +275,47 @@ public final class CommittedLane {
       findings.damage(copy.node, "committed " + place() + " is of another term on " + best.node);
     }
     return !contradicts && isCommitted;
+  }
+
+  /** The holders may not have run since they went back, or not have heard from those who know. */
+  private void checkRollback(Map<Integer, SeenEntries> seen) throws IOException {
+    var membership =
+        new SavedMembership(copies.stream().map(copy -> copy.saved.membership()).toList());
+    if (membership.isRolledBack()) {
+      findings.damage(name, "its lane has gone back, and lacks entries that it had committed");
+      return;
+    }
+    for (var ofNode : seen.entrySet()) {
+      for (CommitPoint entry : ofNode.getValue().all(lane)) {
+        if (entry.losses() >= membership.losses() && lacks(entry, membership)) {
+          findings.damage(
+              name,
+              "its lane has gone back, and lacks entry %d, which %s knows to have been committed"
+                  .formatted(entry.number(), folders.name(ofNode.getKey())));
+          return;
+        }
+      }
+    }
+  }
+
+  /** Copies that end before the entry may only lag, unless they are a quorum. */
+  private boolean lacks(CommitPoint entry, SavedMembership membership) throws IOException {
+    for (FolderCopy copy : copies) {
+      if (copy.committed() >= entry.number()
+          && new SavedMembership(List.of(copy.saved.membership())).losses() == entry.losses()) {
+        Optional<StoredEntry> found = copy.saved.entry(entry.number());
+        if (found.isPresent()) {
+          return found.get().term() != entry.term()
+              || found.get().entry().frontier() != entry.frontierMicros();
+        }
+      }
+    }
+    SavedLane longest = requireNonNull(best).saved;
+    return membership.isQuorum(
+            node -> copies.stream().anyMatch(copy -> copy.node.equals(folders.name(node))))
+        && (entry.number() > longest.last()
+            || (longest.knowsTermAt(entry.number())
+                && !longest.hasTerm(entry.number(), entry.term())));
   }
 
   /** Logs that were set aside do no harm only if the lane still has all that they had committed. */

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
+import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Disk;
+import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.QuarantinedSegments;
 import io.tidemark.lane.store.SavedCluster;
@@ -47,6 +49,7 @@ public final class DataFolders {
   private @Nullable Map<Integer, List<Integer>> nodesByLane;
   private final Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside = new TreeMap<>();
   private final Map<Integer, List<QuarantinedSegments.SyncedEntry>> setAsideEnds = new TreeMap<>();
+  private @Nullable Map<Integer, SeenEntries> seenEntries;
   private @Nullable Layout layout;
   private String clusterId = "";
 
@@ -158,6 +161,17 @@ public final class DataFolders {
     nodes.retainAll(now.byNode.keySet());
     nodes.addAll(now.nodesByChunks.getOrDefault(lane, Set.of()));
     return nodes;
+  }
+
+  /** The committed entries that each node knew of at the first call. */
+  synchronized Map<Integer, SeenEntries> seenEntries() throws IOException {
+    if (seenEntries == null) {
+      seenEntries = new TreeMap<>();
+      for (int node : byNode.keySet()) {
+        seenEntries.put(node, ClusterProgress.seenOn(disk(node).orElseThrow()));
+      }
+    }
+    return seenEntries;
   }
 
   /** Empty if the folder no longer says whose it is. */

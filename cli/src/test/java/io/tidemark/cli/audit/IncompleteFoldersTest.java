@@ -15,6 +15,7 @@ import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ class IncompleteFoldersTest {
   private final Node[] nodes = new Node[3];
 
   @TempDir Path folder;
+  @TempDir Path newer;
 
   IncompleteFoldersTest() {
     world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
@@ -170,6 +172,25 @@ class IncompleteFoldersTest {
       world.runFor(5 * Micros.SECOND);
     }
     assertThat(audit().findings()).anyMatch(finding -> finding.detail().contains("has gone back"));
+  }
+
+  /** No node has run since, so only that file knows. */
+  @Test
+  void aLaneThatLacksAnEntryWhichSomeNodeHadSeenIsDamage() throws IOException {
+    List<SimulatedDisk> backups =
+        world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
+    world.runFor(12 * Micros.SECOND);
+    world.machines().forEach(SimulatedMachine::crash);
+    FileTamperer.export(world.machine(2).disk(), newer);
+    world.machines().forEach(machine -> machine.disk().rollBackTo(backups.get(machine.node())));
+    assertThat(audit().findings()).isEmpty();
+
+    Path progress = folder.resolve("node-2/progress/stored");
+    Files.createDirectories(progress.getParent());
+    Files.write(progress, Files.readAllBytes(newer.resolve("progress/stored")));
+
+    assertThat(new Audit(DataFolders.find(List.of(folder))).run().findings())
+        .anyMatch(finding -> finding.detail().contains("has gone back"));
   }
 
   private static void restore(SimulatedMachine machine, SimulatedDisk backup) {

@@ -1,5 +1,7 @@
 package io.tidemark.lane.fenced;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
@@ -17,6 +19,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -43,7 +46,9 @@ public final class FencedLanes {
   private int layoutVersion = -1;
   private boolean replicaDiskFull;
   private boolean stopping;
-  private SeenEntries seen = SeenEntries.NONE;
+  private SeenEntries seen = new SeenEntries();
+  private Map<Integer, CommitPoint> seenBeforeStart = Map.of();
+  private int lastToldLane = -1;
   private ForcingGate gate = ForcingGate.OPEN;
 
   /**
@@ -82,6 +87,7 @@ public final class FencedLanes {
     home = open(host.self());
     followLayout();
     host.loop().every(Timing.TICK_MICROS, this::tick);
+    host.loop().every(Timing.REFRESH_MICROS, this::tellUnconfirmed);
   }
 
   /** From now on, this node forces no lane before every member that was not named has passed. */
@@ -92,6 +98,8 @@ public final class FencedLanes {
   /** From now on, a lane is stopped if it lacks one of those entries. */
   public void holdAgainst(SeenEntries seen) {
     this.seen = seen;
+    seenBeforeStart = new TreeMap<>();
+    seen.lanes().forEach(lane -> seenBeforeStart.put(lane, seen.newest(lane).orElseThrow()));
   }
 
   /** Stops the lane if this node votes in it, and its copy rules out that committed entry. */
@@ -99,8 +107,9 @@ public final class FencedLanes {
     find(lane).ifPresent(open -> open.check(entry));
   }
 
-  SeenEntries seen() {
-    return seen;
+  /** What the disk had. A lane that went back meanwhile may have passed it long ago. */
+  Optional<CommitPoint> seenBeforeStart(int lane) {
+    return Optional.ofNullable(seenBeforeStart.get(lane));
   }
 
   /** The lanes that need this node: those in which it votes, or ought to. They come and go. */
@@ -153,7 +162,56 @@ public final class FencedLanes {
         find(lane).ifPresent(open -> open.onHello(header.kind(), from, reply));
         shared.polls().take(lane, from, reply);
       }
+      case EVIDENCE_REQUEST -> {
+        var answer = new NamedEntries(NamedEntries.read(message).nonce(), evidence(lane));
+        host.network().send(from, answer.toBytes(lane, LaneMessageHeader.Kind.EVIDENCE), 0);
+      }
+      case EVIDENCE -> {
+        NamedEntries named = NamedEntries.read(message);
+        find(lane).ifPresent(open -> open.rollbackCheck.onEvidence(from, named));
+      }
+      case CONFIRMATION -> seen.confirm(lane, NamedEntries.read(message).entries());
     }
+  }
+
+  /** A stand-in or a former holder may have entries that no relay has read. */
+  private List<CommitPoint> evidence(int lane) {
+    List<CommitPoint> entries = seen.all(lane);
+    find(lane).flatMap(open -> open.replica.newestCommitted()).ifPresent(entries::add);
+    return entries;
+  }
+
+  /** One lane in turn, since each costs connections; and all that have surely gone back. */
+  private void tellUnconfirmed() {
+    NavigableSet<Integer> lanes = seen.unconfirmedLanes();
+    lanes.removeIf(lane -> lane >= host.layout().cluster().size() || isAbandoned(lane));
+    if (!lanes.isEmpty()) {
+      lastToldLane = requireNonNullElseGet(lanes.higher(lastToldLane), lanes::first);
+      lanes.stream()
+          .filter(lane -> lane == lastToldLane || seen.showsRollback(lane))
+          .forEach(this::tellHolders);
+    }
+  }
+
+  private void tellHolders(int lane) {
+    Layout layout = host.layout();
+    List<CommitPoint> entries = seen.all(lane);
+    find(lane)
+        .ifPresent(open -> open.rollbackCheck.verify(entries, () -> seen.confirm(lane, entries)));
+    byte[] message = new NamedEntries(0, entries).toBytes(lane, LaneMessageHeader.Kind.EVIDENCE);
+    IntStream.concat(
+            IntStream.of(layout.holders(lane)),
+            IntStream.of(layout.holders(lane, shared.available())))
+        .distinct()
+        .filter(node -> node != host.self())
+        .forEach(node -> host.network().send(node, message, 0));
+  }
+
+  /** Whose word this node awaits before it leads a lane that may have gone back, in words. */
+  public List<String> blockersToLeading() {
+    return byNumber.values().stream()
+        .flatMap(lane -> lane.rollbackCheck.blocker().stream())
+        .toList();
   }
 
   /** Any node answers a hello, but only a voter opens the lane for it. */
@@ -361,8 +419,7 @@ public final class FencedLanes {
         store.log(lane.id()).heldBy(new int[0]);
         lane.forcedChange.lapse();
       } else if (!lane.isAheadOfLayout()) {
-        seen.lastRead(lane.id()).ifPresent(lane::check);
-        seen.lastReadBeforeStart(lane.id()).ifPresent(lane::check);
+        seen.all(lane.id()).forEach(lane::check);
         lane.tick();
       }
     }

@@ -165,7 +165,7 @@ final class LaneDirectory {
               configuration.voters().stream().mapToInt(node -> node),
               IntStream.of(host.layout().holders(lane, available)))
           .filter(node -> laneHasItsTurn || !told.test(node))
-          .forEach(node -> poll.ask(node, now, lanes.seen().lastReadBeforeStart(lane)));
+          .forEach(node -> poll.ask(node, now, lanes.seenBeforeStart(lane)));
     }
   }
 

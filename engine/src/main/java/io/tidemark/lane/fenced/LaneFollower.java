@@ -44,12 +44,16 @@ final class LaneFollower extends LaneRole {
     replica.commitWithLeader();
     HolderReport own = report();
     if (holders.ownsTerm() && term > spentTerm && holders.elect(own)) {
-      if (lane.rollbackCheck.lacking().isEmpty()) {
+      if (lane.rollbackCheck.lacking().isPresent()) {
+        // Its first commit would move the frontier past the entries that it lacks.
+        lane.rollbackCheck.stopIfStillElected(own);
+      } else if (lane.rollbackCheck.awaitsEvidence()) {
+        // Another term would only elect it again.
+        return;
+      } else {
         lane.becomeLeader();
         return;
       }
-      // Its first commit would move the frontier past the entries that it lacks.
-      lane.rollbackCheck.stopIfStillElected(own);
     }
     if (own.is(HolderReport.LEADERLESS) && holders.isVoter() && givesUp(takeOverAtMicros)) {
       long slackMicros = timeouts.contactTimeoutMicros() + holders.delayMicros();
@@ -78,6 +82,11 @@ final class LaneFollower extends LaneRole {
 
   /** Takes a message of the present term's leader. */
   void onAppend(LanePeer leader, AppendEntries append) {
+    if (append.term() <= spentTerm && holders.isVoter() && lane.rollbackCheck.mayHaveGoneBack()) {
+      // That leader may have slept through later terms, which the other disks have forgotten.
+      lane.fenceFor(leader.node);
+      return;
+    }
     long before = replica.frontier();
     replica.accept(append);
     long after = replica.frontier();

@@ -7,8 +7,8 @@ import io.tidemark.wire.WireWriter;
 /** How a message about a lane starts. */
 record LaneMessageHeader(int lane, Kind kind) {
   /**
-   * What follows. The first two start with an {@link SessionHeader}; the others are a {@link
-   * LaneHello}.
+   * What follows. The first two start with an {@link SessionHeader}; the next three are a {@link
+   * LaneHello}, and the last three {@link NamedEntries}.
    */
   enum Kind {
     REPORT,
@@ -16,7 +16,12 @@ record LaneMessageHeader(int lane, Kind kind) {
     HELLO,
     /** A hello from the leader, which asks the receiver to become a learner. */
     INVITATION,
-    HELLO_REPLY
+    HELLO_REPLY,
+    EVIDENCE_REQUEST,
+    /** Entries that the sender knows to have been committed. */
+    EVIDENCE,
+    /** The sender is a voter, and has all those entries. */
+    CONFIRMATION
   }
 
   private static final Kind[] KINDS = Kind.values();

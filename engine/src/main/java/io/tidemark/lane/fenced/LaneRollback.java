@@ -3,7 +3,6 @@ package io.tidemark.lane.fenced;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
-import java.util.List;
 
 /**
  * The finding that a lane lacks entries which it had committed, because most of its disks went back
@@ -13,19 +12,8 @@ import java.util.List;
  * @param keptEntries up to this number, the lane has the entries that it always had
  * @param fromMicros no lost event has an {@code earliest} before this
  */
-public record LaneRollback(int generation, long keptEntries, long fromMicros) {
+record LaneRollback(int generation, long keptEntries, long fromMicros) {
   static final LaneRollback NONE = new LaneRollback(-1, 0, Micros.NEVER);
-
-  /**
-   * For an audit: whether the memberships that some folders have of a lane say that it is stopped.
-   */
-  public static boolean isInForce(List<byte[]> savedMemberships) {
-    return savedMemberships.stream()
-        .filter(saved -> saved.length > 0)
-        .map(saved -> LaneMembership.read(new WireReader(saved)))
-        .reduce(LaneMembership.NONE, LaneMembership::merge)
-        .isRolledBack();
-  }
 
   static LaneRollback read(WireReader in) {
     return in.bool()

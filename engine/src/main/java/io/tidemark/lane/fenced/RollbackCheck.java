@@ -3,8 +3,10 @@ package io.tidemark.lane.fenced;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.time.Micros;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -21,6 +23,8 @@ final class RollbackCheck {
   /** The clock's stamp when it was first told of that one. */
   private long toldAtMicros;
 
+  private Optional<EvidencePoll> poll = Optional.empty();
+
   RollbackCheck(FencedLane lane) {
     this.lane = lane;
     log = lane.replica.log;
@@ -28,18 +32,124 @@ final class RollbackCheck {
 
   /** Takes an entry that some node knows to have been committed. */
   void note(CommitPoint entry) {
-    if (isSinceLastLoss(entry)
-        && furthest
-            .filter(known -> isSinceLastLoss(known) && endAt(known).covers(endAt(entry)))
-            .isEmpty()) {
+    if (!isGivenUp(entry) && furthest.filter(known -> !supersedes(entry, known)).isEmpty()) {
       furthest = Optional.of(entry);
       toldAtMicros = lane.shared.clock().stamp();
     }
   }
 
+  /** After a rollback, the furthest entry may be one that the lane has gone on to. */
+  private boolean supersedes(CommitPoint entry, CommitPoint known) {
+    return isGivenUp(known)
+        || (lacks(entry) == lacks(known) ? !endAt(known).covers(endAt(entry)) : lacks(entry));
+  }
+
+  void onEvidence(int sender, NamedEntries named) {
+    if (named.nonce() == 0) {
+      byte[] reply = named.toBytes(lane.id(), LaneMessageHeader.Kind.CONFIRMATION);
+      verify(named.entries(), () -> lane.shared.host().network().send(sender, reply, 0));
+    } else {
+      named.entries().forEach(lane::check);
+      poll.ifPresent(open -> open.take(sender, named));
+      lane.settle();
+    }
+  }
+
+  /**
+   * Holds those entries against the log's own, since even a term may be used a second time. Calls
+   * back only if this is a voter, and the lane has them all.
+   */
+  void verify(List<CommitPoint> entries, Runnable hasAll) {
+    if (!lane.isAheadOfLayout()) {
+      entries.forEach(lane::check);
+      verifyFrom(0, entries, hasAll);
+    }
+  }
+
+  private void verifyFrom(int index, List<CommitPoint> entries, Runnable hasAll) {
+    if (index == entries.size()) {
+      hasAll.run();
+      return;
+    }
+    CommitPoint entry = entries.get(index);
+    if (!mayJudge(entry)) {
+      return;
+    }
+    long number = entry.number();
+    log.read(
+        number - 1,
+        number,
+        1,
+        found -> {
+          if (!mayJudge(entry) || rulesOut(entry)) {
+            return;
+          }
+          if (found.isEmpty()
+              ? isOnNoDisk(number)
+              : found.get(0).frontier() == entry.frontierMicros()) {
+            lane.shared.host().loop().execute(() -> verifyFrom(index + 1, entries, hasAll));
+          } else if (!found.isEmpty()) {
+            stopForLackOf(entry);
+          }
+        });
+  }
+
+  private boolean mayJudge(CommitPoint entry) {
+    return lane.holders.isVoter()
+        && !lane.holders.isRolledBack()
+        && isSinceLastLoss(entry)
+        && entry.number() > 0
+        && entry.number() <= log.committed();
+  }
+
+  private boolean isOnNoDisk(long number) {
+    return number <= log.removed() || MissingEntries.ranges(log.lost()).contains(number - 1);
+  }
+
+  /**
+   * For a node that has been elected. If the lane may have gone back, only other nodes can tell. So
+   * they are asked before anything is committed.
+   */
+  boolean awaitsEvidence() {
+    if (!mayHaveGoneBack()) {
+      return false;
+    }
+    List<Incarnation> voters =
+        lane.holders.configuration().voters().stream()
+            .map(lane.replica.membership()::incarnationOf)
+            .toList();
+    if (poll.filter(open -> open.voters.equals(voters)).isEmpty()) {
+      poll = Optional.of(new EvidencePoll(lane.shared, lane.holders, voters));
+    }
+    poll.get().ask();
+    return poll.get().awaited().findAny().isPresent();
+  }
+
+  /** What {@link #awaitsEvidence} waits for, in words for an operator. */
+  Optional<String> blocker() {
+    return poll.filter(open -> mayHaveGoneBack() && !lane.holders.isRolledBack())
+        .flatMap(open -> open.awaited().boxed().findFirst())
+        .map(
+            node ->
+                "Most holders of %s's lane have restarted, so it waits for %s to say how far it had come."
+                    .formatted(lane.name(), lane.shared.host().layout().cluster().name(node)));
+  }
+
+  /** Whether a quorum has not caught up since it started, so that all its disks may be old. */
+  boolean mayHaveGoneBack() {
+    LaneHolders holders = lane.holders;
+    return holders
+        .configuration()
+        .isQuorum(
+            node ->
+                node == holders.self
+                    ? !lane.caughtUp()
+                    : !holders.peer(node).current().isCaughtUp());
+  }
+
   /** A committed entry that the whole log lacks. That alone only shows that this copy lags. */
   Optional<CommitPoint> lacking() {
-    return furthest.filter(entry -> isSinceLastLoss(entry) && lacks(entry));
+    return furthest.filter(entry -> !isGivenUp(entry) && lacks(entry));
   }
 
   /**
@@ -64,16 +174,21 @@ final class RollbackCheck {
     return entry.losses() == lane.loss().count();
   }
 
+  private boolean isGivenUp(CommitPoint entry) {
+    return entry.losses() < lane.loss().count();
+  }
+
   private static LogPosition endAt(CommitPoint entry) {
     return new LogPosition(entry.term(), entry.number());
   }
 
   /** As {@link Lane#rulesOut}. */
   boolean rulesOut(CommitPoint entry) {
-    if (!isSinceLastLoss(entry)) {
-      return false;
-    }
     long committed = log.committed();
+    if (!isSinceLastLoss(entry)) {
+      // A copy that has only missed an accepted loss ends before the lane resumed.
+      return !isGivenUp(entry) && log.frontierAt(committed) > entry.frontierMicros();
+    }
     long term = lane.termAt(Math.min(committed, entry.number()));
     return committed > entry.number()
         ? term != Lane.NO_TERM && term != entry.term()
@@ -87,7 +202,9 @@ final class RollbackCheck {
    */
   void stopForLackOf(CommitPoint entry) {
     long place = Math.min(log.committed(), entry.number());
-    long kept = lastEntryBelow(Math.min(lane.termAt(place), entry.term() + 1), place);
+    // An entry from after a loss that this copy has forgotten does not show where they parted.
+    long term = isSinceLastLoss(entry) ? Math.min(lane.termAt(place), entry.term() + 1) : 0;
+    long kept = lastEntryBelow(term, place);
     // A lane's first entry has no events, and none at all would mean that its whole past is lost.
     stopAfter(lane.termAt(kept) == Lane.NO_TERM ? 1 : Math.max(1, kept));
   }

@@ -1,0 +1,76 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
+import io.tidemark.time.Micros;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Asks every member which committed entries of a lane it knows of. A member that does not answer is
+ * waited for until it counts as away, since one dead node must not stop all finals.
+ */
+final class EvidencePoll {
+  /** So many members are asked in each round trip, since each costs a connection. */
+  private static final int MEMBERS_PER_PERIOD = 96;
+
+  /** The voters' processes when it began. Its answers say nothing about the disk of a later one. */
+  final List<Incarnation> voters;
+
+  private final FencedLane.Shared shared;
+  private final Host host;
+  private final LaneHolders holders;
+  private final long nonce;
+  private final BitSet answered = new BitSet();
+  private int nextNode;
+  private long askedAtMicros = Micros.BEGINNING;
+  private long askedAllAtMicros = Micros.NEVER;
+
+  EvidencePoll(FencedLane.Shared shared, LaneHolders holders, List<Incarnation> voters) {
+    this.shared = shared;
+    this.holders = holders;
+    this.voters = voters;
+    host = shared.host();
+    nonce = host.random().nextLong() | 1;
+    answered.set(host.self());
+  }
+
+  /** May be called at any rate. */
+  void ask() {
+    long nowMicros = shared.clock().nowMicros();
+    if (nowMicros - askedAtMicros < Timing.ROUND_TRIP_MICROS) {
+      return;
+    }
+    askedAtMicros = nowMicros;
+    int[] left = unheard().filter(node -> node >= nextNode).sorted().toArray();
+    byte[] question =
+        new NamedEntries(nonce, List.of())
+            .toBytes(holders.lane, LaneMessageHeader.Kind.EVIDENCE_REQUEST);
+    IntStream.of(left)
+        .limit(MEMBERS_PER_PERIOD)
+        .forEach(node -> host.network().send(node, question, 0));
+    nextNode = left.length > MEMBERS_PER_PERIOD ? left[MEMBERS_PER_PERIOD] : 0;
+    if (nextNode == 0) {
+      askedAllAtMicros = Math.min(askedAllAtMicros, nowMicros);
+    }
+  }
+
+  void take(int sender, NamedEntries answer) {
+    if (answer.nonce() == nonce) {
+      answered.set(sender);
+    }
+  }
+
+  /** The members that it still waits for. */
+  IntStream awaited() {
+    long sinceMicros = shared.clock().nowMicros() - host.layout().settings().awayAfterMicros();
+    return askedAllAtMicros < sinceMicros
+        ? IntStream.empty()
+        : unheard().filter(node -> !shared.declaredGone().test(node) && !holders.isGone(node));
+  }
+
+  private IntStream unheard() {
+    return IntStream.of(host.layout().members()).filter(node -> !answered.get(node));
+  }
+}

@@ -1,0 +1,24 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.lane.CommitPoint;
+import io.tidemark.wire.WireReader;
+import java.util.List;
+
+/**
+ * A message that names committed entries of a lane. It needs no session.
+ *
+ * @param nonce of the {@link EvidencePoll} that asks or is answered, or else 0
+ */
+record NamedEntries(long nonce, List<CommitPoint> entries) {
+  static NamedEntries read(WireReader in) {
+    return new NamedEntries(in.int64(), in.list(CommitPoint::read));
+  }
+
+  byte[] toBytes(int lane, LaneMessageHeader.Kind kind) {
+    return new LaneMessageHeader(lane, kind)
+        .message(64)
+        .int64(nonce)
+        .list(entries, (out, entry) -> entry.writeTo(out))
+        .toBytes();
+  }
+}
