@@ -151,6 +151,8 @@ class LostEntriesTest {
         restore(node, backups.get(node));
       }
     }
+    assertThat(world.runUntil(nodes[0].lanes().get(0)::leads, 5 * SECOND)).isFalse();
+    leaveOut(Set.of(standIn));
     assertThat(world.runUntil(nodes[0].lanes().get(0)::leads, 20 * SECOND)).isTrue();
     world.runFor(2 * SECOND);
     assertThat(nodes[0].lanes().get(0).stranded()).as("only the stand-in knows").isFalse();
@@ -267,7 +269,9 @@ class LostEntriesTest {
     assertThat(sums).as("no final, or the same one").isSubsetOf(-1L, 1_200L);
   }
 
-  /** The other nodes say nothing to the holders until the lane has gone on without their word. */
+  /**
+   * The other nodes say nothing to the holders, which go on because of an operator's wrong word.
+   */
   @Test
   void theProofOutlastsTheEntriesOfTheLaneThatWentBack() {
     boot(6);
@@ -278,9 +282,7 @@ class LostEntriesTest {
     Cancellable unheard = world.network().drop((from, to, message) -> from > 2 && to <= 2);
     restoreTogether(backups);
     world.runFor(3 * SECOND);
-    assertThat(
-            IntStream.range(0, 3).boxed().flatMap(node -> nodes[node].status().notReady().stream()))
-        .anyMatch(why -> why.contains("to say how far it had come"));
+    leaveOut(Set.of(3, 4, 5));
     world.runFor(30 * SECOND);
     assertThat(nodes[0].lanes().get(0).caughtUp()).isTrue();
 
@@ -301,6 +303,8 @@ class LostEntriesTest {
     Cancellable cut = world.network().isolate(5);
     world.runFor(SECOND);
     restoreTogether(backups);
+    world.runFor(3 * SECOND);
+    leaveOut(Set.of(5));
     world.runFor(60 * SECOND);
     Lane after = nodes[0].lanes().get(0);
     assertThat(after.committed()).isGreaterThan(number);
@@ -360,8 +364,9 @@ class LostEntriesTest {
   }
 
   /** A sound lane looks the same to its holders, if they have restarted while that node is dead. */
-  @Test
-  void aFinalHasASavedEventThoughTheOnlyNodeThatKnowsOfItIsAway() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaneWaitsForTheOnlyNodeThatMayKnowOfLostEntries(boolean wentBack) {
     boot(6);
     assertThat(world.layout().holders(2)).containsExactly(2, 3, 0);
     List<SimulatedDisk> backups = backUp(2, 3);
@@ -369,18 +374,36 @@ class LostEntriesTest {
     long window = save(2, "shop");
     world.runFor(2 * SECOND);
     cutPowerOf(new int[] {2, 3});
-    world.network().isolate(5);
+    Cancellable away = world.network().isolate(5);
     // No gossip is left on its way.
     world.runFor(5 * SECOND);
-    restore(2, backups.get(0));
-    restore(3, backups.get(1));
+    if (wentBack) {
+      restore(2, backups.get(0));
+      restore(3, backups.get(1));
+    }
+    startAll();
     cuts.forEach(Cancellable::cancel);
     world.runFor(60 * SECOND);
 
-    List<Long> sums = finalSums("shop", window);
-    KnownBug.expectFailure(
-        "rolled-back-lane-commits-before-it-stops",
-        () -> assertThat(sums).as("no final, or the same one").isSubsetOf(-1L, 1_200L));
+    assertThat(finalSums("shop", window)).isSubsetOf(-1L, 1_200L);
+    String name = world.layout().cluster().name(5);
+    assertThat(Arrays.stream(nodes).flatMap(node -> node.status().notReady().stream()))
+        .anyMatch(why -> why.contains("waits for " + name + " to say how far it had come"));
+    if (wentBack) {
+      away.cancel();
+      assertThat(world.runUntil(nodes[2].lanes().get(2)::stranded, 20 * SECOND)).isTrue();
+      assertThat(finalSums("shop", window)).isSubsetOf(-1L, 1_200L);
+    } else {
+      world.machine(5).crash();
+      tellAll(Set.of(5), Declaration.GONE, false);
+      world.runFor(20 * SECOND);
+      assertThat(finalSums("after", save("after"))).contains(1_200L).isSubsetOf(-1L, 1_200L);
+    }
+  }
+
+  /** As an operator's word that those nodes are gone would, but it only ends the wait for them. */
+  private void leaveOut(Set<Integer> silent) {
+    Arrays.stream(nodes).forEach(node -> node.lanes().leaveOut(silent::contains));
   }
 
   /** The first nodes, one for each backup. Nothing that they had sent is left on its way. */

@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
@@ -8,8 +9,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Asks every member which committed entries of a lane it knows of. A member that does not answer is
- * waited for until it counts as away, since one dead node must not stop all finals.
+ * Asks every member which committed entries of a lane it knows of. Any one of them may be the only
+ * one that knows, so only an operator's word ends the wait for it.
  */
 final class EvidencePoll {
   /** So many members are asked in each round trip, since each costs a connection. */
@@ -25,7 +26,6 @@ final class EvidencePoll {
   private final BitSet answered = new BitSet();
   private int nextNode;
   private long askedAtMicros = Micros.BEGINNING;
-  private long askedAllAtMicros = Micros.NEVER;
 
   EvidencePoll(FencedLane.Shared shared, LaneHolders holders, List<Incarnation> voters) {
     this.shared = shared;
@@ -51,9 +51,6 @@ final class EvidencePoll {
         .limit(MEMBERS_PER_PERIOD)
         .forEach(node -> host.network().send(node, question, 0));
     nextNode = left.length > MEMBERS_PER_PERIOD ? left[MEMBERS_PER_PERIOD] : 0;
-    if (nextNode == 0) {
-      askedAllAtMicros = Math.min(askedAllAtMicros, nowMicros);
-    }
   }
 
   void take(int sender, NamedEntries answer) {
@@ -62,12 +59,11 @@ final class EvidencePoll {
     }
   }
 
-  /** The members that it still waits for. */
+  /** The members that it still waits for. One that is joining may never have been started. */
   IntStream awaited() {
-    long sinceMicros = shared.clock().nowMicros() - host.layout().settings().awayAfterMicros();
-    return askedAllAtMicros < sinceMicros
-        ? IntStream.empty()
-        : unheard().filter(node -> !shared.declaredGone().test(node) && !holders.isGone(node));
+    return unheard()
+        .filter(node -> host.layout().state(node) != MemberState.JOINING)
+        .filter(node -> !shared.stillGone().test(node) && !holders.isGone(node));
   }
 
   private IntStream unheard() {

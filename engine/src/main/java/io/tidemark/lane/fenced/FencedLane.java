@@ -46,6 +46,7 @@ final class FencedLane implements Lane {
       Availability available,
       IntPredicate defers,
       IntPredicate declaredGone,
+      IntPredicate stillGone,
       MembershipPolls polls,
       LaneDirectory directory,
       ForcingGate gate) {

@@ -49,6 +49,7 @@ public final class FencedLanes {
   private SeenEntries seen = new SeenEntries();
   private Map<Integer, CommitPoint> seenBeforeStart = Map.of();
   private int lastToldLane = -1;
+  private IntPredicate stillGone = declaredGone::contains;
   private ForcingGate gate = ForcingGate.OPEN;
 
   /**
@@ -81,6 +82,7 @@ public final class FencedLanes {
             available,
             defers,
             declaredGone::contains,
+            node -> stillGone.test(node),
             polls,
             directory,
             (nodes, withinMicros) -> gate.awaited(nodes, withinMicros));
@@ -93,6 +95,11 @@ public final class FencedLanes {
   /** From now on, this node forces no lane before every member that was not named has passed. */
   public void forceOnlyAfter(ForcingGate gate) {
     this.gate = gate;
+  }
+
+  /** Gives the nodes that were declared gone, even before this start, and have not run since. */
+  public void leaveOut(IntPredicate stillGone) {
+    this.stillGone = stillGone;
   }
 
   /** From now on, a lane is stopped if it lacks one of those entries. */

@@ -131,7 +131,7 @@ final class RollbackCheck {
         .flatMap(open -> open.awaited().boxed().findFirst())
         .map(
             node ->
-                "Most holders of %s's lane have restarted, so it waits for %s to say how far it had come."
+                "Most holders of %s's lane have restarted, so it waits for %s to say how far it had come. Start that node, or see 'tidemark members remove --help'."
                     .formatted(lane.name(), lane.shared.host().layout().cluster().name(node)));
   }
 
