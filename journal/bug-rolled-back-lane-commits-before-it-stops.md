@@ -18,8 +18,18 @@ The third holder may be elected before gossip reaches it, so the others name the
 **Cost.** No format changes. A holder that lags sends one more small message when a session begins. A lane that is stopped in this way counts as lost from its last entry known to be committed,
 so `--accept-loss` may give up a few last entries that the new leader would have committed. They are within the time that it names.
 
-**What is left.** The node that is elected must have been told. If gossip has not reached it and that one message is lost, or was sent before its sender knew, the lane still commits before it stops.
-See also [two-rolled-back-drops-new-events](bug-two-rolled-back-drops-new-events.md).
+**What that left.** The node that is elected had to have been told. If gossip had not reached it and that one message was lost, or the only node that knew was away, the lane still committed, and an owner could give a wrong final.
+So could a leader that had been paused through the lost terms, and was never elected again.
 
-**Test of what is open.** `LostEntriesTest.aLaneThatWentBackCommitsNothingMoreThoughItsNewLeaderWasNotTold`, an expected failure. The third holder gets neither gossip nor that message for 3 s, and the lane commits
-in a new term before it stops. No final is wrong in that story. One is in the story of [gossip-forgets-rollback](bug-gossip-forgets-rollback.md), where no holder has been told.
+**Second fix.** A lane can have gone back only if a quorum of its voters has restarted, and none of those has caught up since. The node that is then elected asks every member what it knows, and leads only once all have answered
+(`EvidencePoll`). Those voters refuse a leader of the term that they found, so it must be elected and ask too. Status names the node that is awaited.
+A first version waited only for `away_after`. But a dead node with the proof looks like a dead node without, so any limit allows a wrong final.
+
+**Test.** In `LostEntriesTest`: `aLaneThatWentBackCommitsNothingMoreThoughItsNewLeaderWasNotTold`, `aLaneWaitsForTheOnlyNodeThatMayKnowOfLostEntries` and `aLeaderThatSleptThroughTheLostTermsCommitsNothingMore`.
+`aStandInThatStartsLateStopsTheLaneAndItsEntriesAreKept` now checks that the lane waits for the stand-in, and ends that wait before it goes on as before.
+
+**Cost.** Availability: if two holders of a lane restart together while any other member is dead, all finals wait until that is back or declared gone. Meanwhile the lane keeps electing.
+Every such restart takes a round trip to the furthest member longer, and 0.3 s more for each 96 members. At a start of the whole cluster, each lane asks every node.
+
+**What no fix can do.** If no member knows of the entries, nothing shows the loss: see [two-rolled-back-drops-new-events](bug-two-rolled-back-drops-new-events.md). Nor is a member waited for that is declared gone,
+or still joining, since that may never have been started. If it turns up with proof, the lane stops then, but may have given finals.

@@ -16,7 +16,7 @@ The model leaves this out: it only takes steps away, in runs that have already b
 **Cost.** The membership on disk and `progress/stored` have one more field each, so the format is new. Gossip messages grow by up to about 130 bytes. Hellos and feed requests grow by about 15 bytes, a feed's message by about 4, and a change of leader costs a feed up to two more messages.
 An operator who gives up entries by moving `*.damaged` files away now mostly needs `--accept-loss` as well, since the nodes remember having read them. `UnreadableLogsTest` has that step now.
 
-**What is left.** Finals that are given before any node with such proof is heard may lack the lost events. Their time is among those that `--accept-loss` names.
+**What is left.** The lane now [waits for every node that may have such proof](bug-rolled-back-lane-commits-before-it-stops.md).
 A rollback goes unnoticed if no other disk has the entries, and every other node was cut off, or stopped before it had heard of them and saved that. Two of three nodes that go back while the third is cut off leave no trace at all. A `*.damaged` file is not taken as proof, since damage can make an entry in it look committed: it only gives a floor, and fails the audit.
 
 **Test of what is open.** `LostEntriesTest.aFinalDoesNotChangeWhenTwoOfThreeNodesGoBackWhileTheThirdIsCutOff`, an expected failure. One of three nodes is cut off, and the other two save an event

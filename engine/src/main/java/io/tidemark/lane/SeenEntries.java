@@ -4,11 +4,13 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -18,11 +20,12 @@ import java.util.TreeSet;
  *
  * <p>A lane's newest entry vouches for the one before only if it follows at once, in the same term.
  * Otherwise the lane may have gone back in between, and the earlier one be the only proof. That one
- * is then kept as <i>unconfirmed</i>, until a holder says that it has both.
+ * is then kept as <i>unconfirmed</i>, until the leader says that it has both.
  */
 public final class SeenEntries {
   private final NavigableMap<Integer, CommitPoint> newest = new TreeMap<>();
   private final NavigableMap<Integer, List<CommitPoint>> unconfirmed = new TreeMap<>();
+  private final Set<Integer> withGap = new HashSet<>();
   private final Map<Integer, Long> advancedAtMicros = new HashMap<>();
 
   public static SeenEntries read(WireReader in) {
@@ -32,6 +35,7 @@ public final class SeenEntries {
       seen.newest.put(lane, CommitPoint.read(in));
       in.list(CommitPoint::read).forEach(entry -> seen.keep(lane, entry));
     }
+    seen.withGap.addAll(seen.unconfirmed.keySet());
     return seen;
   }
 
@@ -49,15 +53,19 @@ public final class SeenEntries {
     CommitPoint known = newest.getOrDefault(lane, entry);
     CommitPoint merged = known.merge(entry);
     if (merged.losses() > known.losses()) {
-      unconfirmed.remove(lane);
+      confirm(lane, all(lane));
     } else if (known.contradicts(entry)) {
+      withGap.add(lane);
       if (!showsRollback(lane)) {
         keep(lane, known);
         keep(lane, entry);
       }
     } else if (!merged.equals(known)) {
       Long before = advancedAtMicros.get(lane);
-      if (entry.term() != known.term() || before == null || nowMicros - before > gapMicros) {
+      if (before == null || nowMicros - before > gapMicros) {
+        withGap.add(lane);
+        keep(lane, known);
+      } else if (entry.term() != known.term()) {
         keep(lane, known);
       }
     }
@@ -66,14 +74,21 @@ public final class SeenEntries {
     }
   }
 
-  /** Takes a holder's word that it has all of these. */
+  /** Takes the leader's word that it has all of these. */
   public void confirm(int lane, List<CommitPoint> entries) {
-    unconfirmed.computeIfPresent(
-        lane,
-        (key, kept) -> {
-          kept.removeAll(entries);
-          return kept.isEmpty() ? null : kept;
-        });
+    List<CommitPoint> left = new ArrayList<>(unconfirmed(lane));
+    left.removeAll(entries);
+    if (left.isEmpty()) {
+      unconfirmed.remove(lane);
+      withGap.remove(lane);
+    } else {
+      unconfirmed.put(lane, left);
+    }
+  }
+
+  /** Whether the lane may have used a term a second time, so that terms alone confirm nothing. */
+  public boolean hasGap(int lane) {
+    return withGap.contains(lane);
   }
 
   public Optional<CommitPoint> newest(int lane) {

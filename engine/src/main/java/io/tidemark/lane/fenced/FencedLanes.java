@@ -202,10 +202,10 @@ public final class FencedLanes {
 
   private void tellHolders(int lane) {
     Layout layout = host.layout();
-    List<CommitPoint> entries = seen.all(lane);
-    find(lane)
-        .ifPresent(open -> open.rollbackCheck.verify(entries, () -> seen.confirm(lane, entries)));
-    byte[] message = new NamedEntries(0, entries).toBytes(lane, LaneMessageHeader.Kind.EVIDENCE);
+    var named = new NamedEntries(0, seen.all(lane), seen.hasGap(lane));
+    Runnable confirm = () -> seen.confirm(lane, named.entries());
+    find(lane).ifPresent(open -> open.rollbackCheck.verify(named, confirm));
+    byte[] message = named.toBytes(lane, LaneMessageHeader.Kind.EVIDENCE);
     IntStream.concat(
             IntStream.of(layout.holders(lane)),
             IntStream.of(layout.holders(lane, shared.available())))

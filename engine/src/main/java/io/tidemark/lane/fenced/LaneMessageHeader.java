@@ -20,7 +20,7 @@ record LaneMessageHeader(int lane, Kind kind) {
     EVIDENCE_REQUEST,
     /** Entries that the sender knows to have been committed. */
     EVIDENCE,
-    /** The sender is a voter, and has all those entries. */
+    /** The sender leads, and has all those entries. */
     CONFIRMATION
   }
 

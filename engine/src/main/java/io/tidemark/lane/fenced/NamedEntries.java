@@ -8,10 +8,15 @@ import java.util.List;
  * A message that names committed entries of a lane. It needs no session.
  *
  * @param nonce of the {@link EvidencePoll} that asks or is answered, or else 0
+ * @param exact whether their frontiers must be compared too, which may take a read of the disk
  */
-record NamedEntries(long nonce, List<CommitPoint> entries) {
+record NamedEntries(long nonce, List<CommitPoint> entries, boolean exact) {
+  NamedEntries(long nonce, List<CommitPoint> entries) {
+    this(nonce, entries, false);
+  }
+
   static NamedEntries read(WireReader in) {
-    return new NamedEntries(in.int64(), in.list(CommitPoint::read));
+    return new NamedEntries(in.int64(), in.list(CommitPoint::read), in.bool());
   }
 
   byte[] toBytes(int lane, LaneMessageHeader.Kind kind) {
@@ -19,6 +24,7 @@ record NamedEntries(long nonce, List<CommitPoint> entries) {
         .message(64)
         .int64(nonce)
         .list(entries, (out, entry) -> entry.writeTo(out))
+        .bool(exact)
         .toBytes();
   }
 }

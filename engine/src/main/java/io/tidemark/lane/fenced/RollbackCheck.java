@@ -47,7 +47,7 @@ final class RollbackCheck {
   void onEvidence(int sender, NamedEntries named) {
     if (named.nonce() == 0) {
       byte[] reply = named.toBytes(lane.id(), LaneMessageHeader.Kind.CONFIRMATION);
-      verify(named.entries(), () -> lane.shared.host().network().send(sender, reply, 0));
+      verify(named, () -> lane.shared.host().network().send(sender, reply, 0));
     } else {
       named.entries().forEach(lane::check);
       poll.ifPresent(open -> open.take(sender, named));
@@ -55,51 +55,47 @@ final class RollbackCheck {
     }
   }
 
-  /**
-   * Holds those entries against the log's own, since even a term may be used a second time. Calls
-   * back only if this is a voter, and the lane has them all.
-   */
-  void verify(List<CommitPoint> entries, Runnable hasAll) {
-    if (!lane.isAheadOfLayout()) {
-      entries.forEach(lane::check);
-      verifyFrom(0, entries, hasAll);
+  /** Calls back only if this node leads, and the lane has all those entries. */
+  void verify(NamedEntries named, Runnable hasAll) {
+    if (lane.isAheadOfLayout()) {
+      return;
+    }
+    named.entries().forEach(lane::check);
+    if (named.entries().stream().allMatch(this::hasByTerm)) {
+      boolean knowsTerms = named.entries().stream().allMatch(one -> log.knowsTermAt(one.number()));
+      compareFrontiers(named.exact() || !knowsTerms ? named.entries() : List.of(), hasAll);
     }
   }
 
-  private void verifyFrom(int index, List<CommitPoint> entries, Runnable hasAll) {
-    if (index == entries.size()) {
+  private void compareFrontiers(List<CommitPoint> entries, Runnable hasAll) {
+    if (entries.isEmpty()) {
       hasAll.run();
       return;
     }
-    CommitPoint entry = entries.get(index);
-    if (!mayJudge(entry)) {
-      return;
-    }
-    long number = entry.number();
+    CommitPoint entry = entries.get(0);
+    Runnable rest = () -> compareFrontiers(entries.subList(1, entries.size()), hasAll);
     log.read(
-        number - 1,
-        number,
+        entry.number() - 1,
+        entry.number(),
         1,
         found -> {
-          if (!mayJudge(entry) || rulesOut(entry)) {
+          if (!hasByTerm(entry) || (found.isEmpty() && !isOnNoDisk(entry.number()))) {
             return;
           }
-          if (found.isEmpty()
-              ? isOnNoDisk(number)
-              : found.get(0).frontier() == entry.frontierMicros()) {
-            lane.shared.host().loop().execute(() -> verifyFrom(index + 1, entries, hasAll));
-          } else if (!found.isEmpty()) {
+          if (found.isEmpty() || found.get(0).frontier() == entry.frontierMicros()) {
+            lane.shared.host().loop().execute(rest);
+          } else {
             stopForLackOf(entry);
           }
         });
   }
 
-  private boolean mayJudge(CommitPoint entry) {
-    return lane.holders.isVoter()
-        && !lane.holders.isRolledBack()
+  private boolean hasByTerm(CommitPoint entry) {
+    return lane.leads()
         && isSinceLastLoss(entry)
         && entry.number() > 0
-        && entry.number() <= log.committed();
+        && entry.number() <= log.committed()
+        && !rulesOut(entry);
   }
 
   private boolean isOnNoDisk(long number) {
