@@ -3,7 +3,7 @@
 **How it showed.** In a simulated story on six nodes, two holders of a lane are restored together while the third is cut off. No gossip reaches the three from just before that until 3 s after the third is back.
 The other nodes knew of the lost entries. Yet the lane did not stop, and for 13 of 20 keys one owner gave the final 0 while two gave 1,200.
 
-**Found by.** A tester who attacked the fix of rolled-back-lane-commits-before-it-stops.
+**Found by.** A simulated story, written to show what was left of rolled-back-lane-commits-before-it-stops.
 
 **Cause.** Of two entries that contradict each other, `CommitPoint.merge` keeps the one with the earlier frontier, taking it for the lost one. But a new leader's first entries can repeat the frontier of its old log.
 One node's entry 367 of the first term was replaced by entry 35 of a later term, and no holder was told of the former.

@@ -4,13 +4,12 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -24,8 +23,12 @@ import java.util.TreeSet;
  */
 public final class SeenEntries {
   private final NavigableMap<Integer, CommitPoint> newest = new TreeMap<>();
-  private final NavigableMap<Integer, List<CommitPoint>> unconfirmed = new TreeMap<>();
-  private final Set<Integer> withGap = new HashSet<>();
+
+  /**
+   * By lane, each with whether terms alone can't confirm it, since one may have been used twice.
+   */
+  private final NavigableMap<Integer, Map<CommitPoint, Boolean>> unconfirmed = new TreeMap<>();
+
   private final Map<Integer, Long> advancedAtMicros = new HashMap<>();
 
   public static SeenEntries read(WireReader in) {
@@ -33,17 +36,20 @@ public final class SeenEntries {
     for (int left = in.count(); left > 0; left--) {
       int lane = in.natural();
       seen.newest.put(lane, CommitPoint.read(in));
-      in.list(CommitPoint::read).forEach(entry -> seen.keep(lane, entry));
+      for (int kept = in.count(); kept > 0; kept--) {
+        seen.keep(lane, CommitPoint.read(in), in.bool());
+      }
     }
-    seen.withGap.addAll(seen.unconfirmed.keySet());
     return seen;
   }
 
   public void writeTo(WireWriter out) {
     out.varint(newest.size());
     newest.forEach(
-        (lane, entry) ->
-            entry.writeTo(out.varint(lane)).list(unconfirmed(lane), (to, one) -> one.writeTo(to)));
+        (lane, entry) -> {
+          entry.writeTo(out.varint(lane)).varint(unconfirmed(lane).size());
+          unconfirmed(lane).forEach((kept, exact) -> kept.writeTo(out).bool(exact));
+        });
   }
 
   /**
@@ -55,18 +61,15 @@ public final class SeenEntries {
     if (merged.losses() > known.losses()) {
       confirm(lane, all(lane));
     } else if (known.contradicts(entry)) {
-      withGap.add(lane);
       if (!showsRollback(lane)) {
-        keep(lane, known);
-        keep(lane, entry);
+        keep(lane, known, true);
+        keep(lane, entry, true);
       }
     } else if (!merged.equals(known)) {
       Long before = advancedAtMicros.get(lane);
-      if (before == null || nowMicros - before > gapMicros) {
-        withGap.add(lane);
-        keep(lane, known);
-      } else if (entry.term() != known.term()) {
-        keep(lane, known);
+      boolean afterGap = before == null || nowMicros - before > gapMicros;
+      if (afterGap || entry.term() != known.term()) {
+        keep(lane, known, afterGap);
       }
     }
     if (!merged.equals(newest.put(lane, merged))) {
@@ -76,19 +79,16 @@ public final class SeenEntries {
 
   /** Takes the leader's word that it has all of these. */
   public void confirm(int lane, List<CommitPoint> entries) {
-    List<CommitPoint> left = new ArrayList<>(unconfirmed(lane));
-    left.removeAll(entries);
-    if (left.isEmpty()) {
-      unconfirmed.remove(lane);
-      withGap.remove(lane);
-    } else {
-      unconfirmed.put(lane, left);
+    if (unconfirmed.containsKey(lane)) {
+      entries.forEach(unconfirmed(lane)::remove);
+      unconfirmed.remove(lane, Map.of());
     }
   }
 
-  /** Whether the lane may have used a term a second time, so that terms alone confirm nothing. */
-  public boolean hasGap(int lane) {
-    return withGap.contains(lane);
+  /** The unconfirmed entries whose frontiers must be compared too. */
+  public List<CommitPoint> exact(int lane) {
+    Map<CommitPoint, Boolean> kept = unconfirmed(lane);
+    return kept.keySet().stream().filter(entry -> kept.getOrDefault(entry, false)).toList();
   }
 
   public Optional<CommitPoint> newest(int lane) {
@@ -97,7 +97,7 @@ public final class SeenEntries {
 
   /** The unconfirmed entries, and the newest. */
   public List<CommitPoint> all(int lane) {
-    List<CommitPoint> all = new ArrayList<>(unconfirmed(lane));
+    List<CommitPoint> all = new ArrayList<>(unconfirmed(lane).keySet());
     newest(lane).ifPresent(all::add);
     return all;
   }
@@ -105,12 +105,12 @@ public final class SeenEntries {
   /** Whether no one log can have that entry and all that were seen. */
   public boolean contradicts(int lane, CommitPoint entry) {
     return newest(lane).filter(entry::contradicts).isPresent()
-        || unconfirmed(lane).stream().anyMatch(entry::contradicts);
+        || unconfirmed(lane).keySet().stream().anyMatch(entry::contradicts);
   }
 
   /** Whether the entries that were seen contradict each other. */
   public boolean showsRollback(int lane) {
-    return unconfirmed(lane).stream().anyMatch(entry -> contradicts(lane, entry));
+    return unconfirmed(lane).keySet().stream().anyMatch(entry -> contradicts(lane, entry));
   }
 
   /** The lanes of which any entry was seen. Not to be changed. */
@@ -122,13 +122,13 @@ public final class SeenEntries {
     return new TreeSet<>(unconfirmed.keySet());
   }
 
-  private List<CommitPoint> unconfirmed(int lane) {
-    return unconfirmed.getOrDefault(lane, List.of());
+  private Map<CommitPoint, Boolean> unconfirmed(int lane) {
+    return unconfirmed.getOrDefault(lane, Map.of());
   }
 
-  private void keep(int lane, CommitPoint entry) {
-    if (!unconfirmed(lane).contains(entry)) {
-      unconfirmed.computeIfAbsent(lane, key -> new ArrayList<>()).add(entry);
-    }
+  private void keep(int lane, CommitPoint entry, boolean exact) {
+    unconfirmed
+        .computeIfAbsent(lane, key -> new LinkedHashMap<>())
+        .merge(entry, exact, Boolean::logicalOr);
   }
 }

@@ -8,15 +8,16 @@ import java.util.List;
  * A message that names committed entries of a lane. It needs no session.
  *
  * @param nonce of the {@link EvidencePoll} that asks or is answered, or else 0
- * @param exact whether their frontiers must be compared too, which may take a read of the disk
+ * @param exact those of them whose frontiers must be compared too, which may take a read of the
+ *     disk
  */
-record NamedEntries(long nonce, List<CommitPoint> entries, boolean exact) {
+record NamedEntries(long nonce, List<CommitPoint> entries, List<CommitPoint> exact) {
   NamedEntries(long nonce, List<CommitPoint> entries) {
-    this(nonce, entries, false);
+    this(nonce, entries, List.of());
   }
 
   static NamedEntries read(WireReader in) {
-    return new NamedEntries(in.int64(), in.list(CommitPoint::read), in.bool());
+    return new NamedEntries(in.int64(), in.list(CommitPoint::read), in.list(CommitPoint::read));
   }
 
   byte[] toBytes(int lane, LaneMessageHeader.Kind kind) {
@@ -24,7 +25,7 @@ record NamedEntries(long nonce, List<CommitPoint> entries, boolean exact) {
         .message(64)
         .int64(nonce)
         .list(entries, (out, entry) -> entry.writeTo(out))
-        .bool(exact)
+        .list(exact, (out, entry) -> entry.writeTo(out))
         .toBytes();
   }
 }

@@ -62,8 +62,11 @@ final class RollbackCheck {
     }
     named.entries().forEach(lane::check);
     if (named.entries().stream().allMatch(this::hasByTerm)) {
-      boolean knowsTerms = named.entries().stream().allMatch(one -> log.knowsTermAt(one.number()));
-      compareFrontiers(named.exact() || !knowsTerms ? named.entries() : List.of(), hasAll);
+      compareFrontiers(
+          named.entries().stream()
+              .filter(entry -> named.exact().contains(entry) || !log.knowsTermAt(entry.number()))
+              .toList(),
+          hasAll);
     }
   }
 

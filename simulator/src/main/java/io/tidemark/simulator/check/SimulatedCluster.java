@@ -339,11 +339,13 @@ public final class SimulatedCluster {
     return faults;
   }
 
-  /** A series that has been released keeps two small files, which say where it ended. */
+  /**
+   * A series that has been released keeps a few small files, which say where it ended or skipped.
+   */
   private static boolean hasFilesOf(SimulatedMachine machine, SeriesId series) {
     return machine.disk().paths().stream()
         .filter(path -> path.startsWith(series.folder() + "/"))
-        .anyMatch(path -> !path.matches(".*/(synced|coverage|coverage\\.new)"));
+        .anyMatch(path -> !path.matches(".*/(synced|(coverage|skip)(\\.new)?)"));
   }
 
   /** What the node says that its lanes lack, and the chunks that it keeps needlessly. */
