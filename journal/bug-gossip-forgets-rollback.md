@@ -14,9 +14,9 @@ An entry further on displaced the proof too, without any contradiction, at a nod
 since a lane that goes back past an election can go on in a lower term, or in the same one again. The node saves them, and names them to the holders until the leader confirms that it has them all, or a loss is accepted.
 An entry from after an accepted loss, which used to be ignored, stops a lane that went back to before that loss. The audit holds each folder's saved entries against the lanes.
 
-**Test.** In `LostEntriesTest`: `aLaneThatWentBackStopsThoughGossipReachesItsHoldersLate`, `theProofOutlastsTheEntriesOfTheLaneThatWentBack`, `aNodeThatWasCutOffShowsWhatItHadHeardOf` and `aLaneThatWentBackPastAnAcceptedLossStops`.
+**Test.** In `LostEntriesTest`: `aLaneThatWentBackStopsThoughGossipReachesItsHoldersLate`, `theProofOutlastsTheEntriesOfTheLaneThatWentBack` and `aNodeThatWasCutOffShowsWhatItHadHeardOf`. `aLaneThatWentBackPastAnAcceptedLossStops` passes without the fix too.
 Also `UnconfirmedEntriesTest`, and `IncompleteFoldersTest.aLaneThatLacksAnEntryWhichSomeNodeHadSeenIsDamage`.
 
 **Cost.** `progress/stored` has a list more for each lane, and there are three more kinds of lane message. After an election or its own start, a node sends about three small messages a second, until it has been through the lanes concerned.
-After a start or a silence, each of those lanes costs its leader the read of a block. A first version read on every holder after every election, and `FailureCostTest` failed.
+After a start or a silence, such a lane costs its leader the read of a block, if that has restarted too. A first version read on every holder after every election, and `FailureCostTest` failed.
 A lane that went back past an accepted loss counts as lost from its beginning. The audit fails on folders that were copied at different moments, if a lane's copies lack what another folder knows of. A start from them would stop too.

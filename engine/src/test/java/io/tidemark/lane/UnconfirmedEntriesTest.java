@@ -44,9 +44,13 @@ class UnconfirmedEntriesTest {
     World world = fixture.world;
     fixture.assertRecovers();
     assertThat(Arrays.stream(world.layout().holders(0))).doesNotContain(5);
-    Lane lane = fixture.lane(0, 0);
-    seen.note(0, newestOf(lane, wentBack ? -1 : 0), 0, SECOND);
+    CommitPoint first = newestOf(fixture.lane(0, 0), wentBack ? -1 : 0);
+    seen.note(0, first, 0, SECOND);
+    world.machine(0).crash();
+    world.machine(0).start();
     world.runFor(2 * SECOND);
+    fixture.assertRecovers();
+    Lane lane = fixture.lane(0, 0);
     seen.note(0, newestOf(lane, 0), 2 * SECOND, SECOND);
     assertThat(seen.unconfirmedLanes()).containsExactly(0);
 
@@ -55,6 +59,18 @@ class UnconfirmedEntriesTest {
 
     assertThat(lane.stranded()).isEqualTo(wentBack);
     assertThat(seen.unconfirmedLanes().isEmpty()).isEqualTo(!wentBack);
+  }
+
+  @Test
+  void anEntryFromAfterAForgottenLossStopsALaneThatHasPassedIt() {
+    var fixture = new LaneFixture(1, 3, 3);
+    fixture.assertRecovers();
+    Lane lane = fixture.lane(0, 0);
+    var entry = new CommitPoint(1, 5, 1L << 50, lane.newest().frontier() - 1);
+
+    fixture.world.machine(0).host().loop().execute(() -> fixture.lanes(0).check(0, entry));
+
+    assertThat(fixture.world.runUntil(lane::stranded, SECOND)).isTrue();
   }
 
   private static CommitPoint newestOf(Lane lane, long errorMicros) {

@@ -342,6 +342,7 @@ final class FencedLane implements Lane {
             > timeouts.contactTimeoutMicros() + holders.longestRoundTripMicros()) {
       uncommitted.abandon();
     }
+    rollbackCheck.tick();
     forcedChange.markRemovedVotersGone();
     forcedChange.tick(shared.passedMicros().getAsLong()).ifPresent(this::force);
     reporter.hint(HolderReport.DEFERS, shared.defers().test(id));

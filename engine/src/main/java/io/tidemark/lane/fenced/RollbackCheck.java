@@ -25,6 +25,9 @@ final class RollbackCheck {
 
   private Optional<EvidencePoll> poll = Optional.empty();
 
+  /** This voter has seen that the lane has not gone back since this time. */
+  private long soundSinceMicros = Micros.NEVER;
+
   RollbackCheck(FencedLane lane) {
     this.lane = lane;
     log = lane.replica.log;
@@ -42,6 +45,16 @@ final class RollbackCheck {
   private boolean supersedes(CommitPoint entry, CommitPoint known) {
     return isGivenUp(known)
         || (lacks(entry) == lacks(known) ? !endAt(known).covers(endAt(entry)) : lacks(entry));
+  }
+
+  void tick() {
+    long passedMicros = lane.shared.passedMicros().getAsLong();
+    if (!lane.caughtUp() || mayHaveGoneBack()) {
+      soundSinceMicros = Micros.NEVER;
+    } else if (soundSinceMicros == Micros.NEVER && passedMicros != Micros.BEGINNING) {
+      soundSinceMicros =
+          passedMicros + 2 * lane.shared.host().layout().settings().maxUncertaintyMicros();
+    }
   }
 
   void onEvidence(int sender, NamedEntries named) {
@@ -64,6 +77,7 @@ final class RollbackCheck {
     if (named.entries().stream().allMatch(this::hasByTerm)) {
       compareFrontiers(
           named.entries().stream()
+              .filter(entry -> entry.frontierMicros() <= soundSinceMicros)
               .filter(entry -> named.exact().contains(entry) || !log.knowsTermAt(entry.number()))
               .toList(),
           hasAll);
