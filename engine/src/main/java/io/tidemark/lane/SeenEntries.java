@@ -53,6 +53,8 @@ public final class SeenEntries {
   }
 
   /**
+   * Takes an entry that was read or heard of.
+   *
    * @param gapMicros for how long a lane that is well, and is heard of, may bring no newer entry
    */
   public void note(int lane, CommitPoint entry, long nowMicros, long gapMicros) {
