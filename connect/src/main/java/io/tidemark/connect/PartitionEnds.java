@@ -98,7 +98,8 @@ final class PartitionEnds {
                     continue;
                   }
                   if (one.leaderId.orElse(-1) != leader) {
-                    throw new KafkaException("The brokers disagree on who leads " + one.topicPartition + ".");
+                    throw new KafkaException(
+                        "The brokers disagree on who leads " + one.topicPartition + ".");
                   }
                   if (one.inSyncReplicaIds.size() < one.replicaIds.size()) {
                     fewestInSync.merge(topic.topic(), one.inSyncReplicaIds.size(), Math::min);
@@ -160,7 +161,9 @@ final class PartitionEnds {
     for (var topic : response.topics()) {
       for (var one : topic.partitions()) {
         Errors.forCode(one.errorCode()).maybeThrow();
-        offsets.put(new TopicPartition(topic.name(), one.partitionIndex()), new End(one.offset(), one.leaderEpoch()));
+        offsets.put(
+            new TopicPartition(topic.name(), one.partitionIndex()),
+            new End(one.offset(), one.leaderEpoch()));
       }
     }
     return offsets;
@@ -182,7 +185,8 @@ final class PartitionEnds {
               }
               if (MovingHold.monotonicMicros() - sinceMicros > EndOffsetWatch.OVERDUE_MICROS) {
                 throw new KafkaException(
-                    "Records of %s wait for a replica that does not copy them, or its leader has changed.".formatted(behind));
+                    "Records of %s wait for a replica that does not copy them, or its leader has changed."
+                        .formatted(behind));
               }
               return new CompletableFuture<Boolean>()
                   .completeOnTimeout(true, ASK_AGAIN_MS, MILLISECONDS)
@@ -191,7 +195,8 @@ final class PartitionEnds {
   }
 
   private static boolean covers(End highWatermark, End log) {
-    return highWatermark.leaderEpoch() == log.leaderEpoch() && highWatermark.offset() >= log.offset();
+    return highWatermark.leaderEpoch() == log.leaderEpoch()
+        && highWatermark.offset() >= log.offset();
   }
 
   /** Beyond open transactions too: their records are still to be read. */
