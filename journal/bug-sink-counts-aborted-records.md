@@ -2,7 +2,7 @@
 
 **How it showed.** With a real broker and worker, a producer aborted a transaction with 1 cent, and committed one with 10. The finals said 11.
 
-**Found by.** A tester, by reading the documented configuration, and then a test on real processes.
+**Found by.** Reading the documented configuration. A test on real processes confirmed it.
 
 **Cause.** A sink's consumer is `read_uncommitted` unless the worker or the connector's configuration says otherwise. The documented one did not, and nothing checked.
 
