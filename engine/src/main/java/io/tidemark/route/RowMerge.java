@@ -241,6 +241,9 @@ final class RowMerge {
 
     private long holdersAtMicros;
 
+    /** The holders have changed so that the others should be asked, and they have not yet been. */
+    private boolean mayLoseHolder;
+
     private Optional<OnlyTrimmed> onlyTrimmed = Optional.empty();
 
     Source(int lane) {
@@ -269,14 +272,17 @@ final class RowMerge {
           .toArray();
     }
 
+    /** The others are asked only once a holder has sent all it has, or each would send that too. */
     private void noteHolders(StreamMark mark) {
       if (!mark.stale() && IntStream.of(mark.holders()).allMatch(host.layout()::isMember)) {
         int[] before = holders;
         holders = mark.holders().length == 0 ? host.layout().holders(lane) : mark.holders();
         holdersAtMicros = host.loop().nowMicros();
-        if (!Arrays.equals(holders, before) && mayBeDropped(before)) {
-          host.loop().execute(consumer::serversChanged);
-        }
+        mayLoseHolder |= !Arrays.equals(holders, before) && mayBeDropped(before);
+      }
+      if (mayLoseHolder && mark.current()) {
+        mayLoseHolder = false;
+        host.loop().execute(consumer::serversChanged);
       }
     }
 

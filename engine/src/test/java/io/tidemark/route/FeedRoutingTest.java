@@ -320,6 +320,24 @@ class FeedRoutingTest {
     assertThat(fixture.worstLag(SECOND, 1)).isLessThan(800 * MILLI);
   }
 
+  /** The returning relay learns from its first mark that its lanes have other holders by now. */
+  @ParameterizedTest
+  @Tag("slow")
+  @ValueSource(ints = {1, 7, 10})
+  void holdersThatHaveChangedDoNotAllSendARelayItsBacklog(int seed) {
+    start(seed, 6);
+    long calm = laneBytesReadIn(4 * SECOND);
+    fixture.world.network().isolate(1);
+    fixture.world.runFor(40 * SECOND);
+    fixture.world.network().heal();
+    fixture
+        .world
+        .loop()
+        .schedule(500 * MILLI, () -> fixture.reopen(1, fixture.world.nowMicros() - SECOND));
+    // One copy of the two lanes' backlogs makes 1.65, and each further copy of one adds 0.12.
+    assertThat(laneBytesReadIn(4 * SECOND)).isLessThan(calm * 9 / 5);
+  }
+
   @Test
   @Tag("slow")
   void standInsThatWereAskedInAShortDelayDoNotAllSendTheBacklog() {
