@@ -17,8 +17,13 @@ TRY_ANOTHER_NODE = {"clock-untrusted", "overloaded", "disk-full", "unavailable"}
 
 
 def send(nodes, events):
-    """Returns once every event is saved. With `sent`, no resend can make one count twice."""
-    events = [{**event, "sent": time.time_ns() // 1000} for event in events]
+    """Returns once every event is saved. With the same `sent`, no resend can make one count twice.
+
+    An event that has no `sent` is given one, in the caller's own dict. So after an error, send the same dicts again.
+    """
+    events = list(events)
+    for event in events:
+        event.setdefault("sent", time.time_ns() // 1000)
     in_doubt = []
     for node in itertools.islice(itertools.cycle(nodes), 40):
         request = urllib.request.Request(f"{node}/v1/events", json.dumps(events).encode())
@@ -37,7 +42,7 @@ def send(nodes, events):
         if not events:
             return
         time.sleep(0.25)
-    raise TimeoutError(f"No node confirmed {len(events)} of the events.")
+    raise TimeoutError(f"No node confirmed {len(events)} of the events. They may count: send them again with the same `sent`.")
 
 
 def finals(nodes, key, since):

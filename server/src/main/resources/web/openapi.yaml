@@ -167,7 +167,7 @@ paths:
         The call names a saved copy: one within a horizon of `sent`, or without `sent` the newest that
         the owner has of the last two horizons. If that is a repeat, the answer is the copy that counts in its place,
         however old. 404 means that no such copy had been saved when the call began, and its
-        `looked_from` says how far back the search went. 503 if no owner can know, and 410 if `keep`
+        `looked_from` says how far back the search went. A copy may still be on its way, unless the 404 is `final`. 503 if no owner can know, and 410 if `keep`
         has removed the time around `sent`, or the copy that counts. A 404 depends on clocks, as docs/guarantees.md says.
       parameters:
         - $ref: "#/components/parameters/key"
@@ -175,7 +175,7 @@ paths:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/local"
         - {name: kind, in: query, schema: {type: string, default: authorization}}
-        - {name: sent, in: query, description: Finds an event older than two horizons., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: sent, in: query, description: "Finds an event older than two horizons, and lets a 404 be `final`.", schema: {$ref: "#/components/schemas/Time"}}
       responses:
         "200":
           description: The event.
@@ -705,4 +705,5 @@ components:
         detail: {type: string}
         field: {type: string, description: The parameter at fault.}
         looked_from: {$ref: "#/components/schemas/Time", description: "In a look-up's 404: copies that are stamped earlier were not searched."}
+        final: {type: boolean, description: "In a look-up's 404: every frontier is over a horizon past `sent`, so no copy with that `sent` will ever be saved."}
         retry: {type: boolean, description: "Whether the same call may succeed later, or at another node."}

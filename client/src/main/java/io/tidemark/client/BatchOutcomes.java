@@ -132,7 +132,7 @@ final class BatchOutcomes {
               ? "Another was refused: " + refused.detail()
               : trouble;
       return new Receipt.Unknown(
-          "A copy may have been saved; look the event up, or send it again with the same "
+          "A copy may have been saved, or may yet be; look the event up until the answer is final, or send it again with the same "
               + (sent == null ? "stamp" : "'sent', " + sent)
               + ". "
               + last,

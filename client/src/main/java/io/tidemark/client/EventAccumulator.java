@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
@@ -38,6 +39,9 @@ final class EventAccumulator {
           "An event needs a kind, and an id and a key of 1 to "
               + Event.MAX_NAME_LENGTH
               + " printable ASCII characters; so does its device, if it has one.");
+    }
+    if (event.kind() == Kind.SIGNAL && event.amount() != 0) {
+      return refuse(Refusal.MALFORMED, "A signal has no amount. Give 0.");
     }
     if (!producer.reserve(MAX_EVENT_BYTES)) {
       return refuse(
@@ -80,7 +84,6 @@ final class EventAccumulator {
     }
   }
 
-  /** Checked before encoding, which would turn half a surrogate pair into a lawful '?'. */
   private static boolean fits(String name) {
     return name != null && Event.isName(name);
   }

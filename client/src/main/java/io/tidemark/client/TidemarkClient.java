@@ -198,6 +198,14 @@ public final class TidemarkClient implements AutoCloseable {
     return askForTime(node, Frame.READ_CLOCK, new WireWriter());
   }
 
+  /**
+   * The time beyond which that node calls a stamp {@code in-the-future}. Empty while its clock is
+   * not trusted.
+   */
+  public CompletableFuture<OptionalLong> readLatest(int node) {
+    return askForTime(node, Frame.READ_LATEST, new WireWriter());
+  }
+
   private CompletableFuture<OptionalLong> askForTime(int node, Frame type, WireWriter request) {
     return onLoop(
         () ->
@@ -243,9 +251,11 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
-   * The copy of an event that counts. Empty means that it had not been saved, which only a look-up
-   * with {@code sent} can tell. With null instead, the last two horizons are searched, and if the
-   * event is not there the future fails with a message that says how far back that was.
+   * The copy of an event that counts. Empty means that it was not saved, and never will be, which
+   * only a look-up with {@code sent} can tell, and only once finals are a horizon past that. Until
+   * then a copy may be on its way, so if none has come within {@code wait}, the future fails. With
+   * null for {@code sent}, the last two horizons are searched, and if the event is not there the
+   * future fails with a message that says how far back that was.
    */
   public CompletableFuture<Optional<Answer.Found>> findEvent(
       String key, Kind kind, String id, @Nullable Long sent, Duration wait) {
@@ -261,6 +271,10 @@ public final class TidemarkClient implements AutoCloseable {
       throw new TidemarkException(
           "No such event is stamped at %d or later. Older events were not searched: give its 'sent'."
               .formatted(absent.lookedFromMicros()));
+    }
+    if (!absent.isFinal()) {
+      throw new TidemarkException(
+          "The event is not saved yet, but a copy may be on its way until finals are a horizon past its 'sent'. Ask again, or wait longer.");
     }
     return Optional.empty();
   }
@@ -355,7 +369,6 @@ public final class TidemarkClient implements AutoCloseable {
     return future;
   }
 
-  /** Encoding would turn half a surrogate pair in one of these into another's name. */
   private static Stream<String> namesIn(Query query) {
     if (query instanceof Query.FindEvent find) {
       return Stream.of(find.key(), find.id());

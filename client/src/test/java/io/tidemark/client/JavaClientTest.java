@@ -300,6 +300,41 @@ class JavaClientTest {
   }
 
   @Test
+  void halfASurrogatePairIsMalformedInARunAndInAHoldsNameToo() throws Exception {
+    String cut = "a" + Character.highSurrogate(0x1F600);
+    EventWriter run = new EventWriter(64);
+    run.add(Event.signal(cut, "cut").withSent(now()));
+    run.add(Event.signal("s", cut).withSent(now()));
+    run.add(Event.signal("s", "cut").withDevice(cut).withSent(now()));
+    try (TidemarkClient client = connect(cluster.token())) {
+      CompletableFuture<Receipts> receipts = new CompletableFuture<>();
+      client.trySend(1, run.toBytes(), run.count(), receipts::complete);
+
+      for (int position = 0; position < run.count(); position++) {
+        assertThat(receipts.get().get(position))
+            .hasFieldOrPropertyWithValue("refusal", Refusal.MALFORMED);
+      }
+      assertThat(client.holdAsFarAs(1, cut, now()).get())
+          .hasFieldOrPropertyWithValue("why.refusal", Refusal.MALFORMED);
+    }
+  }
+
+  @Test
+  void aSignalsAmountIsRefusedRatherThanDropped() throws Exception {
+    Event signal = new Event("s", "amount", Kind.SIGNAL, 4200, null, now(), null);
+    try (TidemarkClient client = connect(cluster.token())) {
+      assertThat(client.send(signal).get())
+          .hasFieldOrPropertyWithValue("refusal", Refusal.MALFORMED);
+    }
+    EventWriter run = new EventWriter(64);
+    byte[] name = {'s'};
+    assertThatThrownBy(() -> run.add(signal)).hasMessageContaining("no amount");
+    assertThatThrownBy(() -> run.add(Kind.SIGNAL, name, name, null, 4200, now()))
+        .hasMessageContaining("no amount");
+    assertThat(run.size()).isZero();
+  }
+
+  @Test
   void aStrangerIsToldWhyItIsNotLetIn() throws Exception {
     assertThatThrownBy(() -> connect("guess"))
         .isInstanceOf(IOException.class)

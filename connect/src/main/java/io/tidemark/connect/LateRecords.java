@@ -21,8 +21,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Records that were refused as too late. One may be late only because it is being delivered again,
- * and count already, so each is looked up before it is a dead letter. Meanwhile later records go
- * on, but no offset is committed beyond it. So it is with those that {@link RefusalNotes} cover.
+ * and count already, or have an earlier copy on its way. So each is looked up, until no copy can be
+ * saved any more, before it is a dead letter. Meanwhile later records go on, but no offset is
+ * committed beyond it. So it is with those that {@link RefusalNotes} cover, and those that are only
+ * just in the future.
  *
  * <p>They are looked up in rounds, many at once, since an owner then searches once for them all.
  */
@@ -73,8 +75,12 @@ final class LateRecords {
     for (; !round.isEmpty(); round.remove()) {
       Late late = round.element().late();
       Answer answer = round.element().answer().join();
-      if (answer instanceof Answer.NotFound) {
-        deadLetters.accept(late.record(), EventsTask.reason(late.why(), ""));
+      if (answer instanceof Answer.NotFound absent) {
+        if (absent.rulesOut(late.event())) {
+          deadLetters.accept(late.record(), EventsTask.reason(late.why(), ""));
+        } else {
+          waiting.add(late);
+        }
       } else if (answer instanceof Answer.Removed) {
         String doubt = " It may have counted before: the cluster no longer keeps that time.";
         deadLetters.accept(late.record(), EventsTask.reason(late.why(), doubt));

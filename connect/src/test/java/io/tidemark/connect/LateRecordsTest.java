@@ -7,6 +7,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.query.Answer;
+import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class LateRecordsTest {
   private static final TopicPartition PARTITION = new TopicPartition("events", 0);
   private static final Event EVENT = Event.signal("s", "m42").withSent(5);
+  private static final Answer NEVER_SAVED = new Answer.NotFound(0, 100, true);
   private static final long DELIVERED = 1_000_000;
 
   private final List<CompletableFuture<Answer>> asked = new ArrayList<>();
@@ -48,16 +50,50 @@ class LateRecordsTest {
 
     asked.get(0).complete(new Answer.Found(EVENT, true, null));
     asked.get(1).complete(new Answer.Unavailable("Busy."));
-    asked.get(2).complete(new Answer.NotFound(0));
+    asked.get(2).complete(NEVER_SAVED);
     late.advance();
     assertThat(asked).hasSize(4);
     assertThat(dead).containsExactly(2L);
     assertThat(committable()).isEqualTo(1);
 
-    asked.get(3).complete(new Answer.NotFound(0));
+    asked.get(3).complete(NEVER_SAVED);
     late.advance();
     assertThat(dead).containsExactly(2L, 1L);
     assertThat(committable()).isEqualTo(DELIVERED);
+  }
+
+  @Test
+  void aRecordIsNoDeadLetterWhileAnEarlierCopyCanStillBeSaved() {
+    add(1);
+    late.advance();
+
+    asked.get(0).complete(new Answer.NotFound(0, 10, false));
+    late.advance();
+    assertThat(dead).isEmpty();
+    assertThat(committable()).isZero();
+
+    asked.get(1).complete(new Answer.Found(EVENT, true, null));
+    late.advance();
+    assertThat(dead).isEmpty();
+    assertThat(committable()).isEqualTo(DELIVERED);
+  }
+
+  @Test
+  void aRecordWithItsOwnStampWaitsOnlyUntilEveryFrontierHasPassedIt() {
+    late.add(
+        new LateRecords.Late(
+            new SinkRecord("events", 0, null, null, null, null, 0),
+            EVENT.withStamp(new Stamp(5, 7)),
+            new Receipt.Refused(Refusal.FRONTIER_PASSED, "Too late.")));
+    late.advance();
+
+    asked.get(0).complete(new Answer.NotFound(0, 5, false));
+    late.advance();
+    assertThat(dead).isEmpty();
+
+    asked.get(1).complete(new Answer.NotFound(0, 6, false));
+    late.advance();
+    assertThat(dead).containsExactly(0L);
   }
 
   @Test
@@ -78,7 +114,7 @@ class LateRecordsTest {
     hasDeadLetterTopic = false;
     add(1);
     late.advance();
-    asked.get(0).complete(new Answer.NotFound(0));
+    asked.get(0).complete(NEVER_SAVED);
 
     assertThatThrownBy(late::advance).isInstanceOf(ConnectException.class);
     assertThat(committable()).isZero();
@@ -93,7 +129,7 @@ class LateRecordsTest {
     assertThat(late.isFull()).isTrue();
 
     late.revoked(List.of(PARTITION));
-    asked.forEach(answer -> answer.complete(new Answer.NotFound(0)));
+    asked.forEach(answer -> answer.complete(NEVER_SAVED));
     late.advance();
     assertThat(dead).isEmpty();
     assertThat(late.isFull()).isFalse();

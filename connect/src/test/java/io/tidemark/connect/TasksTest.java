@@ -5,14 +5,22 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
 import java.lang.reflect.Proxy;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -395,11 +403,80 @@ class TasksTest {
     deadLetters.clear();
     EventsTask next = sink(0, HOLD, 0);
     put(next, poll);
+    // The letters wait until the hold has passed their stamps.
+    unread.clear();
 
     assertThat(deadLettersOnceCommitted(next)).hasSize(2);
     Event first = EventRecords.toEvent(poll[0], client().layout().settings(), List.of());
-    assertThat(client().findEvent("m42", first.kind(), first.id(), soon, Duration.ZERO).get())
-        .isEmpty();
+    assertThat(lookUp(first)).isInstanceOf(Answer.NotFound.class);
+  }
+
+  private Answer lookUp(Event event) {
+    TidemarkClient client = client();
+    int partition = client.layout().partitionOf(event.key());
+    var query = new Query.FindEvent(partition, event.key(), event.kind(), event.id(), event.sent());
+    return client.ask(query, Duration.ZERO).join();
+  }
+
+  /** Another's hold keeps a node open for the copy that an earlier attempt has left on its way. */
+  @Test
+  void aLateRecordIsNoDeadLetterIfAnEarlierCopyArrivesAfterItsLookUp() throws Exception {
+    startCluster(3);
+    TidemarkClient earlier = client();
+    SinkRecord record = stamped(0, ((Held.At) earlier.holdAsFarAs(1, "other", 0).get()).from());
+    EventsTask sink = sink(0, Map.of("tidemark.nodes", cluster.address(0)), 0);
+    Thread.sleep(2_000);
+    put(sink, record);
+    for (int poll = 0; poll < 30; poll++) {
+      Thread.sleep(100);
+      put(sink);
+    }
+
+    Event copy = EventRecords.toEvent(record, earlier.layout().settings(), List.of());
+    assertThat(earlier.send(1, copy).get()).isInstanceOf(Receipt.Saved.class);
+
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
+  }
+
+  /** Any copy that is sent may be held up, and reach a node when it is no longer in the future. */
+  @Test
+  void aDeadLetterFromTheFutureHasNeverBeenSent() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0);
+    long far = now() + 3_600 * SECOND;
+
+    put(sink, stamped(0, far), plain(0, far), plain(0, now()));
+
+    assertThat(deadLetters).hasSize(2).allMatch(letter -> letter.startsWith("in-the-future"));
+    assertThat(metrics().lines().filter(line -> line.contains("in-the-future")))
+        .singleElement()
+        .asString()
+        .endsWith(" 0.0");
+  }
+
+  @Test
+  void aRecordThatIsJustAheadIsADeadLetterOnlyOnceTheFrontierHasPassedIt() throws Exception {
+    cluster = LocalCluster.start(spec(1).settings(Map.of("max_uncertainty", "10s"))).awaitReady();
+    EventsTask sink = sink(0, Map.of(), 0);
+    put(sink, plain(0, now()));
+    long soon = now() + 8 * SECOND;
+
+    put(sink, stamped(0, soon));
+
+    assertThat(deadLettersOnceCommitted(sink))
+        .singleElement()
+        .asString()
+        .startsWith("in-the-future");
+    assertThat(now()).isGreaterThan(soon);
+  }
+
+  private String metrics() throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create(cluster.address(0) + "/metrics"))
+            .header("Authorization", "Bearer " + cluster.token())
+            .build();
+    var http = HttpClient.newBuilder().sslContext(cluster.sslContext()).build();
+    return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
   }
 
   @Test

@@ -30,6 +30,9 @@ public interface NodeService {
   /** A time that has surely passed. Empty while this node knows none. */
   OptionalLong readClock();
 
+  /** Beyond this time a stamp is in the future. Empty while this node's clock is not trusted. */
+  OptionalLong readLatest();
+
   /** From when on that hold still lets events in. Empty if this node has no such hold. */
   OptionalLong findHold(String name);
 

@@ -43,7 +43,7 @@ class WaitingLookUpsTest {
               new LinearizableLookUps(
                   host,
                   (query, token, wait, reply) ->
-                      host.loop().schedule(0, () -> reply.accept(new Answer.NotFound(0))),
+                      host.loop().schedule(0, () -> reply.accept(new Answer.NotFound(0, 0, false))),
                   partition -> Optional.of(feeds),
                   () -> ++raisedBarrier);
           return (from, message) -> {};
@@ -65,7 +65,7 @@ class WaitingLookUpsTest {
 
     passedBarrier = raisedBarrier;
     world.runFor(100 * Micros.MILLI);
-    assertThat(answers).hasSize(1_000).containsOnly(new Answer.NotFound(0));
+    assertThat(answers).hasSize(1_000).containsOnly(new Answer.NotFound(0, 0, false));
   }
 
   @Test
@@ -80,7 +80,7 @@ class WaitingLookUpsTest {
     withdrawn.cancel();
     frontier++;
     world.runFor(100 * Micros.MILLI);
-    assertThat(answers).containsExactly(new Answer.NotFound(0));
+    assertThat(answers).containsExactly(new Answer.NotFound(0, 0, false));
 
     world.runFor(Query.FindEvent.CONFIRMATION_MICROS);
     assertThat(answers).hasSize(2).last().isInstanceOf(Answer.Unavailable.class);

@@ -146,7 +146,19 @@ class LookUpsTest {
     OwnerFixture fixture = new OwnerFixture(List.of(FIRST));
     fixture.settle(ms(200_000));
 
-    assertThat(find(fixture, null)).isEqualTo(new Answer.NotFound(ms(140_000)));
-    assertThat(find(fixture, ms(100_000))).isEqualTo(new Answer.NotFound(ms(70_000)));
+    assertThat(find(fixture, null)).isEqualTo(new Answer.NotFound(ms(140_000), ms(200_000), false));
+    assertThat(find(fixture, ms(100_000)))
+        .isEqualTo(new Answer.NotFound(ms(70_000), ms(200_000), true));
+  }
+
+  @Test
+  void aDenialIsFinalOnlyOnceTheFrontierIsOverAHorizonPastSent() {
+    OwnerFixture fixture = new OwnerFixture(List.of(FIRST));
+    fixture.settle(ms(200_000));
+
+    assertThat(find(fixture, ms(170_000)))
+        .isEqualTo(new Answer.NotFound(ms(140_000), ms(200_000), false));
+    assertThat(find(fixture, ms(170_000) - 1))
+        .isEqualTo(new Answer.NotFound(ms(140_000) - 1, ms(200_000), true));
   }
 }

@@ -38,6 +38,7 @@ final class BinaryRequests implements FuzzTarget {
     seeds.add(call(Frame.HOLD, new WireWriter().string("h").int64(soon).bool(false)));
     seeds.add(call(Frame.FIND_HOLD, new WireWriter().string("h")));
     seeds.add(call(Frame.READ_CLOCK, new WireWriter()));
+    seeds.add(call(Frame.READ_LATEST, new WireWriter()));
     seeds.add(call(Frame.LIFT, new WireWriter().string("h")));
     for (Query query : SeedSamples.queries(new LiveCluster(1).world().layout())) {
       seeds.add(call(Frame.ASK, QueryCodec.write(new WireWriter().varint(0).varint(1_000), query)));

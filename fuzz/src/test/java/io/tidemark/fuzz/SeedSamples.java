@@ -96,7 +96,7 @@ public final class SeedSamples {
         new Answer.OneResult(1, blocks.get(0).toList().get(0)),
         new Answer.PairPage(true, List.of(new Pair("a1", "s1", Grade.CERTAIN)), CURSOR),
         new Answer.Found(STAMPED, true, COUNTS),
-        new Answer.NotFound(1),
+        new Answer.NotFound(1, 2, true),
         new Answer.Events(true, List.of(STAMPED)),
         new Answer.Unavailable("Later."),
         new Answer.Removed(WINDOW),

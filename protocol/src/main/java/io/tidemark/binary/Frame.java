@@ -29,7 +29,9 @@ public enum Frame {
   FIND_HOLD,
   HOLD_FOUND,
   READ_CLOCK,
-  CLOCK;
+  CLOCK,
+  READ_LATEST,
+  LATEST;
 
   /** A client's first four bytes, high byte first. Neither HTTP nor TLS can start this way. */
   public static final int MAGIC = 0xB754444D;

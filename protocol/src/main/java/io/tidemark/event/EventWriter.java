@@ -2,7 +2,6 @@ package io.tidemark.event;
 
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.WireWriter;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +27,14 @@ public final class EventWriter {
     out = new WireWriter(capacity);
   }
 
-  /** Writes any event, valid or not: judging it is the node's job. */
+  /**
+   * Writes any event, valid or not: judging it is the node's job.
+   *
+   * @throws IllegalArgumentException for a signal with an amount, which the format can't carry
+   */
   public void add(Event event) {
-    byte[] id = event.id().getBytes(StandardCharsets.UTF_8);
+    requireNoAmountOfSignal(event.kind(), event.amount());
+    byte[] id = WireWriter.utf8(event.id());
     int form = IdCodec.formOf(id, 0, id.length);
     int flags =
         form
@@ -56,6 +60,7 @@ public final class EventWriter {
   /** Writes an event without a stamp, and makes no objects. {@code device} may be null. */
   public void add(
       Kind kind, byte[] key, byte[] id, byte @Nullable [] device, long amount, long sent) {
+    requireNoAmountOfSignal(kind, amount);
     int form = IdCodec.formOf(id, 0, id.length);
     head(
         form
@@ -111,6 +116,13 @@ public final class EventWriter {
         event.latest(),
         event.sent());
     out.raw(event.array(), event.bodyOffset(), event.bodyLength());
+  }
+
+  private static void requireNoAmountOfSignal(Kind kind, long amount) {
+    if (kind == Kind.SIGNAL && amount != 0) {
+      throw new IllegalArgumentException(
+          "A signal has no amount, but this one has " + amount + ".");
+    }
   }
 
   private void head(int flags, long earliest, long latest, long sent) {

@@ -35,8 +35,18 @@ public sealed interface Answer {
    * The owner has every event that was saved before it was asked, and found no copy of this one. It
    * looked at those stamped from {@code lookedFromMicros} on: with {@code sent}, up to a horizon
    * after that. Without {@code sent}, an older copy may have been saved.
+   *
+   * @param frontierMicros a copy that is still on its way can only be saved with an {@code
+   *     earliest} from this time on
+   * @param isFinal whether that is over a horizon after {@code sent}, so that no copy with this
+   *     {@code sent} will ever be saved
    */
-  record NotFound(long lookedFromMicros) implements Answer {}
+  record NotFound(long lookedFromMicros, long frontierMicros, boolean isFinal) implements Answer {
+    /** Whether the event that was looked up never will be saved. Its own stamp can tell sooner. */
+    public boolean rulesOut(Event event) {
+      return isFinal || (event.stamp() != null && event.stamp().earliest() < frontierMicros);
+    }
+  }
 
   /** A list that is not final may still gain events, and lose them. */
   record Events(boolean isFinal, List<Event> events) implements Answer {}

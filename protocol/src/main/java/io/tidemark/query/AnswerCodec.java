@@ -84,7 +84,10 @@ public final class AnswerCodec {
         writeCounts(out, found.pairs());
       }
     } else if (answer instanceof Answer.NotFound absent) {
-      out.int8(NOT_FOUND).int64(absent.lookedFromMicros());
+      out.int8(NOT_FOUND)
+          .int64(absent.lookedFromMicros())
+          .int64(absent.frontierMicros())
+          .bool(absent.isFinal());
     } else if (answer instanceof Answer.Events events) {
       out.int8(EVENTS).list(events.events(), AnswerCodec::writeEvent).bool(events.isFinal());
     } else if (answer instanceof Answer.Unavailable unavailable) {
@@ -120,7 +123,7 @@ public final class AnswerCodec {
       case PAIR_PAGE ->
           new Answer.PairPage(in.bool(), in.list(AnswerCodec::readPair), in.optional());
       case FOUND -> new Answer.Found(readEvent(in), in.bool(), in.bool() ? readCounts(in) : null);
-      case NOT_FOUND -> new Answer.NotFound(in.int64());
+      case NOT_FOUND -> new Answer.NotFound(in.int64(), in.int64(), in.bool());
       case EVENTS -> {
         List<Event> events = in.list(AnswerCodec::readEvent);
         yield new Answer.Events(in.bool(), events);

@@ -30,7 +30,7 @@ final class AnswerRanking {
       return blocks.blocks().isEmpty() ? Stage.PROVISIONAL : blocks.blocks().get(0).stage();
     }
     boolean open =
-        answer instanceof Answer.NotFound
+        (answer instanceof Answer.NotFound absent && !absent.isFinal())
             || (answer instanceof Answer.Found found && !found.isFinal())
             || (answer instanceof Answer.PairPage page && !page.isFinal())
             || (answer instanceof Answer.Events list && !list.isFinal());

@@ -85,7 +85,25 @@ public final class WireWriter {
   }
 
   public WireWriter string(String value) {
-    return bytes(value.getBytes(StandardCharsets.UTF_8));
+    return bytes(utf8(value));
+  }
+
+  /**
+   * Half a surrogate pair becomes U+FFFD, which no name may hold. The JDK would make it a lawful
+   * '?', and so one name of two.
+   */
+  public static byte[] utf8(String value) {
+    for (int i = 0; i < value.length(); i++) {
+      if (Character.isSurrogate(value.charAt(i))) {
+        int[] whole =
+            value
+                .codePoints()
+                .map(c -> Character.getType(c) == Character.SURROGATE ? 0xFFFD : c)
+                .toArray();
+        return new String(whole, 0, whole.length).getBytes(StandardCharsets.UTF_8);
+      }
+    }
+    return value.getBytes(StandardCharsets.UTF_8);
   }
 
   /** A string that may be null. */

@@ -7,11 +7,11 @@ import io.tidemark.bench.traffic.GeneratedEvent;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.Event;
 import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
 import io.tidemark.time.Micros;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -80,12 +80,15 @@ final class UnknownReceiptResolver {
 
   private void ask(LookUp question, long finalBeforeMicros) {
     Event event = new GeneratedEvent(seen.traffic()).at(question.serial).toEvent();
+    int partition = client.layout().partitionOf(event.key());
     client
-        .findEvent(event.key(), event.kind(), event.id(), event.sent(), Duration.ofSeconds(1))
+        .ask(
+            new Query.FindEvent(partition, event.key(), event.kind(), event.id(), event.sent()),
+            Duration.ofSeconds(1))
         .whenComplete(
-            (found, failure) -> {
+            (answer, failure) -> {
               room.release();
-              if (failure == null && settles(question, event, found)) {
+              if (failure == null && settles(question, event, answer)) {
                 unanswered.decrementAndGet();
               } else {
                 waiting.add(new LookUp(finalBeforeMicros, question.serial, question.forBatch));
@@ -96,12 +99,12 @@ final class UnknownReceiptResolver {
   /**
    * An event with its own stamp can't turn up behind the frontier. Any other is still being sent.
    */
-  private boolean settles(LookUp question, Event sent, Optional<Answer.Found> found) {
-    if (found.isEmpty() || !found.get().isFinal()) {
-      return found.isEmpty() && sent.stamp() != null;
+  private boolean settles(LookUp question, Event sent, Answer answer) {
+    if (!(answer instanceof Answer.Found found) || !found.isFinal()) {
+      return answer instanceof Answer.NotFound && sent.stamp() != null;
     }
-    if (seen.confirms(question.serial, found.get().event())) {
-      CopyStamp copy = new CopyStamp(found.get().event().savedStamp(), CopyStamp.NO_NODE);
+    if (seen.confirms(question.serial, found.event())) {
+      CopyStamp copy = new CopyStamp(found.event().savedStamp(), CopyStamp.NO_NODE);
       GeneratedEvent event = new GeneratedEvent(seen.traffic()).at(question.serial);
       if (question.forBatch) {
         seen.receiptLog().savedBatch(event.node(), event.tick(), copy);

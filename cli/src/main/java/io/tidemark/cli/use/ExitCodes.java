@@ -7,6 +7,9 @@ final class ExitCodes {
   /** The cluster answered, but with no: not saved, not final, not ready or not found. */
   static final int NO = 3;
 
+  /** The event that was looked up was not saved, and never will be. */
+  static final int NEVER = 4;
+
   static final String USUAL =
       "1 if the cluster can't be reached or the output can't be written; 2 for a bad option.";
 

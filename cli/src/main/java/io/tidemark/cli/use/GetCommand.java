@@ -21,7 +21,8 @@ import picocli.CommandLine.Parameters;
       "  tidemark get --dir /tmp/six m42 --window 2027-01-04T13:40:00Z",
       "  tidemark get --dir /tmp/six m42 --event a1",
       "  tidemark get --url http://127.0.0.1:7400 --json",
-      "%nExits with 0 if the answer is final; 3 if it is provisional or there is no such event; "
+      "%nExits with 0 if the answer is final; 3 if it is provisional or the event is not found so far; "
+          + "4 if it was not saved and never will be, which takes --sent; "
           + ExitCodes.USUAL
     })
 public final class GetCommand implements Callable<Integer> {
@@ -43,7 +44,8 @@ public final class GetCommand implements Callable<Integer> {
       names = "--sent",
       paramLabel = "TIME",
       converter = TextFormats.TimeConverter.class,
-      description = "When the event was sent, if that is over two horizons ago.")
+      description =
+          "When the event was sent: for one that is over two horizons old, or to be sure that it was not saved.")
   private @Nullable Long sent;
 
   @Override
@@ -52,9 +54,10 @@ public final class GetCommand implements Callable<Integer> {
       throw options.misspelt("--event needs the event's KEY too.");
     }
     NodeHttp node = options.connect();
-    return (event == null ? showResults(node) : showEvent(node, event))
-        ? ExitCodes.OK
-        : ExitCodes.NO;
+    if (event != null) {
+      return showEvent(node, event);
+    }
+    return showResults(node) ? ExitCodes.OK : ExitCodes.NO;
   }
 
   private boolean showResults(NodeHttp node) throws IOException {
@@ -81,7 +84,7 @@ public final class GetCommand implements Callable<Integer> {
     return isFinal;
   }
 
-  private boolean showEvent(NodeHttp node, String event) throws IOException {
+  private int showEvent(NodeHttp node, String event) throws IOException {
     String path =
         "/v1/keys/%s/events/%s?kind=%s&sent=%s&%s"
             .formatted(
@@ -93,7 +96,7 @@ public final class GetCommand implements Callable<Integer> {
     try {
       JsonNode found = node.get(path, window.waitMicros);
       options.out().println(options.json ? found : describe(found));
-      return found.path("status").asText().equals("final");
+      return found.path("status").asText().equals("final") ? ExitCodes.OK : ExitCodes.NO;
     } catch (NodeHttp.Refused refused) {
       if (refused.status != NOT_FOUND) {
         throw refused;
@@ -104,7 +107,7 @@ public final class GetCommand implements Callable<Integer> {
               String.valueOf(refused.getMessage())
                   .replace("?sent=", "--sent ")
                   .replace("?wait=", "--wait "));
-      return false;
+      return refused.isFinal ? ExitCodes.NEVER : ExitCodes.NO;
     }
   }
 

@@ -23,9 +23,13 @@ final class NodeHttp {
   static final class Refused extends IllegalArgumentException {
     final int status;
 
-    Refused(int status, String detail) {
+    /** Whether a look-up's event will never be saved. */
+    final boolean isFinal;
+
+    Refused(int status, boolean isFinal, String detail) {
       super(detail);
       this.status = status;
+      this.isFinal = isFinal;
     }
   }
 
@@ -148,12 +152,14 @@ final class NodeHttp {
     if (!"application/problem+json".equals(request.getContentType())) {
       throw new IOException("It answered " + status + ", and not as a Tidemark node would.");
     }
-    String detail = JSON.readTree(request.getErrorStream()).path("detail").asText();
+    JsonNode problem = JSON.readTree(request.getErrorStream());
+    String detail = problem.path("detail").asText();
     if (status >= 500) {
       throw new IOException(detail);
     }
     throw new Refused(
         status,
+        problem.path("final").asBoolean(),
         status == HttpURLConnection.HTTP_UNAUTHORIZED
             ? "This cluster wants a valid token. Give --token, or set TIDEMARK_TOKEN."
             : detail);

@@ -47,6 +47,25 @@ class CommandsTest {
   }
 
   @Test
+  void getTellsAnEventThatNeverWillBeSavedFromOneThatMayBeOnItsWay() {
+    long hour = 3_600 * Micros.SECOND;
+    Run soFar =
+        run(
+            "get",
+            "m42",
+            "--event=none",
+            "--wait=0",
+            "--sent=" + (SavedEventsFixture.window() + hour));
+    Run forGood =
+        run("get", "m42", "--event=none", "--sent=" + (SavedEventsFixture.window() - hour));
+
+    assertThat(soFar.exit()).isEqualTo(3);
+    assertThat(soFar.err()).contains("may be on its way");
+    assertThat(forGood.exit()).isEqualTo(4);
+    assertThat(forGood.err()).contains("none ever will be");
+  }
+
+  @Test
   void sendStopsAtAnUnknownColumnUnlessItIsIgnored(@TempDir Path folder) throws IOException {
     String csv = "id,key,kind,timestamp\ns1,columns,signal,2020-01-01T00:00:00Z\n";
     String file = Files.writeString(folder.resolve("rows.csv"), csv).toString();

@@ -50,6 +50,31 @@ class ExamplesTest {
     assertThat(pythonAfter(410, problem).output()).endsWith("It is gone.\n");
   }
 
+  @Test
+  void pythonKeepsAnEventsSentAndGivesBackTheOneThatItChose() throws Exception {
+    String program =
+        """
+        import json, sys, time, urllib.request
+        sys.dont_write_bytecode = True
+        sys.path.insert(0, "examples")
+        import quickstart
+        bodies = set()
+        def lose(request, timeout):
+            bodies.add(request.data)
+            raise OSError()
+        urllib.request.urlopen, time.sleep = lose, lambda seconds: None
+        events = [{"id": "a", "sent": 5}, {"id": "b"}]
+        for call in range(2):
+            try:
+                quickstart.send(["http://127.0.0.1:1"], events)
+            except TimeoutError:
+                pass
+        print(events[0]["sent"], [json.loads(body) for body in bodies] == [events])
+        """;
+
+    assertThat(ProgramRun.run("", "python3", "-c", program).output()).isEqualTo("5 True\n");
+  }
+
   /** Its first node takes no events, and answers a call for results as given. */
   private static ProgramRun pythonAfter(int status, String body) throws Exception {
     HttpServer first =

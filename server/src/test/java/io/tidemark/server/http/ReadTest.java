@@ -130,6 +130,27 @@ class ReadTest {
   }
 
   @Test
+  void aLookUpSaysWhetherACopyCanStillBeSaved() {
+    JsonNode soFar = denialOfOneSentAt(SharedClusters.now() + 3_600 * Micros.SECOND);
+    JsonNode forGood = denialOfOneSentAt(SharedClusters.now() - 3_600 * Micros.SECOND);
+
+    assertThat(soFar.path("final").toString()).isEqualTo("false");
+    assertThat(soFar.path("retry").toString()).isEqualTo("true");
+    assertThat(forGood.path("final").toString()).isEqualTo("true");
+    assertThat(forGood.path("retry").toString()).isEqualTo("false");
+  }
+
+  private JsonNode denialOfOneSentAt(long sent) {
+    AtomicReference<HttpTestClient.Response> last = new AtomicReference<>();
+    SharedClusters.await(
+        () ->
+            last.updateAndGet(old -> node.get("/v1/keys/m42/events/never?sent=" + sent)).status()
+                != 503);
+    assertThat(last.get().problem()).isEqualTo("404 not-found");
+    return last.get().json();
+  }
+
+  @Test
   void aListOfEventsSaysWhetherItIsFinal() {
     long future = SavedEventsFixture.window() + 3_600 * Micros.SECOND;
 

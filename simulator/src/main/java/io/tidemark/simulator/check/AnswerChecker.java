@@ -283,6 +283,8 @@ public final class AnswerChecker {
           "%s was not found, though it had been saved %d us before the look-up",
           copy,
           askedAtMicros - replication.savedAt(copy));
+      Promise.NO_FALSE_DENIALS.require(
+          !inScope || !denial.rulesOut(copy), "%s was saved, though %s ruled it out", copy, denial);
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.server.http.call;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidemark.event.Refusal;
+import io.tidemark.query.Answer;
 import io.tidemark.server.limits.LimitException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
@@ -20,7 +21,7 @@ public final class Problem extends RuntimeException {
   private final String code;
   private final Map<String, String> headers = new LinkedHashMap<>();
   private @Nullable String field;
-  private @Nullable Long lookedFromMicros;
+  private Answer.@Nullable NotFound absence;
 
   public Problem(int status, String code, String detail) {
     super(detail, null, false, false);
@@ -83,9 +84,11 @@ public final class Problem extends RuntimeException {
     return this;
   }
 
-  /** For a look-up that found nothing: how far back it looked. */
-  public Problem lookedFrom(long timeMicros) {
-    lookedFromMicros = timeMicros;
+  /**
+   * For a look-up that found nothing: how far back it looked, and whether a copy can still come.
+   */
+  public Problem absence(Answer.NotFound answer) {
+    absence = answer;
     return this;
   }
 
@@ -97,9 +100,10 @@ public final class Problem extends RuntimeException {
             .put("status", status)
             .put("code", code)
             .put("detail", getMessage())
-            .put("retry", status >= 500 || status == 429);
-    if (lookedFromMicros != null) {
-      json.put("looked_from", lookedFromMicros);
+            .put(
+                "retry", status >= 500 || status == 429 || (absence != null && !absence.isFinal()));
+    if (absence != null) {
+      json.put("looked_from", absence.lookedFromMicros()).put("final", absence.isFinal());
     }
     return field == null ? json : json.put("field", field);
   }

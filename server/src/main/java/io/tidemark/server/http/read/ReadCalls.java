@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that read one window, one key or one event. */
 public final class ReadCalls {
@@ -150,16 +151,22 @@ public final class ReadCalls {
               if (answer instanceof Answer.Found found) {
                 return HttpReply.json(toJson(found));
               }
-              long from = ((Answer.NotFound) answer).lookedFromMicros();
+              Answer.NotFound absent = (Answer.NotFound) answer;
               String event = "%s '%s' of key '%s'".formatted(settings.nameOf(kind), id, key);
-              String detail =
-                  sent == null
-                      ? "No %s is stamped at %d (%s) or later. Older events were not searched: add ?sent=TIME for one. If it is new, add ?wait=5s."
-                          .formatted(event, from, Instant.EPOCH.plus(from, ChronoUnit.MICROS))
-                      : "No %s is stamped within a horizon of %d. If it is new, add ?wait=5s."
-                          .formatted(event, sent);
-              throw Problem.notFound(detail).lookedFrom(from);
+              throw Problem.notFound(explain(absent, event, sent)).absence(absent);
             });
+  }
+
+  private static String explain(Answer.NotFound absent, String event, @Nullable Long sent) {
+    if (sent == null) {
+      long from = absent.lookedFromMicros();
+      return "No %s is stamped at %d (%s) or later. Older events were not searched: add ?sent=TIME for one. If it is new, add ?wait=5s."
+          .formatted(event, from, Instant.EPOCH.plus(from, ChronoUnit.MICROS));
+    }
+    return absent.isFinal()
+        ? "No %s is stamped within a horizon of %d, and none ever will be.".formatted(event, sent)
+        : "No %s is stamped within a horizon of %d yet, but a copy may be on its way until finals are a horizon past that. Ask again, or add ?wait=5s."
+            .formatted(event, sent);
   }
 
   public CompletableFuture<HttpReply> events(HttpCall call) {
