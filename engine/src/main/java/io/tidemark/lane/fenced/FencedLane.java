@@ -46,6 +46,7 @@ final class FencedLane implements Lane {
       Availability available,
       IntPredicate defers,
       IntPredicate declaredGone,
+      IntPredicate stillGone,
       MembershipPolls polls,
       LaneDirectory directory,
       ForcingGate gate) {
@@ -351,6 +352,7 @@ final class FencedLane implements Lane {
             > timeouts.contactTimeoutMicros() + holders.longestRoundTripMicros()) {
       uncommitted.abandon();
     }
+    rollbackCheck.tick();
     forcedChange.markRemovedVotersGone();
     forcedChange.tick(shared.passedMicros().getAsLong()).ifPresent(this::force);
     reporter.hint(HolderReport.DEFERS, shared.defers().test(id));
