@@ -1,5 +1,6 @@
 package io.tidemark.lane;
 
+import io.tidemark.history.Ranges;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.OptionalLong;
@@ -85,7 +86,8 @@ public interface Lane {
 
   /**
    * The entries that no disk has, and whose loss an operator has accepted. A range of no entries
-   * stands for the whole past of a lane that had to begin again.
+   * stands for the whole past of a lane that had to begin again, or for {@linkplain
+   * MissingEntries#isTail a lost tail}.
    */
   List<MissingEntries> lost();
 
@@ -142,8 +144,10 @@ public interface Lane {
    * @param count how often that has happened
    * @param keptEntries the entries after this number were replaced by others
    * @param resumeAtMicros a frontier beyond any that the lost disks can have promised
+   * @param windows those that may have been final with events that are now lost. They are never
+   *     computed again. Later ones must still become final, without the lost events
    */
-  record Loss(int count, long keptEntries, long resumeAtMicros) {
-    public static final Loss NONE = new Loss(0, 0, Micros.BEGINNING);
+  record Loss(int count, long keptEntries, long resumeAtMicros, Ranges windows) {
+    public static final Loss NONE = new Loss(0, 0, Micros.BEGINNING, Ranges.NONE);
   }
 }

@@ -21,6 +21,28 @@ public record MissingEntries(long after, long upTo, long fromMicros, long untilM
     return entries;
   }
 
+  /**
+   * Stands for the entries that a forced lane has gone on without. It has used their numbers again,
+   * so only their {@linkplain Lane.Loss#windows windows} are left to name.
+   */
+  public static MissingEntries tail(long keptEntries, Range windows) {
+    return new MissingEntries(
+        keptEntries + 1, keptEntries + 1, windows.from(), windows.until() - 1);
+  }
+
+  public boolean isTail() {
+    return after == upTo && upTo > 0;
+  }
+
+  /** The windows of the lost tails among them. */
+  public static Ranges tailWindows(List<MissingEntries> all) {
+    return new Ranges(
+        all.stream()
+            .filter(MissingEntries::isTail)
+            .map(tail -> new Range(tail.fromMicros, tail.untilMicros + 1))
+            .toList());
+  }
+
   /** Their positions in the lane's history, where entry {@code n} is at {@code n - 1}. */
   public static Ranges ranges(List<MissingEntries> all) {
     return new Ranges(all.stream().map(one -> new Range(one.after, one.upTo)).toList());

@@ -70,10 +70,11 @@ public final class LostHistory {
     }
   }
 
-  /** What a lane that has been forced so many times has lost. */
+  /** What a lane that has been forced so many times has lost. A tail names only times. */
   public List<MissingEntries> entries(int lane, int timesForced) {
     return items.stream()
-        .filter(item -> item.lane() == lane && item.timesForced() == timesForced)
+        .filter(item -> item.lane() == lane)
+        .filter(item -> item.timesForced() == timesForced || item.entries().isTail())
         .map(Item::entries)
         .toList();
   }

@@ -163,12 +163,15 @@ final class Archives implements SeriesRules {
   /** The windows that depend on entries whose loss an operator has accepted. */
   @Override
   public Ranges lost(int partition) {
-    Ranges windows = Ranges.NONE;
-    for (MissingEntries entries : lostEntries.get()) {
-      windows =
-          windows.with(
-              settings.windowOf(entries.fromMicros() - settings.recomputeMicros()),
-              settings.windowOf(entries.untilMicros() + settings.recomputeMicros()));
+    List<MissingEntries> lost = lostEntries.get();
+    Ranges windows = MissingEntries.tailWindows(lost);
+    for (MissingEntries entries : lost) {
+      if (!entries.isTail()) {
+        windows =
+            windows.with(
+                settings.windowOf(entries.fromMicros() - settings.recomputeMicros()),
+                settings.windowOf(entries.untilMicros() + settings.recomputeMicros()));
+      }
     }
     return windows;
   }

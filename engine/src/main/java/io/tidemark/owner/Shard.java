@@ -1,6 +1,7 @@
 package io.tidemark.owner;
 
 import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Milestone;
@@ -430,6 +431,19 @@ final class Shard {
   void missesEventsBefore(long timeMicros) {
     if (stage instanceof Open open && open.storage().isPresent() && timeMicros > fedBeforeMicros) {
       open.state().missEventsBefore(timeMicros);
+    }
+  }
+
+  /**
+   * Leaves a gap up to the last of those windows that it has still to compute. It need not if it
+   * was fed them before their events were lost.
+   */
+  void leaveOut(Ranges windows) {
+    if (stage instanceof Open open && open.storage().isPresent()) {
+      windows
+          .within(fedBeforeMicros, open.storage().get().sink().untilMicros())
+          .newest()
+          .ifPresent(last -> open.state().leaveOutBefore(last.until()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.route;
 
+import io.tidemark.history.Ranges;
 import io.tidemark.lane.Frontier;
 
 /**
@@ -21,6 +22,9 @@ public interface FeedSink {
    * Events with {@code earliest} before this were removed by {@code keep}, and will not all come.
    */
   void removedBefore(long timeMicros);
+
+  /** These windows may have been final with events that a forced lane has gone on without. */
+  void lost(Ranges windows);
 
   /** Bytes taken but not yet worked through. While there are many, feeds get no more credit. */
   long backlogBytes();

@@ -1,6 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.history.Ranges;
 import io.tidemark.lane.Frontier;
 import io.tidemark.time.Micros;
 import java.util.Optional;
@@ -40,6 +41,9 @@ public final class FrontierFeed implements FeedSink {
 
   @Override
   public void removedBefore(long timeMicros) {}
+
+  @Override
+  public void lost(Ranges windows) {}
 
   @Override
   public long backlogBytes() {

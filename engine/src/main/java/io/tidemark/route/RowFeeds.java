@@ -3,6 +3,7 @@ package io.tidemark.route;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
@@ -60,6 +61,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   private final List<Row> rows = new ArrayList<>();
   private Frontier frontier = Frontier.UNKNOWN;
   private long removedBeforeMicros = Micros.BEGINNING;
+  private Ranges lostWindows = Ranges.NONE;
   private boolean caughtUp;
   private boolean closed;
   private Layout followed;
@@ -333,6 +335,10 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
       if (mark.removedBeforeMicros() > removedBeforeMicros) {
         removedBeforeMicros = mark.removedBeforeMicros();
         sink.removedBefore(removedBeforeMicros);
+      }
+      if (!mark.lostWindows().isEmpty() && !mark.lostWindows().without(lostWindows).isEmpty()) {
+        lostWindows = lostWindows.with(mark.lostWindows());
+        sink.lost(lostWindows);
       }
 
       Consumer<Proposal> onProposal = changes::add;

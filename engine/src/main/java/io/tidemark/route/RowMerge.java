@@ -4,6 +4,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
@@ -68,6 +69,7 @@ final class RowMerge {
   private long reachMicros = Micros.BEGINNING;
   private long skippedReachMicros = Micros.BEGINNING;
   private long removedBeforeMicros = Micros.BEGINNING;
+  private Ranges lostWindows = Ranges.NONE;
 
   /** Starts each lane before its first event at or after {@code fromMicros}. */
   RowMerge(
@@ -219,6 +221,7 @@ final class RowMerge {
         Lane.NO_TERM,
         Micros.BEGINNING,
         removedBeforeMicros,
+        lostWindows,
         current,
         stale,
         rest,
@@ -373,6 +376,9 @@ final class RowMerge {
       restMicros = mark.restMicros();
       reachMicros = Math.max(reachMicros, mark.reachMicros());
       removedBeforeMicros = Math.max(removedBeforeMicros, mark.removedBeforeMicros());
+      if (!mark.lostWindows().isEmpty()) {
+        lostWindows = lostWindows.with(mark.lostWindows());
+      }
       if (frontier.isClosed()) {
         host.loop().execute(consumer::close);
       }

@@ -11,6 +11,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.Gossip;
 import io.tidemark.gossip.SlowStart;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.EventActivity;
@@ -203,6 +204,9 @@ final class RouteFixture {
       }
       frontier = newer;
     }
+
+    @Override
+    public void lost(Ranges windows) {}
 
     @Override
     public void removedBefore(long time) {

@@ -564,6 +564,125 @@ class GoneDisksTest {
     assertThat(finalSum(save(0, "new", 9))).isEqualTo(9);
   }
 
+  /** The stand-in has freed its files, but still knows how far the lane had come in its time. */
+  @Test
+  void aFormerStandInDoesNotVouchForWhatALaneSavedLater() {
+    boot(4);
+    int[] holders = ownersOfKey();
+    world.machine(laneOnOwnersOfKey()).crash();
+    world.runFor(10 * SECOND);
+    world.machine(laneOnOwnersOfKey()).start();
+    awaitWhole();
+    world.runFor(30 * SECOND);
+    long old = save(laneOnOwnersOfKey(), "old", 7);
+    world.runFor(30 * SECOND);
+    long recent = save(laneOnOwnersOfKey(), "recent", 8);
+    world.runUntil(() -> isFinal(recent), 5 * SECOND);
+    world.runFor(SECOND);
+
+    loseAndAccept(holders);
+
+    assertThat(nodes[holders[0]].lanes().get(laneOnOwnersOfKey()).loss().keptEntries())
+        .isPositive();
+    assertNeverComputed(old, recent);
+  }
+
+  /** Only the lost disks knew how far finals had come. */
+  @Test
+  void aVoterThatWasDownDoesNotVouchForWhatWasSavedMeanwhile() {
+    long before = save(0, "before", 6);
+    world.runFor(10 * SECOND);
+    world.machine(2).crash();
+    world.runFor(10 * SECOND);
+    long old = save(0, "old", 7);
+    world.runFor(30 * SECOND);
+    long recent = save(0, "recent", 8);
+    assertThat(finalSum(recent)).isEqualTo(8);
+    List.of(0, 1).forEach(node -> world.machine(node).crash());
+    world.runFor(5 * SECOND);
+    world.machine(2).start();
+
+    loseAndAccept(0, 1);
+
+    assertNeverComputed(old, recent);
+    assertThat(finalSum(before)).isEqualTo(6);
+  }
+
+  /** Node 2 gets no entries and no finals, but hears how far the others have come. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoterThatLagsDoesNotVouchForWindowsThatWereFinal(boolean forcedAgain) {
+    long before = save(0, "before", 6);
+    world.runFor(10 * SECOND);
+    Cancellable cut =
+        world
+            .network()
+            .drop((from, to, message) -> to == 2 && message[0] != MessageTopic.GOSSIP.ordinal());
+    world.runFor(3 * SECOND);
+    long lost = save(0, "lost", 7);
+    assertThat(finalSum(lost)).isEqualTo(7);
+    List.of(0, 1).forEach(node -> world.machine(node).crash());
+    world.runFor(SECOND);
+    cut.cancel();
+
+    loseAndAccept(0, 1);
+    if (forcedAgain) {
+      loseAndAccept(1, 2);
+    }
+
+    assertNeverComputed(lost);
+    assertThat(finalSum(before)).isEqualTo(6);
+  }
+
+  private int[] ownersOfKey() {
+    return world.layout().owners(world.layout().partitionOf(KEY));
+  }
+
+  private int laneOnOwnersOfKey() {
+    return IntStream.range(0, nodes.length)
+        .filter(lane -> setOf(world.layout().holders(lane)).equals(setOf(ownersOfKey())))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Set<Integer> setOf(int... some) {
+    return Set.copyOf(IntStream.of(some).boxed().toList());
+  }
+
+  private boolean isFinal(long window) {
+    return result(window) instanceof Answer.OneResult one
+        && one.result().stage() != Stage.PROVISIONAL;
+  }
+
+  private void loseAndAccept(int... lost) {
+    IntStream.of(lost).forEach(node -> world.machine(node).crash());
+    IntStream.of(lost).forEach(this::empty);
+    world.runFor(5 * SECOND);
+    for (int turn = 0; turn < 3; turn++) {
+      for (int node = 0; node < nodes.length; node++) {
+        consider(node, setOf(lost), Declaration.ACCEPT_LOSS, turn > 0);
+      }
+      world.runFor(SECOND);
+    }
+    awaitWhole();
+  }
+
+  /** Nor after a restart of all, and new events count. */
+  private void assertNeverComputed(long... windows) {
+    for (String id : List.of("new", "newer")) {
+      assertThat(finalSum(save(0, id, 9))).isEqualTo(9);
+      world.runFor(20 * SECOND);
+      for (long window : windows) {
+        for (int owner : ownersOfKey()) {
+          assertThat(result(owner, window)).isInstanceOf(Answer.Missing.class);
+        }
+      }
+      world.machines().forEach(SimulatedMachine::crash);
+      world.machines().forEach(SimulatedMachine::start);
+      awaitWhole();
+    }
+  }
+
   /** Nodes 1 and 2 are emptied in turn and vote again. Node 0 is lost before they copy its past. */
   private void loseTheOnlyCopiesOfEntriesUpTo(long number) {
     world

@@ -58,14 +58,20 @@ final class EventsAtRisk {
   /** A line for each lane and span of time, each after a line break. */
   String describe() {
     return all()
-        .map(
-            span ->
-                "%n  the lane of %s, from %s %s"
-                    .formatted(
-                        span.lane(),
-                        span.fromMicros() == 0 ? "its beginning" : time(span.fromMicros()),
-                        span.untilMicros() == OPEN ? "on" : "until " + time(span.untilMicros())))
+        .map(span -> "%n  the lane of %s, %s".formatted(span.lane(), times(span)))
+        .distinct()
         .collect(Collectors.joining());
+  }
+
+  /** A span ends with the lane's latest event up to there, which may be earlier, or none. */
+  private static String times(Span span) {
+    if (span.untilMicros() == 0 || span.untilMicros() < span.fromMicros()) {
+      return "some older entries that had no events";
+    }
+    return "from %s %s"
+        .formatted(
+            span.fromMicros() == 0 ? "its beginning" : time(span.fromMicros()),
+            span.untilMicros() == OPEN ? "on" : "until " + time(span.untilMicros()));
   }
 
   ObjectNode addTo(ObjectNode outcome) {

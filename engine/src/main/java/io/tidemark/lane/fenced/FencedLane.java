@@ -48,7 +48,8 @@ final class FencedLane implements Lane {
       IntPredicate declaredGone,
       MembershipPolls polls,
       LaneDirectory directory,
-      ForcingGate gate) {
+      ForcingGate gate,
+      LongSupplier finalBeforeMicros) {
 
     LaneHello.Copy blankCopy() {
       if (directory.wasDamaged()) {
@@ -101,7 +102,8 @@ final class FencedLane implements Lane {
     rollbackCheck = new RollbackCheck(this);
     reporter = new HolderReporter(this);
     role = new LaneRole.Starting(this);
-    forcedChange = new ForcedChange(host, holders, shared.polls(), shared.gate());
+    forcedChange =
+        new ForcedChange(host, holders, shared.polls(), shared.gate(), shared.finalBeforeMicros());
     uncommitted = new UncommittedAppends(clock);
     reporter.hint(HolderReport.DEFERS, shared.defers().test(id));
     replica.onCommit(() -> uncommitted.confirm(log));
@@ -390,7 +392,9 @@ final class FencedLane implements Lane {
     LaneMembership known = replica.saved().membership().merge(shared.directory().get(id));
     LaneHello.Copy blank = recovery.wasSeatedByForce() ? LaneHello.Copy.SEATED : shared.blankCopy();
     LaneHello.Copy copy = replica.saved().blank() ? blank : LaneHello.Copy.PRESENT;
-    return new LaneHello(nonce, known, copy, log.committed(), recovery.admitted());
+    long committed = log.committed();
+    return new LaneHello(
+        nonce, known, copy, committed, log.frontierAt(committed), recovery.admitted());
   }
 
   Optional<byte[]> incarnationNotice(int node) {

@@ -9,6 +9,7 @@ import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
@@ -46,6 +47,7 @@ public final class FencedLanes {
   private boolean stopping;
   private SeenEntries seen = SeenEntries.NONE;
   private ForcingGate gate = ForcingGate.OPEN;
+  private LongSupplier finalBeforeMicros = () -> Micros.BEGINNING;
 
   /**
    * Reads the disk.
@@ -79,7 +81,8 @@ public final class FencedLanes {
             declaredGone::contains,
             polls,
             directory,
-            (nodes, withinMicros) -> gate.awaited(nodes, withinMicros));
+            (nodes, withinMicros) -> gate.awaited(nodes, withinMicros),
+            () -> finalBeforeMicros.getAsLong());
     home = open(host.self());
     followLayout();
     host.loop().every(Timing.TICK_MICROS, this::tick);
@@ -88,6 +91,11 @@ public final class FencedLanes {
   /** From now on, this node forces no lane before every member that was not named has passed. */
   public void forceOnlyAfter(ForcingGate gate) {
     this.gate = gate;
+  }
+
+  /** Says before which time windows may have been given as final, for a lane that is forced. */
+  public void takeFinalBefore(LongSupplier micros) {
+    finalBeforeMicros = micros;
   }
 
   /** From now on, a lane is stopped if it lacks one of those entries. */
@@ -163,7 +171,13 @@ public final class FencedLanes {
       open(lane).onHello(LaneMessageHeader.Kind.HELLO, from, hello);
     } else {
       var reply =
-          new LaneHello(hello.nonce(), shared.directory().get(lane), shared.blankCopy(), 0, false);
+          new LaneHello(
+              hello.nonce(),
+              shared.directory().get(lane),
+              shared.blankCopy(),
+              0,
+              Micros.BEGINNING,
+              false);
       host.network().send(from, reply.toReply(lane), 0);
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.history.Ranges;
 import io.tidemark.lane.Lane.Loss;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -54,7 +55,9 @@ record LaneConfiguration(
             LogPosition.natural(in),
             in.list(WireReader::natural),
             in.list(WireReader::natural),
-            in.bool() ? new Loss(in.natural(), LogPosition.natural(in), in.int64()) : Loss.NONE,
+            in.bool()
+                ? new Loss(in.natural(), LogPosition.natural(in), in.int64(), Ranges.read(in))
+                : Loss.NONE,
             generation > 0 ? in.int64() : 0);
     if (read.holders.isEmpty() && !read.equals(NONE)) {
       throw new MalformedException("A lane's configuration has no holders.");
@@ -69,6 +72,7 @@ record LaneConfiguration(
         .bool(loss.count() > 0);
     if (loss.count() > 0) {
       out.varint(loss.count()).varint(loss.keptEntries()).int64(loss.resumeAtMicros());
+      loss.windows().writeTo(out);
     }
     if (generation > 0) {
       out.int64(forcedByRun);

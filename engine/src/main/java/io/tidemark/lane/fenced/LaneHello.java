@@ -1,6 +1,7 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.lane.CommitPoint;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.Optional;
  *     nobody asked for
  * @param copy in a reply, what the sender has of the lane
  * @param committed in a reply, the last entry that the sender has and knows to be committed
+ * @param frontierMicros in a reply, the frontier of that entry
  * @param admitted in a reply, whether the sender has heard from the lane's voters since it started
  * @param newest the last entry that the sender knows to be committed, if it tells
  */
@@ -20,6 +22,7 @@ record LaneHello(
     LaneMembership membership,
     Copy copy,
     long committed,
+    long frontierMicros,
     boolean admitted,
     Optional<CommitPoint> newest) {
   enum Copy {
@@ -36,12 +39,18 @@ record LaneHello(
 
   private static final Copy[] COPIES = Copy.values();
 
-  LaneHello(long nonce, LaneMembership membership, Copy copy, long committed, boolean admitted) {
-    this(nonce, membership, copy, committed, admitted, Optional.empty());
+  LaneHello(
+      long nonce,
+      LaneMembership membership,
+      Copy copy,
+      long committed,
+      long frontierMicros,
+      boolean admitted) {
+    this(nonce, membership, copy, committed, frontierMicros, admitted, Optional.empty());
   }
 
   static LaneHello request(long nonce, LaneMembership membership, Optional<CommitPoint> newest) {
-    return new LaneHello(nonce, membership, Copy.BLANK, 0, false, newest);
+    return new LaneHello(nonce, membership, Copy.BLANK, 0, Micros.BEGINNING, false, newest);
   }
 
   static LaneHello read(WireReader in) {
@@ -50,12 +59,14 @@ record LaneHello(
         LaneMembership.read(in),
         in.oneOf(COPIES),
         LogPosition.natural(in),
+        Micros.read(in),
         in.bool(),
         in.bool() ? Optional.of(CommitPoint.read(in)) : Optional.empty());
   }
 
   LaneHello naming(CommitPoint entry) {
-    return new LaneHello(nonce, membership, copy, committed, admitted, Optional.of(entry));
+    return new LaneHello(
+        nonce, membership, copy, committed, frontierMicros, admitted, Optional.of(entry));
   }
 
   byte[] toBytes(LaneMessageHeader address) {
@@ -64,6 +75,7 @@ record LaneHello(
             .writeTo(address.message(96).int64(nonce))
             .varint(copy.ordinal())
             .varint(committed)
+            .int64(frontierMicros)
             .bool(admitted)
             .bool(newest.isPresent());
     newest.ifPresent(entry -> entry.writeTo(out));

@@ -374,8 +374,12 @@ public final class PartitionState {
    * only a gap here.
    */
   public void missEventsBefore(long timeMicros) {
-    exactFromMicros =
-        Math.max(exactFromMicros, influence.roundUp(timeMicros) + influence.warmUpMicros());
+    leaveOutBefore(influence.roundUp(timeMicros) + influence.warmUpMicros());
+  }
+
+  /** The earlier windows that it has not stored yet become a gap. */
+  public void leaveOutBefore(long window) {
+    exactFromMicros = Math.max(exactFromMicros, window);
   }
 
   /** Of earlier copies, this partition state may have been given only some, or none. */

@@ -1,5 +1,6 @@
 package io.tidemark.route.stream;
 
+import io.tidemark.history.Ranges;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.Lane;
 import io.tidemark.time.Micros;
@@ -19,6 +20,7 @@ import java.util.Arrays;
  * @param reachMicros from a lane: the highest {@code earliest} up to that entry
  * @param removedBeforeMicros events before this were asked for, but {@code keep} has removed some,
  *     or they are lost
+ * @param lostWindows as {@link Lane.Loss#windows}, of all losses that bear on the stream
  * @param current the sender has no backlog for this stream
  * @param stale the sender is not itself hearing from all that it depends on
  * @param restMicros there are no events, so the next message may come this much later than usual
@@ -32,6 +34,7 @@ public record StreamMark(
     long term,
     long reachMicros,
     long removedBeforeMicros,
+    Ranges lostWindows,
     boolean current,
     boolean stale,
     long restMicros,
@@ -48,6 +51,7 @@ public record StreamMark(
           Lane.NO_TERM,
           Micros.BEGINNING,
           Micros.BEGINNING,
+          Ranges.NONE,
           false,
           false,
           0,
@@ -60,6 +64,7 @@ public record StreamMark(
   private static final int REMOVED = 8;
   private static final int MOVED = 16;
   private static final int HAS_TERM = 32;
+  private static final int LOST = 64;
 
   /** This news of a relay's health, for a stream that may not have come as far as the relay. */
   public StreamMark at(Frontier frontier, long completeAsOfMicros, long position, boolean current) {
@@ -70,6 +75,7 @@ public record StreamMark(
         Lane.NO_TERM,
         reachMicros,
         removedBeforeMicros,
+        lostWindows,
         current,
         stale,
         restMicros,
@@ -84,6 +90,7 @@ public record StreamMark(
                 | (stale ? STALE : 0)
                 | (position > 0 ? POSITIONED : 0)
                 | (removed ? REMOVED : 0)
+                | (lostWindows.isEmpty() ? 0 : LOST)
                 | (holders.length > 0 ? MOVED : 0)
                 | (term != Lane.NO_TERM ? HAS_TERM : 0))
         .int64(frontier.micros())
@@ -96,6 +103,9 @@ public record StreamMark(
     }
     if (removed) {
       out.int64(removedBeforeMicros);
+    }
+    if (!lostWindows.isEmpty()) {
+      lostWindows.writeTo(out);
     }
     out.varint(restMicros / Micros.MILLI).varint(stragglers.length);
     for (int lane : stragglers) {
@@ -115,6 +125,7 @@ public record StreamMark(
     long reach = (flags & POSITIONED) != 0 ? frontier + in.zigzag() : Micros.BEGINNING;
     long term = (flags & HAS_TERM) != 0 ? in.varint() : Lane.NO_TERM;
     long removedBefore = (flags & REMOVED) != 0 ? in.int64() : Micros.BEGINNING;
+    Ranges lostWindows = (flags & LOST) != 0 ? Ranges.read(in) : Ranges.NONE;
     long rest = in.below(1_000) * Micros.MILLI;
     int[] stragglers = new int[in.count()];
     Arrays.setAll(stragglers, i -> in.below(lanes));
@@ -127,6 +138,7 @@ public record StreamMark(
         term,
         reach,
         removedBefore,
+        lostWindows,
         (flags & CURRENT) != 0,
         (flags & STALE) != 0,
         rest,

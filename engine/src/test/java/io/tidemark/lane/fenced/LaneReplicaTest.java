@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.Ranges;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.Journal;
@@ -50,7 +51,7 @@ class LaneReplicaTest {
     assertThat(replicas[0].log.last()).as("it has taken them back").isEqualTo(5);
     replicas[0].log.committed(wasCommitted ? 5 : 2);
 
-    var loss = new Lane.Loss(1, 2, world.nowMicros());
+    var loss = new Lane.Loss(1, 2, world.nowMicros(), Ranges.NONE);
     LaneMembership forced =
         LaneMembership.NONE
             .with(new LaneRollback(0, 2, 0))
