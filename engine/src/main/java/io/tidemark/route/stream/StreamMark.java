@@ -20,7 +20,7 @@ import java.util.Arrays;
  * @param reachMicros from a lane: the highest {@code earliest} up to that entry
  * @param removedBeforeMicros events before this were asked for, but {@code keep} has removed some,
  *     or they are lost
- * @param lostWindows as {@link Lane.Loss#windows}, of all losses that bear on the stream
+ * @param lostWindows as {@link Lane.Loss#windows}, of all losses in the stream's lanes
  * @param current the sender has no backlog for this stream
  * @param stale the sender is not itself hearing from all that it depends on
  * @param restMicros there are no events, so the next message may come this much later than usual

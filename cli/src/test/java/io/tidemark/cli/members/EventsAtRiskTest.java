@@ -1,0 +1,28 @@
+package io.tidemark.cli.members;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EventsAtRiskTest {
+  @Test
+  void entriesWithoutEventsAreGivenNoTimes() throws IOException {
+    String answer =
+        """
+        {"unheard": [], "at_risk": [
+          {"lane": "a", "from": 0, "until": 0},
+          {"lane": "b", "from": 1800000009000000, "until": 1800000001000000},
+          {"lane": "c", "from": 0, "until": 1800000001000000}]}
+        """;
+
+    var risk = EventsAtRisk.of(List.of(MembersClient.JSON.readTree(answer)));
+
+    assertThat(risk.describe().strip().lines().map(String::strip))
+        .containsExactly(
+            "the lane of a, some older entries that had no events",
+            "the lane of b, some older entries that had no events",
+            "the lane of c, from its beginning until 2027-01-15T08:00:01Z");
+  }
+}

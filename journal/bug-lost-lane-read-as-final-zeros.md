@@ -1,0 +1,24 @@
+# After an accepted loss, lost history was read as final zeros
+
+**How it showed.** One of four nodes was restarted, so the fourth stood in for its lane for some seconds. Much later the lane's three holders lost their disks.
+After `--accept-loss`, all windows since the restart were final with sum 0, where 503 is promised. The command also named a time "until 1970-01-01".
+
+**Found by.** A tester, on real processes.
+
+**The cause.** A forced lane's past was noted as lost only if it kept no entry at all. The former stand-in still knew a committed number, so all after it counted as
+the lane's newest events, and was computed again without them. A surviving voter that had been down, or lagged, did the same. The year 1970 was the end of a range of entries without events.
+
+**The fix.** The forced configuration names the lost windows (`Lane.Loss.windows`): from just before the best survivor's frontier up to where finals are known to have come.
+If nobody knows that, they end when the forcer started. They join `LostHistory`, so no gap is filled there, and they outlast a further forced change.
+Every feed carries them too, so an owner has them before the frontier passes them, and leaves a gap. It is not the mark that `keep` uses, which would
+also cost the next two horizons, and with them events that are saved after the loss. The command says of entries without events that they had none.
+
+**What is left.** How far finals have come is known from gossip. A survivor that was cut off, while all who knew more were lost, can't tell that from
+a cluster that stopped at the cut. The only safe answer would be 503 for the whole of every such stall, and for the saved events of all other lanes in it.
+Those windows become final without the lost events, as do those of the last round of gossip. They are among the times that the command names.
+
+**The tests.** `GoneDisksTest`: `aFormerStandInDoesNotVouchForWhatALaneSavedLater`, `aVoterThatWasDownDoesNotVouchForWhatWasSavedMeanwhile` and
+`aVoterThatLagsDoesNotVouchForWindowsThatWereFinal`. `EventsAtRiskTest`.
+
+**The cost.** A lost window that no surviving owner had computed gives 503 for good, also for keys whose events were in other lanes. After a power cut that includes the time without power.
+A lane's configuration, its hello and a stream's mark each have a new field, in the disk and peer formats. After such a loss, the marks of that lane and its row are 17 bytes longer for good.
