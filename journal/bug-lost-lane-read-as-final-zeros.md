@@ -9,16 +9,16 @@ After `--accept-loss`, all windows since the restart were final with sum 0, wher
 the lane's newest events, and was computed again without them. A surviving voter that had been down, or lagged, did the same. The year 1970 was the end of a range of entries without events.
 
 **The fix.** The forced configuration names the lost windows (`Lane.Loss.windows`): from just before the best survivor's frontier up to where finals are known to have come.
-If nobody knows that, they end when the forcer started. They join `LostHistory`, so no gap is filled there, and they outlast a further forced change.
+If the lost nodes were a quorum of every lane, they may have run alone, so the windows go on at least until the forcer started. They join `LostHistory`, so no gap is filled there, and they outlast a further forced change.
 Every feed carries them too, so an owner has them before the frontier passes them, and leaves a gap. It is not the mark that `keep` uses, which would
 also cost the next two horizons, and with them events that are saved after the loss. The command says of entries without events that they had none.
 
 **What is left.** How far finals have come is known from gossip. A survivor that was cut off, while all who knew more were lost, can't tell that from
 a cluster that stopped at the cut. The only safe answer would be 503 for the whole of every such stall, and for the saved events of all other lanes in it.
-Those windows become final without the lost events, as do those of the last round of gossip. They are among the times that the command names.
+Those windows become final without the lost events, as do those of the last round of gossip, or of the last 20 s before a power cut of all. They are among the times that the command names.
 
 **The tests.** `GoneDisksTest`: `aFormerStandInDoesNotVouchForWhatALaneSavedLater`, `aVoterThatWasDownDoesNotVouchForWhatWasSavedMeanwhile` and
 `aVoterThatLagsDoesNotVouchForWindowsThatWereFinal`. `EventsAtRiskTest`.
 
-**The cost.** A lost window that no surviving owner had computed gives 503 for good, also for keys whose events were in other lanes. After a power cut that includes the time without power.
+**The cost.** A lost window that no surviving owner had computed gives 503 for good, also for keys whose events were in other lanes. If a cluster of three loses two disks while all are down, that includes the time without power and the two or three windows before it: the survivor can't tell that the others were down too.
 A lane's configuration, its hello and a stream's mark each have a new field, in the disk and peer formats. After such a loss, the marks of that lane and its row are 17 bytes longer for good.

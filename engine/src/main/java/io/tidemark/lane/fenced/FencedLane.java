@@ -49,7 +49,8 @@ final class FencedLane implements Lane {
       MembershipPolls polls,
       LaneDirectory directory,
       ForcingGate gate,
-      LongSupplier finalBeforeMicros) {
+      LongSupplier finalBeforeMicros,
+      long startedAtMicros) {
 
     LaneHello.Copy blankCopy() {
       if (directory.wasDamaged()) {
@@ -102,8 +103,7 @@ final class FencedLane implements Lane {
     rollbackCheck = new RollbackCheck(this);
     reporter = new HolderReporter(this);
     role = new LaneRole.Starting(this);
-    forcedChange =
-        new ForcedChange(host, holders, shared.polls(), shared.gate(), shared.finalBeforeMicros());
+    forcedChange = new ForcedChange(shared, holders);
     uncommitted = new UncommittedAppends(clock);
     reporter.hint(HolderReport.DEFERS, shared.defers().test(id));
     replica.onCommit(() -> uncommitted.confirm(log));

@@ -82,7 +82,8 @@ public final class FencedLanes {
             polls,
             directory,
             (nodes, withinMicros) -> gate.awaited(nodes, withinMicros),
-            () -> finalBeforeMicros.getAsLong());
+            () -> finalBeforeMicros.getAsLong(),
+            host.loop().nowMicros());
     home = open(host.self());
     followLayout();
     host.loop().every(Timing.TICK_MICROS, this::tick);
@@ -93,7 +94,7 @@ public final class FencedLanes {
     this.gate = gate;
   }
 
-  /** Says before which time windows may have been given as final, for a lane that is forced. */
+  /** Says before which time windows are known to have been final, for a lane that is forced. */
   public void takeFinalBefore(LongSupplier micros) {
     finalBeforeMicros = micros;
   }
