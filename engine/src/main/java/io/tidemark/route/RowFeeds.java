@@ -163,7 +163,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   }
 
   @Override
-  public long completeAsOfMicros() {
+  public long passedBarrier() {
     // With a gap in the log of changes, there may be lanes that these feeds do not follow.
     // So there may once a peer has closed it, until the next mark has made them follow the changes.
     long reachedMicros = slowestRow().micros();
@@ -171,8 +171,8 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
             || changes.lanesKnownBeforeMicros() < reachedMicros
             || followed != host.layout()
             || changes.hasUndecidedBefore(reachedMicros)
-        ? Micros.BEGINNING
-        : rows.stream().mapToLong(row -> row.completeAsOfMicros).min().orElseThrow();
+        ? 0
+        : rows.stream().mapToLong(row -> row.barrier).min().orElseThrow();
   }
 
   /**
@@ -211,7 +211,8 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         bytes,
         neededFromMicros() + leadMicros,
         sink.storedBeforeMicros(),
-        overloadDetector.isOverloaded(frontier.micros()) && sink.maySlowIngest());
+        overloadDetector.isOverloaded(frontier.micros()) && sink.maySlowIngest(),
+        context.raisedBarrier().getAsLong());
   }
 
   @Override
@@ -248,7 +249,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     private Optional<Row> predecessor;
     private Frontier frontier;
     private long nextBatch;
-    private long completeAsOfMicros = Micros.BEGINNING;
+    private long barrier;
 
     Row(int number, List<Integer> lanes, Optional<Row> predecessor) {
       this.number = number;
@@ -301,7 +302,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     /** For a row whose lanes are all closed, and have nothing more to give. */
     private void finish() {
       frontier = Frontier.CLOSED;
-      completeAsOfMicros = Micros.NEVER;
+      barrier = Long.MAX_VALUE;
       shown.addAll(EnumSet.allOf(Shown.class));
       host.loop().execute(this::close);
     }
@@ -349,7 +350,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         }
       }
       nextBatch = mark.position() > 0 ? mark.position() : nextBatch;
-      completeAsOfMicros = Math.max(completeAsOfMicros, mark.completeAsOfMicros());
+      barrier = Math.max(barrier, mark.barrier());
       if (mark.current()) {
         noteCurrent(mark);
       }
