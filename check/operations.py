@@ -70,7 +70,7 @@ def accepted_loss(v):
         cluster.wipe(node)
     cluster.start(cluster.names)
     web.eventually(lambda: all(map(cluster.status, cluster.names)))
-    gone = ("members remove", "--gone", *cluster.names[:2])
+    gone, started = ("members remove", "--gone", *cluster.names[:2]), v.rules.start(now())
     web.sleep_until(now() + 2 * SECOND)
     yield exits("--gone without --accept-loss", cluster.command(*gone), 1)  # and it must change nothing
     web.sleep_until(now() + 5 * SECOND)
@@ -83,4 +83,8 @@ def accepted_loss(v):
     yield same("nodes that came back empty stay members", cluster.names, names)
     web.eventually(lambda: all(cluster.status(node).get("whole") for node in cluster.names))
     yield from unchanged(v, "after the loss was accepted", results + save_everywhere(v))
-    yield exits("audit", cluster.command("audit"), 0)
+    # The survivor can't know that the others saved nothing while it was down, so only that time is lost.
+    yield exits("audit before the stop", cluster.command("audit", "--to", max(each["window"] for each in results) + v.rules.window), 0)
+    yield exits("audit since the start", cluster.command("audit", "--from", started), 0)
+    findings = json.loads(cluster.command("audit", "--json").stdout.splitlines()[-1])["findings"]
+    yield all("after an accepted loss" in str(each) for each in findings), findings

@@ -1,5 +1,6 @@
 package io.tidemark.membership;
 
+import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
 import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
@@ -41,6 +42,11 @@ public final class LostHistory {
   LostHistory(Host host) throws IOException {
     saver = new StateSaver<>(host, FILE);
     FILE.read(host.disk()).ifPresent(items::addAll);
+  }
+
+  /** For an audit: what one folder has. It is nothing if the file is missing or damaged. */
+  public static List<Item> savedOn(Disk disk) throws IOException {
+    return FILE.read(disk).orElse(List.of());
   }
 
   static List<Item> read(WireReader in) {

@@ -6,13 +6,16 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
 import io.tidemark.history.Catalog;
+import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Disk;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.QuarantinedSegments;
 import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.membership.LostHistory;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.SetupException;
@@ -47,6 +50,7 @@ public final class DataFolders {
   private @Nullable Map<Integer, List<Integer>> nodesByLane;
   private final Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside = new TreeMap<>();
   private final Map<Integer, List<QuarantinedSegments.SyncedEntry>> setAsideEnds = new TreeMap<>();
+  private Ranges lostWindows = Ranges.NONE;
   private @Nullable Layout layout;
   private String clusterId = "";
 
@@ -212,7 +216,15 @@ public final class DataFolders {
           .map(SavedChanges::layout)
           .filter(saved -> saved.version() > layout().version())
           .ifPresent(newer -> layout = newer);
+      List<MissingEntries> lost =
+          LostHistory.savedOn(disks.apply(folder)).stream().map(LostHistory.Item::entries).toList();
+      lostWindows = lostWindows.with(MissingEntries.tailWindows(lost));
     }
+  }
+
+  /** The windows that may have been final with events that a forced lane has gone on without. */
+  Ranges lostWindows() {
+    return lostWindows;
   }
 
   /**

@@ -1,6 +1,8 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -114,8 +116,42 @@ final class MissingFinals {
     return isExcused(window, latestLook);
   }
 
-  /** Whether it is too early for those archives to have the window, or too late. */
-  private boolean isExcused(long window, List<StoredFinals> archives) {
+  /**
+   * A forced lane uses its entry numbers again, so no gap in the logs shows what it has lost. Where
+   * finals are left, they show it as differences. Here are the windows that have none.
+   */
+  void checkLostWindows(WindowSpan span) {
+    Ranges lost =
+        withoutFinals(folders.lostWindows().within(span.fromMicros(), span.toMicros()), owners);
+    for (int look = 0; !lost.isEmpty() && look < NEW_LOOKS; look++) {
+      lookAgain();
+      lost = withoutFinals(lost, latestLook);
+    }
+    for (Range range : lost.list()) {
+      findings.damage(
+          "partition " + partition,
+          "a lane has gone on after an accepted loss, and no data folder has all events or the finals of the windows "
+              + range);
+    }
+  }
+
+  private Ranges withoutFinals(Ranges windows, List<StoredFinals> archives) {
+    Settings settings = folders.layout().settings();
+    Ranges left = windows;
+    for (StoredFinals owner : archives) {
+      left = left.without(owner.windows());
+    }
+    // An owner that has not come so far may have computed the newest, and not stored them yet.
+    long passedByAll =
+        archives.stream().mapToLong(StoredFinals::untilMicros).min().orElse(Micros.NEVER);
+    long dueBefore = Math.max(passedByAll, settings.windowOf(frontier - lagMicros));
+    return new Ranges(
+        left.within(Micros.BEGINNING, dueBefore).list().stream()
+            .filter(range -> !isRemoved(settings.windowOf(range.until() - 1), archives))
+            .toList());
+  }
+
+  private boolean isRemoved(long window, List<StoredFinals> archives) {
     // In a stall the clock is ahead of the logs, and on another machine it may be behind them.
     long nowMicros = Math.max(frontier, clockMicros.getAsLong());
     for (StoredFinals owner : archives) {
@@ -124,6 +160,14 @@ final class MissingFinals {
         findings.note("Some results were not compared: keep has removed their finals.");
         return true;
       }
+    }
+    return false;
+  }
+
+  /** Whether it is too early for those archives to have the window, or too late. */
+  private boolean isExcused(long window, List<StoredFinals> archives) {
+    if (isRemoved(window, archives)) {
+      return true;
     }
     // An owner stores its first index entry as soon as the cluster runs, even if it is idle.
     boolean anyStored = archives.stream().anyMatch(owner -> owner.untilMicros() > Micros.BEGINNING);

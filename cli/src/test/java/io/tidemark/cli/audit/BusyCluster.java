@@ -10,6 +10,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
+import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -19,8 +20,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +31,9 @@ import java.util.stream.Stream;
 /** A simulated cluster in which every node takes five events a second. */
 final class BusyCluster {
   final World world;
+
+  /** The nodes that take no events for now. */
+  final Set<Integer> idle = new HashSet<>();
 
   private final Map<Integer, Node> nodes = new HashMap<>();
   private final long segmentBytes;
@@ -62,7 +68,14 @@ final class BusyCluster {
         host -> {
           Node node = Node.open(host, segmentBytes);
           nodes.put(host.self(), node);
-          host.loop().every(200 * MILLI, () -> submit(node));
+          host.loop()
+              .every(
+                  200 * MILLI,
+                  () -> {
+                    if (!idle.contains(host.self())) {
+                      submit(node);
+                    }
+                  });
           return node::receive;
         });
   }
@@ -94,6 +107,16 @@ final class BusyCluster {
 
   void propose(int node, MemberChange change) {
     world.machine(node).host().loop().execute(() -> nodes.get(node).propose(change, outcome -> {}));
+  }
+
+  /** As the command does, which tells every node again and again. */
+  void acceptLoss(Set<Integer> named) {
+    for (int turn = 0; turn < 3; turn++) {
+      for (Node node : nodes.values()) {
+        node.considerGone(named, DiskLoss.Declaration.ACCEPT_LOSS, turn > 0, loss -> {});
+      }
+      world.runFor(2_000 * MILLI);
+    }
   }
 
   void await(BooleanSupplier condition) {
