@@ -54,12 +54,16 @@ record LaneHello(
   }
 
   static LaneHello read(WireReader in) {
+    long nonce = in.int64();
+    LaneMembership membership = LaneMembership.read(in);
+    Copy copy = in.oneOf(COPIES);
+    long committed = LogPosition.natural(in);
     return new LaneHello(
-        in.int64(),
-        LaneMembership.read(in),
-        in.oneOf(COPIES),
-        LogPosition.natural(in),
-        Micros.read(in),
+        nonce,
+        membership,
+        copy,
+        committed,
+        committed > 0 ? Micros.read(in) : Micros.BEGINNING,
         in.bool(),
         in.bool() ? Optional.of(CommitPoint.read(in)) : Optional.empty());
   }
@@ -74,10 +78,11 @@ record LaneHello(
         membership
             .writeTo(address.message(96).int64(nonce))
             .varint(copy.ordinal())
-            .varint(committed)
-            .int64(frontierMicros)
-            .bool(admitted)
-            .bool(newest.isPresent());
+            .varint(committed);
+    if (committed > 0) {
+      out.int64(frontierMicros);
+    }
+    out.bool(admitted).bool(newest.isPresent());
     newest.ifPresent(entry -> entry.writeTo(out));
     return out.toBytes();
   }
