@@ -83,8 +83,7 @@ def accepted_loss(v):
     yield same("nodes that came back empty stay members", cluster.names, names)
     web.eventually(lambda: all(cluster.status(node).get("whole") for node in cluster.names))
     yield from unchanged(v, "after the loss was accepted", results + save_everywhere(v))
-    # The survivor can't know that the others saved nothing while it was down, so only that time is lost.
-    yield exits("audit before the stop", cluster.command("audit", "--to", max(each["window"] for each in results) + v.rules.window), 0)
+    # The survivor can't know that the others saved nothing while it was down, so that time is lost, and nothing else.
     yield exits("audit since the start", cluster.command("audit", "--from", started), 0)
-    findings = json.loads(cluster.command("audit", "--json").stdout.splitlines()[-1])["findings"]
-    yield all("after an accepted loss" in str(each) for each in findings), findings
+    report = json.loads(cluster.command("audit", "--json").stdout.splitlines()[-1])
+    yield report["differences"] == 0 < report["finals_compared"] and all("after an accepted loss" in str(each) for each in report["findings"]), report

@@ -13,4 +13,4 @@ until `keep` has removed them. Where finals are left, a lost event shows as a di
 **The test.** `AcceptedLossAuditTest`, for a lane that has lost all of its disks, and for one whose survivor had been down.
 
 **The cost.** The audit also fails if nothing was lost but nobody can know that, as when a cluster of three loses two disks while all are down.
-Clause 47 of the promise check is that case. It now requires that this is the only finding, and that the audit passes before and after that time.
+Clause 47 of the promise check is that case. It now requires that this is the only finding, and that the audit passes for the time since.
