@@ -70,7 +70,7 @@ def accepted_loss(v):
         cluster.wipe(node)
     cluster.start(cluster.names)
     web.eventually(lambda: all(map(cluster.status, cluster.names)))
-    gone = ("members remove", "--gone", *cluster.names[:2])
+    gone, started = ("members remove", "--gone", *cluster.names[:2]), v.rules.start(now())
     web.sleep_until(now() + 2 * SECOND)
     yield exits("--gone without --accept-loss", cluster.command(*gone), 1)  # and it must change nothing
     web.sleep_until(now() + 5 * SECOND)
@@ -83,4 +83,7 @@ def accepted_loss(v):
     yield same("nodes that came back empty stay members", cluster.names, names)
     web.eventually(lambda: all(cluster.status(node).get("whole") for node in cluster.names))
     yield from unchanged(v, "after the loss was accepted", results + save_everywhere(v))
-    yield exits("audit", cluster.command("audit"), 0)
+    # The survivor can't know that the others saved nothing while it was down, so that time is lost, and nothing else.
+    yield exits("audit since the start", cluster.command("audit", "--from", started), 0)
+    report = json.loads(cluster.command("audit", "--json").stdout.splitlines()[-1])
+    yield report["differences"] == 0 < report["finals_compared"] and all("after an accepted loss" in str(each) for each in report["findings"]), report

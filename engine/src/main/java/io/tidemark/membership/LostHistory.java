@@ -1,5 +1,6 @@
 package io.tidemark.membership;
 
+import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
 import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
@@ -43,6 +44,11 @@ public final class LostHistory {
     FILE.read(host.disk()).ifPresent(items::addAll);
   }
 
+  /** For an audit: what one folder has. It is nothing if the file is missing or damaged. */
+  public static List<Item> savedOn(Disk disk) throws IOException {
+    return FILE.read(disk).orElse(List.of());
+  }
+
   static List<Item> read(WireReader in) {
     return in.list(one -> new Item(one.natural(), one.natural(), MissingEntries.read(one)));
   }
@@ -70,10 +76,11 @@ public final class LostHistory {
     }
   }
 
-  /** What a lane that has been forced so many times has lost. */
+  /** What a lane that has been forced so many times has lost. A tail names only times. */
   public List<MissingEntries> entries(int lane, int timesForced) {
     return items.stream()
-        .filter(item -> item.lane() == lane && item.timesForced() == timesForced)
+        .filter(item -> item.lane() == lane)
+        .filter(item -> item.timesForced() == timesForced || item.entries().isTail())
         .map(Item::entries)
         .toList();
   }

@@ -7,14 +7,17 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.history.Catalog;
+import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Disk;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.QuarantinedSegments;
 import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.membership.LostHistory;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.SetupException;
@@ -49,6 +52,7 @@ public final class DataFolders {
   private @Nullable Map<Integer, List<Integer>> nodesByLane;
   private final Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside = new TreeMap<>();
   private final Map<Integer, List<QuarantinedSegments.SyncedEntry>> setAsideEnds = new TreeMap<>();
+  private Ranges lostWindows = Ranges.NONE;
   private @Nullable Map<Integer, SeenEntries> seenEntries;
   private @Nullable Layout layout;
   private String clusterId = "";
@@ -226,7 +230,15 @@ public final class DataFolders {
           .map(SavedChanges::layout)
           .filter(saved -> saved.version() > layout().version())
           .ifPresent(newer -> layout = newer);
+      List<MissingEntries> lost =
+          LostHistory.savedOn(disks.apply(folder)).stream().map(LostHistory.Item::entries).toList();
+      lostWindows = lostWindows.with(MissingEntries.tailWindows(lost));
     }
+  }
+
+  /** The windows that may have been final with events that a forced lane has gone on without. */
+  Ranges lostWindows() {
+    return lostWindows;
   }
 
   /**
