@@ -130,8 +130,7 @@ final class PartitionGroup extends ShardGroup {
   }
 
   private void restart() {
-    // The preview, if there is one, goes on.
-    super.close();
+    close();
     start(contexts());
   }
 
@@ -235,8 +234,7 @@ final class PartitionGroup extends ShardGroup {
       LOG.warn(
           "Finals are stuck at {} and memory is short. Newer events wait in the lanes, and give provisional results only.",
           frontier.micros());
-      preview =
-          new ProvisionalPreview(host, clock, contexts(), context.opener(), this::closePreview);
+      preview = new ProvisionalPreview(host, clock, this, context.opener(), this::closePreview);
     } else if (frontier.hasReached(dueMicros - Timing.FAILOVER_MICROS)) {
       closePreview();
     }

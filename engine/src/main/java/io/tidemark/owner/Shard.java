@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Computes one partition, on that partition's loop: copies in, answers out.
  *
  * <p>An exact shard follows the frontier, and stores its finals. A preview has no frontier, so
- * nothing in it is ever final; it forgets old windows instead.
+ * nothing in it is ever final; it gives up old windows instead.
  */
 final class Shard {
   /** Events that follow one another in an array. */
@@ -152,12 +152,30 @@ final class Shard {
     }
   }
 
-  /** It spills what it holds beyond a memory budget of its own. */
-  void openPreview(long fromMicros, long budgetBytes) {
+  /**
+   * It spills what it holds beyond a memory budget of its own. It needs the ids of the two horizons
+   * before {@code fromMicros}, and is fed those that {@code exact}, on the same loop, may lack.
+   */
+  void openPreview(long fromMicros, long budgetBytes, Shard exact) {
     if (stage == Idle.OPENING) {
       memoryBudgetBytes = () -> budgetBytes;
-      open(context.newState(budgetBytes), Optional.empty(), fromMicros, new Counters());
+      PartitionState state = context.newState(budgetBytes);
+      state.giveUpBefore(fromMicros);
+      long hadBefore =
+          exact.stage instanceof Open open ? open.state().settledBeforeMicros() : Micros.BEGINNING;
+      long feedFrom =
+          Math.min(fromMicros, Math.max(hadBefore, fromMicros - state.influence.repeatsMicros()));
+      open(state, Optional.empty(), feedFrom, new Counters())
+          .deduplicator()
+          .consult(exact::mayHaveEarlierCopy);
     }
+  }
+
+  /** A shard that is closed can't tell. A look-up closes it if it finds the ids damaged. */
+  private boolean mayHaveEarlierCopy(long tableIdentity, long earliest) {
+    return (stage instanceof Open open
+            && open.state().seemsToHaveEarlierCopy(tableIdentity, earliest))
+        || stage == Idle.CLOSED;
   }
 
   private Author newAuthor() {
@@ -196,7 +214,7 @@ final class Shard {
     open(state, Optional.of(new Storage(finalizer, sink, postponed)), state.frontier(), counters);
   }
 
-  private void open(
+  private Open open(
       PartitionState state, Optional<Storage> storage, long fromMicros, Counters counters) {
     fedBeforeMicros = fromMicros;
     state.onDamage(this::idsDamaged);
@@ -212,9 +230,11 @@ final class Shard {
     storage.ifPresent(parts -> deduplicator.postponeTo(parts.postponed()));
     PendingQueries queries = new PendingQueries(context, state, jobs, incarnation, this::damaged);
     MemoryEvictor evictor = new MemoryEvictor(state, jobs, context.loop, spill, this::reportSoon);
-    stage = new Open(state, deduplicator, queries, evictor, storage);
+    Open open = new Open(state, deduplicator, queries, evictor, storage);
+    stage = open;
     report();
     handle.opened(fromMicros);
+    return open;
   }
 
   /**
@@ -244,6 +264,10 @@ final class Shard {
     Deduplicator deduplicator = open.deduplicator();
     PostponedEvents postponed = open.storage().map(Storage::postponed).orElse(null);
     long shareBytes = context.shareOf(memoryBudgetBytes.getAsLong());
+    long fromMicros =
+        open.storage().isPresent()
+            ? fedBeforeMicros
+            : open.state().expiredBeforeMicros() - open.state().influence.repeatsMicros();
     long bytes = 0;
     int taken = 0;
     while (taken < runs.size()
@@ -252,14 +276,14 @@ final class Shard {
       Run run = runs.get(taken++);
       bytes += run.length();
       if (run.length() > SHORT_RUN_BYTES) {
-        deduplicator.take(run.bytes(), run.offset(), run.length(), fedBeforeMicros);
+        deduplicator.take(run.bytes(), run.offset(), run.length(), fromMicros);
       } else if (shortRuns.raw(run.bytes(), run.offset(), run.length()).size()
           > 8 * SHORT_RUN_BYTES) {
-        takeShortRuns(deduplicator);
+        takeShortRuns(deduplicator, fromMicros);
       }
     }
     if (bytes > 0) {
-      takeShortRuns(deduplicator);
+      takeShortRuns(deduplicator, fromMicros);
       context.host.counters().add(Counter.EVENT_BYTES_COMPUTED, bytes);
       handle.took(bytes);
     }
@@ -272,8 +296,8 @@ final class Shard {
             <= heldAtReportBytes + Math.max(MIN_GROWTH_BYTES, shareBytes / 4);
   }
 
-  private void takeShortRuns(Deduplicator deduplicator) {
-    deduplicator.take(shortRuns.array(), 0, shortRuns.size(), fedBeforeMicros);
+  private void takeShortRuns(Deduplicator deduplicator, long fromMicros) {
+    deduplicator.take(shortRuns.array(), 0, shortRuns.size(), fromMicros);
     shortRuns.clear();
   }
 
@@ -284,7 +308,7 @@ final class Shard {
     PartitionState state = open.state();
     long totalsFinalBefore = state.totalsFinalBeforeMicros();
     if (open.storage().isEmpty()) {
-      state.expireBefore(context.settings.windowOf(fedBeforeMicros));
+      state.giveUpBefore(context.settings.windowOf(fedBeforeMicros));
     } else {
       takePostponed(open, open.storage().get().postponed());
       if (stage == Idle.CLOSED) {

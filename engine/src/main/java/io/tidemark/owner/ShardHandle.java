@@ -219,6 +219,11 @@ final class ShardHandle {
     post(() -> message.accept(shard), false);
   }
 
+  /** Opens the shard as a preview beside that of {@code exact}, which has the same context. */
+  void openPreview(long fromMicros, long budgetBytes, ShardHandle exact) {
+    tell(preview -> preview.openPreview(fromMicros, budgetBytes, exact.shard));
+  }
+
   /**
    * Whatever the shard had not begun is dropped, so that a successor's jobs come after its last.
    */

@@ -27,6 +27,7 @@ class PreviewAnswersTest {
     List<Event> events = steady(30, 100);
     events.add(authorization("resent", 1200, 30_500, 30_500));
     events.add(authorization("resent", 1200, 55_500, 55_500));
+    events.add(authorization("new", 1200, 56_500, 56_500));
     return events;
   }
 
@@ -49,8 +50,8 @@ class PreviewAnswersTest {
     fixture.removedBefore = ms(52_000);
     feedThePreview();
 
-    assertThat(fixture.result(KEY, RESENT_IN).totals().count()).isEqualTo(1);
-    Query pairs = new Query.Pairs(partition, KEY, RESENT_IN, Grade.POSSIBLE, null, null, 10);
+    assertThat(fixture.result(KEY, ms(56_000)).totals().count()).isEqualTo(1);
+    Query pairs = new Query.Pairs(partition, KEY, ms(56_000), Grade.POSSIBLE, null, null, 10);
     assertThat(fixture.ask(pairs, Answer.PairPage.class).isFinal()).isFalse();
   }
 
@@ -58,7 +59,7 @@ class PreviewAnswersTest {
   void aFinalListIsNotReplacedByThePreviews() {
     feedThePreview();
     Query list = new Query.Events(partition, KEY, RESENT_IN, 10);
-    assertThat(fixture.ask(list, Answer.Events.class).events()).hasSize(1);
+    assertThat(fixture.ask(list, 0)).isEqualTo(new Answer.Events(false, List.of()));
 
     fixture.settle(ms(58_000));
 

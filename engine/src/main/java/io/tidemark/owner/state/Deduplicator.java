@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A copy is dropped if any other precedes it by two horizons or less. That is a rule about two
  * copies at a time, and more copies can only drop more. So each copy is held against each one that
  * came before it, in any order, now or after a read from the disk.
+ *
+ * <p>A preview lacks the bytes of old copies, so there a fingerprint is enough to drop a later one.
  */
 public final class Deduplicator {
   private static final int FEW_COPIES = 4;
@@ -52,6 +54,11 @@ public final class Deduplicator {
     void fetch(ShardJobs.Reading<Event[]> reading, Consumer<Event[]> done);
   }
 
+  /** What a preview can learn from the exact shard of its partition. */
+  public interface EarlierCopies {
+    boolean mayPrecede(long tableIdentity, long earliest);
+  }
+
   private final PartitionState state;
   private final CopyReader copyReader;
   private final Counters counters;
@@ -64,6 +71,14 @@ public final class Deduplicator {
   private final LongSet thinning = new LongOpenHashSet();
 
   private @Nullable PostponedEvents postponed;
+
+  /** Set only in a preview. */
+  private @Nullable EarlierCopies exact;
+
+  /** Whose locators a preview gives to copies of windows that it has given up, and how many. */
+  private @Nullable PageSlot pageless;
+
+  private int pagelessCount;
   private int checksBeingRead;
   private List<PendingCheck> waiting = new ArrayList<>();
   private long waitingFromMicros = Micros.NEVER;
@@ -84,7 +99,12 @@ public final class Deduplicator {
     this.postponed = postponed;
   }
 
-  /** Takes a run of events. Those before {@code fromMicros} have all been here before. */
+  /** Makes it a preview's. */
+  public void consult(EarlierCopies exact) {
+    this.exact = exact;
+  }
+
+  /** Takes a run of events. Those before {@code fromMicros} have been here, or bear on nothing. */
   public void take(byte[] bytes, int offset, int length, long fromMicros) {
     state.version++;
     for (EventCursor run = new EventCursor(bytes, offset, length); batch.read(run, fromMicros); ) {
@@ -93,6 +113,11 @@ public final class Deduplicator {
         int end = batch.stretchEnd(next);
         if (postponed != null && postponed.keeps(batch, next, end)) {
           next = end;
+        }
+        while (next < end
+            && exact != null
+            && batch.events.earliest[next] < state.expiredBeforeMicros) {
+          takeIdOnly(next++);
         }
         while (next < end) {
           next = takeSome(next, end);
@@ -110,6 +135,9 @@ public final class Deduplicator {
         state.ids.addWhileNew(batch.tableIdentities, from, to, slot.locator(slot.count), matches);
     if (known > from) {
       state.add(slot, batch, from, known);
+      for (int i = from; exact != null && i < known; i++) {
+        dropIfPreceded(i, slot, slot.count - (known - i), false);
+      }
     }
     if (known == to) {
       return to;
@@ -120,6 +148,7 @@ public final class Deduplicator {
   }
 
   private void takeKnown(int arrival, PageSlot slot) {
+    boolean followsGivenUp = exact != null && matches.removeIf(state::hasGivenUp);
     if (isDeliveredTwice(arrival)) {
       state.ids.remove(batch.tableIdentities[arrival], slot.locator(slot.count));
       counters.add(Counter.REPEATED_COPIES, 1);
@@ -129,7 +158,47 @@ public final class Deduplicator {
       counters.add(Counter.REPEATED_COPIES, 1);
     } else {
       takeSuspect(arrival, slot);
+      dropIfPreceded(arrival, slot, slot.count - 1, followsGivenUp);
     }
+  }
+
+  /** In a preview, drops a copy that follows one that was given up, or that the exact shard has. */
+  private void dropIfPreceded(int arrival, PageSlot slot, int index, boolean followsGivenUp) {
+    if (followsGivenUp
+        || (exact != null
+            && exact.mayPrecede(batch.tableIdentities[arrival], batch.events.earliest[arrival]))) {
+      drop(new SavedCopy(batch.events.event(arrival), slot, index));
+    }
+  }
+
+  /** A copy that is too old for a preview's windows still drops its repeats, now and later. */
+  private void takeIdOnly(int arrival) {
+    if (pageless == null
+        || pagelessCount == EventPage.MAX_EVENTS
+        || pageless.locator(0) < state.pages.firstLocator()) {
+      pageless = state.pages.openWithoutPage(state.expiredBeforeMicros - state.influence.window());
+      pagelessCount = 0;
+    }
+    long identity = batch.tableIdentities[arrival];
+    int index = pagelessCount++;
+    state.ids.add(identity, pageless.locator(index), matches);
+    if (matches.isEmpty()) {
+      return;
+    }
+    // This one is remembered for as long as any other that was given up needs to be.
+    matches.longStream().filter(state::hasGivenUp).forEach(old -> state.ids.remove(identity, old));
+    matches.removeIf(state::hasGivenUp);
+    SavedCopy copy = new SavedCopy(batch.events.event(arrival), pageless, index);
+    inMemory(copy.event(), matches).forEach(other -> settle(copy, other));
+    for (Place place : nearOnDisk(copy)) {
+      await(new PendingCheck(copy, place.slot(), place.index(), identity, false));
+    }
+    matches.clear();
+  }
+
+  private void await(PendingCheck check) {
+    waiting.add(check);
+    waitingFromMicros = Math.min(waitingFromMicros, check.copy().earliest());
   }
 
   /** Whether this very copy is in memory. While a feed is doubled, half of all events are. */
@@ -187,8 +256,7 @@ public final class Deduplicator {
       if (thins
           || mayCount(copy)
           || (mayBeDropped && there.startsAny(copy.earliest(), Micros.NEVER))) {
-        waiting.add(new PendingCheck(copy, there, index, identity, thins));
-        waitingFromMicros = Math.min(waitingFromMicros, copy.earliest());
+        await(new PendingCheck(copy, there, index, identity, thins));
         if (copy.counts()) {
           state.withheld.add(copy.locator());
           setCounted(copy, false);
@@ -248,14 +316,18 @@ public final class Deduplicator {
     SavedCopy second = SavedCopy.ORDER.compare(older.event(), newer.event()) <= 0 ? newer : older;
     if (Math.abs(newer.earliest() - older.earliest()) <= state.influence.repeatsMicros()
         && mayCount(second)) {
-      if (!state.withheld.remove(second.locator())) {
-        setCounted(second, false);
-      }
+      drop(second);
       counters.add(Counter.REPEATED_COPIES, 1);
       if (newer.event().amount() != older.event().amount()
           || !Objects.equals(newer.event().device(), older.event().device())) {
         counters.add(Counter.CONFLICTING_COPIES, 1);
       }
+    }
+  }
+
+  private void drop(SavedCopy copy) {
+    if (!state.withheld.remove(copy.locator()) && copy.counts()) {
+      setCounted(copy, false);
     }
   }
 

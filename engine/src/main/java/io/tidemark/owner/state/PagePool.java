@@ -38,6 +38,7 @@ public final class PagePool {
   private final Consumer<DamagedException> onDamage;
   private long firstNumber;
   private long firstNumberOnHeap;
+  private long keptIdsFromLocator = Long.MAX_VALUE;
   private long memoryBytes;
   private boolean isDamaged;
 
@@ -59,6 +60,15 @@ public final class PagePool {
 
   PageSlot adopt(PageView stored) {
     return register(new PageSlot(nextNumber(), stored));
+  }
+
+  /** A slot that only lends its locators to ids whose copies are in no page. */
+  PageSlot openWithoutPage(long window) {
+    return adopt(blank(window));
+  }
+
+  private static PageView blank(long window) {
+    return new PageView(window, 0, 0, 0, 0, 0, new CopyFlags(0), null, null);
   }
 
   private PageSlot register(PageSlot slot) {
@@ -105,6 +115,15 @@ public final class PagePool {
     return firstNumber << EventPage.INDEX_BITS;
   }
 
+  /** The ids under all lower locators are forgotten. Only a preview's outlast their slots. */
+  long firstIdLocator() {
+    return Math.min(firstLocator(), keptIdsFromLocator);
+  }
+
+  void keepIdsFrom(long locator) {
+    keptIdsFromLocator = locator;
+  }
+
   /** It may lack the pages of windows before that one. */
   PageListing listing(long window) {
     int skipped = countBefore(window, Integer.MAX_VALUE);
@@ -146,7 +165,7 @@ public final class PagePool {
       } else {
         passedOver.put(slot.number, slot);
         // With its window, so that its number does not expire before it.
-        views.add(new PageView(slot.window, 0, 0, 0, 0, 0, new CopyFlags(0), null, null));
+        views.add(blank(slot.window));
       }
     }
     return new SlotSpill(firstNumberOnHeap, views);
@@ -244,9 +263,9 @@ public final class PagePool {
     return onHeap.get(onHeap.size() - 1).window - first;
   }
 
-  /** At least the number of copies that have not expired. */
+  /** At least the number of copies whose ids are not forgotten. */
   long mostCopies() {
-    return (nextNumber() - firstNumber) * EventPage.MAX_EVENTS;
+    return nextNumber() * EventPage.MAX_EVENTS - firstIdLocator();
   }
 
   /** What the slots take on the heap, without their pages. */

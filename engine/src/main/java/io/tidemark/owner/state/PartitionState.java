@@ -46,6 +46,9 @@ public final class PartitionState {
   /** However large the budget, no more is kept of old windows, since a snapshot copies it. */
   private static final long MAX_LISTING_BYTES = 16 << 20;
 
+  /** A preview forgets the ids of two horizons in this many steps. */
+  private static final int GIVE_UP_STEPS = 16;
+
   private static final int WINDOW_BYTES = 200;
   private static final int SKIPPED_WINDOW_BYTES = 32;
 
@@ -146,6 +149,9 @@ public final class PartitionState {
 
   /** The ends of the open windows that lack keys. */
   private final TreeSet<Long> incompleteEnds = new TreeSet<>();
+
+  /** In a preview: for a few times, a locator below which all copies precede that time. */
+  private final TreeMap<Long, Long> givenUpLocators = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
   private Consumer<DamagedException> onDamage =
       damage -> {
@@ -618,6 +624,45 @@ public final class PartitionState {
         .pages
         .add(slot);
     return slot;
+  }
+
+  /**
+   * For a preview: forgets earlier windows, but their ids only two horizons later, or a bit more.
+   */
+  public void giveUpBefore(long timeMicros) {
+    if (timeMicros <= expiredBeforeMicros) {
+      return;
+    }
+    long forgottenBefore = givenUpLocators.floorKey(timeMicros - influence.repeatsMicros());
+    givenUpLocators.headMap(forgottenBefore).clear();
+    pages.keepIdsFrom(givenUpLocators.firstEntry().getValue());
+    expireBefore(timeMicros);
+    long stepMicros = Math.max(1, influence.repeatsMicros() / GIVE_UP_STEPS);
+    givenUpLocators.put(timeMicros + Math.floorMod(-timeMicros, stepMicros), pages.firstLocator());
+  }
+
+  /** For a preview: whether only the id is left of the copy under this locator. */
+  boolean hasGivenUp(long locator) {
+    PageSlot slot = pages.findOnHeap(locator);
+    return slot == null || slot.window < expiredBeforeMicros;
+  }
+
+  /**
+   * Whether it has a copy that would make a repeat of one with this {@code earliest}. It reads no
+   * page, so it goes by the fingerprint, and misses a copy on the disk whose page has later ones.
+   */
+  public boolean seemsToHaveEarlierCopy(long tableIdentity, long earliest) {
+    for (long locator : ids.find(tableIdentity)) {
+      PageSlot slot = pages.find(locator);
+      if (slot != null
+          && slot.startsAny(earliest - influence.repeatsMicros(), earliest)
+          && (slot.page == null
+              ? !slot.startsAny(earliest, Micros.NEVER)
+              : slot.page.earliest[PageSlot.indexOf(locator)] < earliest)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Forgets all about earlier windows. */
