@@ -346,6 +346,41 @@ class FeedRoutingTest {
     assertThat(laneBytesReadInAReplay(500 * MILLI)).isLessThan(undisturbed * 11 / 8);
   }
 
+  /** Behind a long queue, a node gives streams up before their first message has come. */
+  @Test
+  void aStreamThatHasNotBeenHeardPutsLittleOnTheWay() {
+    start(13, 3);
+    int creditBytes = 4096;
+    fixture
+        .world
+        .machines()
+        .forEach(
+            machine ->
+                machine.setTuning(
+                    size -> size == SizeLimit.STREAM_CREDIT_BYTES ? creditBytes : size.usual()));
+    Map<Long, Integer> byStream = new HashMap<>();
+    Cancellable queue =
+        fixture
+            .world
+            .network()
+            .drop(
+                (from, to, message) -> {
+                  boolean waits = to == 2 && from != 2 && isRoute(message, FEED);
+                  if (waits) {
+                    byStream.merge(
+                        ByteBuffer.wrap(message).getLong(2), message.length, Integer::sum);
+                  }
+                  return waits;
+                });
+    fixture.reopen(2, fixture.world.nowMicros() - 6 * SECOND);
+    fixture.world.runFor(300 * MILLI);
+    assertThat(byStream.values()).isNotEmpty().allMatch(bytes -> bytes < creditBytes / 4);
+
+    queue.cancel();
+    fixture.world.runFor(3 * SECOND);
+    assertThat(fixture.worstLag(SECOND, 2)).isLessThan(800 * MILLI);
+  }
+
   @Test
   @Tag("slow")
   void emptyMessagesWaitForCreditToo() {

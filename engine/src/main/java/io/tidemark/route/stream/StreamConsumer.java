@@ -109,8 +109,8 @@ public final class StreamConsumer {
   final Listener listener;
   final FlowControl flow;
 
-  /** How much may be on the way from each server. */
-  final long windowBytes;
+  /** The most that may be on the way from each server. */
+  final long maxWindowBytes;
 
   private final StreamRequest.Source kind;
   private final Alarm overdue;
@@ -133,7 +133,7 @@ public final class StreamConsumer {
     this.flow = flow;
     // It all arrives whether there is room or not, and takes over twice the space at an owner.
     long shareBytes = Math.min(32 << 20, host.memoryBudget() / 8) / flow.streamCount();
-    this.windowBytes =
+    this.maxWindowBytes =
         Math.min(
             host.tuning().get(SizeLimit.STREAM_CREDIT_BYTES),
             Math.max(host.tuning().get(SizeLimit.MIN_STREAM_CREDIT_BYTES), shareBytes));

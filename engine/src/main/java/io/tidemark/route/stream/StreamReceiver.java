@@ -2,6 +2,7 @@ package io.tidemark.route.stream;
 
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.time.Micros;
@@ -21,6 +22,9 @@ final class StreamReceiver {
 
   /** A limit is worth a message of its own only once the stream is this close to it. */
   private static final long NEAR_LIMIT_MICROS = Timing.REFRESH_MICROS + Timing.RETRY_MICROS;
+
+  /** A stream's window doubles so many times before it is the most that any stream gets. */
+  private static final int WINDOW_DOUBLINGS = 4;
 
   /** From best to worst. A stream never goes back: its consumer opens a new one. */
   private enum State {
@@ -72,7 +76,7 @@ final class StreamReceiver {
     heardAtMicros =
         freshAtMicros =
             soundAtMicros = openedAt + host.layout().cluster().roundTripMicros(host.self(), server);
-    credit = consumer.flow.credit(consumer.windowBytes);
+    credit = consumer.flow.credit(windowBytes());
     WireWriter out = StreamMultiplexer.message(StreamMultiplexer.FOLLOW, stream);
     consumer.listener.request().writeTo(out);
     sendCredit(out);
@@ -82,6 +86,16 @@ final class StreamReceiver {
     allowedMessages = expected + consumer.streams.windowMessages();
     credit.writeTo(out);
     host.network().send(server, out.varint(allowedMessages));
+  }
+
+  /**
+   * How much may be on the way. It starts small and grows by what arrives, as in TCP's slow start.
+   * Behind a long queue, streams are given up and others opened before much of them has come, and a
+   * full window for each would keep the queue as long as it is.
+   */
+  private long windowBytes() {
+    long firstBytes = host.tuning().get(SizeLimit.STREAM_CREDIT_BYTES) >> WINDOW_DOUBLINGS;
+    return Math.min(consumer.maxWindowBytes, firstBytes + receivedBytes);
   }
 
   private boolean isShortOfMessages() {
@@ -120,7 +134,7 @@ final class StreamReceiver {
       consumer.reopen(this);
       throw e;
     }
-    if (credit.bytes() - receivedBytes < consumer.windowBytes / 2 || isShortOfMessages()) {
+    if (credit.bytes() - receivedBytes < windowBytes() / 2 || isShortOfMessages()) {
       grant();
     }
   }
@@ -148,12 +162,12 @@ final class StreamReceiver {
     long now = host.loop().nowMicros();
     StreamCredit next =
         consumer.flow.credit(
-            consumer.flow.hasRoom() ? receivedBytes + consumer.windowBytes : credit.bytes());
+            consumer.flow.hasRoom() ? receivedBytes + windowBytes() : credit.bytes());
     if (now - creditedAtMicros
             >= (silenceMicros(now) > PROBE_PERIOD_MICROS
                 ? PROBE_PERIOD_MICROS
                 : Timing.REFRESH_MICROS)
-        || next.bytes() - credit.bytes() >= consumer.windowBytes / 2
+        || next.bytes() - credit.bytes() >= windowBytes() / 2
         || isShortOfMessages()
         || (next.limitMicros() > credit.limitMicros()
             && mark.frontier().micros()
