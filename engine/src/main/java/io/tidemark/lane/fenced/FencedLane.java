@@ -49,7 +49,9 @@ final class FencedLane implements Lane {
       IntPredicate stillGone,
       MembershipPolls polls,
       LaneDirectory directory,
-      ForcingGate gate) {
+      ForcingGate gate,
+      LongSupplier finalBeforeMicros,
+      long startedAtMicros) {
 
     LaneHello.Copy blankCopy() {
       if (directory.wasDamaged()) {
@@ -102,7 +104,7 @@ final class FencedLane implements Lane {
     rollbackCheck = new RollbackCheck(this);
     reporter = new HolderReporter(this);
     role = new LaneRole.Starting(this);
-    forcedChange = new ForcedChange(host, holders, shared.polls(), shared.gate());
+    forcedChange = new ForcedChange(shared, holders);
     uncommitted = new UncommittedAppends(clock);
     reporter.hint(HolderReport.DEFERS, shared.defers().test(id));
     replica.onCommit(() -> uncommitted.confirm(log));
@@ -402,7 +404,9 @@ final class FencedLane implements Lane {
     LaneMembership known = replica.saved().membership().merge(shared.directory().get(id));
     LaneHello.Copy blank = recovery.wasSeatedByForce() ? LaneHello.Copy.SEATED : shared.blankCopy();
     LaneHello.Copy copy = replica.saved().blank() ? blank : LaneHello.Copy.PRESENT;
-    return new LaneHello(nonce, known, copy, log.committed(), recovery.admitted());
+    long committed = log.committed();
+    return new LaneHello(
+        nonce, known, copy, committed, log.frontierAt(committed), recovery.admitted());
   }
 
   Optional<byte[]> incarnationNotice(int node) {

@@ -11,6 +11,7 @@ import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
@@ -52,6 +53,7 @@ public final class FencedLanes {
   private int lastToldLane = -1;
   private IntPredicate stillGone = declaredGone::contains;
   private ForcingGate gate = ForcingGate.OPEN;
+  private LongSupplier finalBeforeMicros = () -> Micros.BEGINNING;
 
   /**
    * Reads the disk.
@@ -86,7 +88,9 @@ public final class FencedLanes {
             node -> stillGone.test(node),
             polls,
             directory,
-            (nodes, withinMicros) -> gate.awaited(nodes, withinMicros));
+            (nodes, withinMicros) -> gate.awaited(nodes, withinMicros),
+            () -> finalBeforeMicros.getAsLong(),
+            host.loop().nowMicros());
     home = open(host.self());
     followLayout();
     host.loop().every(Timing.TICK_MICROS, this::tick);
@@ -96,6 +100,11 @@ public final class FencedLanes {
   /** From now on, this node forces no lane before every member that was not named has passed. */
   public void forceOnlyAfter(ForcingGate gate) {
     this.gate = gate;
+  }
+
+  /** Says before which time windows are known to have been final, for a lane that is forced. */
+  public void takeFinalBefore(LongSupplier micros) {
+    finalBeforeMicros = micros;
   }
 
   /** Gives the nodes that were declared gone, even before this start, and have not run since. */
@@ -228,7 +237,13 @@ public final class FencedLanes {
       open(lane).onHello(LaneMessageHeader.Kind.HELLO, from, hello);
     } else {
       var reply =
-          new LaneHello(hello.nonce(), shared.directory().get(lane), shared.blankCopy(), 0, false);
+          new LaneHello(
+              hello.nonce(),
+              shared.directory().get(lane),
+              shared.blankCopy(),
+              0,
+              Micros.BEGINNING,
+              false);
       host.network().send(from, reply.toReply(lane), 0);
     }
   }
