@@ -746,6 +746,22 @@ class JournalTest {
     assertThat(contents()).isEqualTo(before);
   }
 
+  /** Its forced lanes' configurations may be 8 bytes shorter. */
+  @Test
+  void aFolderOfFormatSixIsRefusedUntouched() throws IOException {
+    fill(300);
+    world.machine(0).kill();
+    disk().lose("lanes/format-");
+    disk().open("lanes/format-6").close();
+    Map<String, String> before = contents();
+
+    assertThatThrownBy(world.machine(0)::start)
+        .cause()
+        .isInstanceOf(UnusableFolderException.class)
+        .hasMessageContaining("format is 6,");
+    assertThat(contents()).isEqualTo(before);
+  }
+
   @Test
   void theOnlyCopyIsNotCutShort() {
     world = boot(1, Settings.DEFAULTS, 1);
