@@ -5,13 +5,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.tidemark.server.binary.BinaryApi;
 import io.tidemark.server.http.HttpApi;
 import io.tidemark.server.runtime.NodeContext;
-import io.tidemark.server.runtime.SharedThreads;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Tells a client's protocol by its first byte, then steps aside. The binary protocol stays on the
@@ -19,13 +20,13 @@ import java.util.List;
  */
 final class ProtocolSniffer extends ChannelInboundHandlerAdapter {
   private final NodeContext node;
-  private final SharedThreads threads;
+  private final Supplier<EventLoop> httpLoops;
   private final List<ByteBuf> early = new ArrayList<>();
   private boolean inputEnded;
 
-  ProtocolSniffer(NodeContext node, SharedThreads threads) {
+  ProtocolSniffer(NodeContext node, Supplier<EventLoop> httpLoops) {
     this.node = node;
-    this.threads = threads;
+    this.httpLoops = httpLoops;
   }
 
   @Override
@@ -55,6 +56,7 @@ final class ProtocolSniffer extends ChannelInboundHandlerAdapter {
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     early.forEach(ByteBuf::release);
+    early.clear();
   }
 
   @Override
@@ -75,17 +77,25 @@ final class ProtocolSniffer extends ChannelInboundHandlerAdapter {
                     .loop()
                     .execute(
                         () ->
-                            threads
-                                .nextHttpLoop()
+                            httpLoops
+                                .get()
                                 .register(channel)
-                                .addListener(
-                                    arrived -> {
-                                      if (arrived.isSuccess()) {
-                                        HttpApi.install(context.pipeline(), node);
-                                        channel.config().setAutoRead(true);
-                                        stepAside(context);
-                                      }
-                                    })));
+                                .addListener(arrived -> finishMove(context, arrived.isSuccess()))));
+  }
+
+  /**
+   * On the HTTP loop. The channel may have been closed at any time since the move began, and {@link
+   * #handlerRemoved} then has the last use of the early bytes.
+   */
+  private void finishMove(ChannelHandlerContext context, boolean registered) {
+    if (!registered) {
+      // It is closed, but Netty removes the handlers only of a channel that it deregisters.
+      context.pipeline().fireChannelUnregistered();
+    } else if (context.channel().isOpen()) {
+      HttpApi.install(context.pipeline(), node);
+      context.channel().config().setAutoRead(true);
+      stepAside(context);
+    }
   }
 
   private void stepAside(ChannelHandlerContext context) {

@@ -268,7 +268,7 @@ final class RunningNode implements NodeContext {
           clients.add(channel);
           channel.pipeline().addLast(guard.watch());
           setup.tls().acceptClient(channel);
-          channel.pipeline().addLast(new ProtocolSniffer(this, shared.threads()));
+          channel.pipeline().addLast(new ProtocolSniffer(this, shared.threads()::nextHttpLoop));
         });
   }
 
