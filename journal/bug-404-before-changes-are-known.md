@@ -3,6 +3,8 @@
 **How it showed.** It was found by reading, and a test shows the feeds' false word. It was not seen in a cluster. It takes a node whose feeds start after its log of changes ends,
 which has missed a lane's activation in between, while a hold keeps the frontier within 3 s of that end. Its look-ups would deny the events of the new lane.
 
+**Found by.** The independent review of b356b388, in its list of suspects, from reading.
+
 **Cause.** `RowFeeds.completeAsOfMicros` doubted its list of lanes only once the frontier was more than those 3 s past the log's end. Under a hold, lanes take events far beyond the frontier.
 
 **Fix.** It vouches for nothing while there may be changes from before the feeds' start that the node has not seen.

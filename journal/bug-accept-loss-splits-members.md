@@ -4,6 +4,8 @@
 lost, the operator asked for a removal, and then accepted the loss. Most nodes accepted [add, remove], and the one that had been cut off [remove].
 Much later, an event saved by the new node counted on two owners and not on the third.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** A verdict must depend only on the lanes, but a forced change took the proposal out of its lane while some nodes still had it in memory.
 And nothing compared the nodes' lists, beyond their lengths.
 

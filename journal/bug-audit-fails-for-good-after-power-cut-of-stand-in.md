@@ -3,6 +3,8 @@
 **How it showed.** A power cut tore a stand-in's newest finals. It started again, all nodes became `whole`, and it freed its copy. The audit still said that windows
 "were written, but are gone", after any number of starts. One rotten bit in the `coverage` of a freed archive did the same.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** An archive's end is noted without a sync, so that the audit can tell a file that was cut short. Only a node that computed the partition again was sure to take
 that note back.
 

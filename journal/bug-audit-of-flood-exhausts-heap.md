@@ -2,6 +2,8 @@
 
 **How it showed.** One window had 300,000 keys and 900,000 events of one more. With 64 MB of heap, the audit of that sound cluster exited with 1. An audit of a larger flood had taken 24 GB.
 
+**Found by.** Not recorded. It is among [the suspects](suspects/audit.md).
+
 **Cause.** Each core held a window's results as objects, several times over, a fingerprint of each event for each owner, and all stamps of the busiest key.
 
 **Fix.** Stored finals stay packed, and are compared with the replay in the order of their keys. Stored events are sorted on disk, like those of the logs, and compared byte for byte.

@@ -3,6 +3,8 @@
 **How it showed.** Two saved events shared the last write of both their holders, and a different one was damaged on each. The lane went on without the second.
 And when one event was damaged on both holders after a kill, its window was final with 0, and the audit passed.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** A fault counted as damage only if a later write followed it, or if `lanes/synced` lay beyond it, and that mark moved only every 4 KB.
 All from the fault on was then cut off, without a copy.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Six nodes stopped, and the three holders of a lane came back empty, 10 s before the others. Their lane was founded anew. `--gone` named nothing of its past, and a final of 1200 became 0.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** The home waited for the stand-ins only until they counted as away, and never asked the other nodes, though each has a directory of all lanes.
 
 **Fix.** A founder's lane is founded only once every node has said that it knows of none, or has been declared gone. Status names those that it waits for.

@@ -2,6 +2,8 @@
 
 **How it showed.** Three folders were emptied under their running nodes, one at a time. Each node said `whole` again. Events that were saved afterwards were on no disk after a kill.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** The segment is kept open, so writes and syncs went on succeeding. Nothing looked whether its name still led to it.
 
 **Fix.** After each sync, and before that sync is reported, the writer compares the file behind the name with the one that it holds (`HeldFile`).

@@ -2,6 +2,8 @@
 
 **How it showed.** A list that was read while a hold kept its window open looked like a final one, and changed afterwards. And while a preview ran, a window whose final count was 0 listed a resend as counted.
 
+**Found by.** The promise check of b356b388, with a reproduction on its code.
+
 **Cause.** `Answer.Events` had no flag for finality. So a reader could not tell, and took the first owner's list without a second opinion. The owner itself took every empty list for a provisional one,
 and asked its preview instead, which had not seen the first copy.
 

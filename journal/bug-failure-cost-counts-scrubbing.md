@@ -4,6 +4,8 @@ The test was wrong, and was replaced.
 
 **How it showed.** A lost node cost 66 MB at 24 nodes and 105 MB at 72, which is over the limit of 1.5 times. At 95de744a it had been 68 and 95.
 
+**Found by.** `FailureCostTest` itself, by failing.
+
 **Cause.** The test takes the bytes of a fault, less those of a short calm phase, scaled to the same length. The scrubbers read in bursts, and one falls into that phase. So a rate that is far too high was taken off:
 450 of 713 MB at 24 nodes, and 1,331 of 2,593 at 72. Any change moves the bursts, and the rest with them. The small cluster had also become 3% cheaper. Without the scrubbers' reads, the cost had not moved:
 

@@ -3,6 +3,8 @@
 **How it showed.** One node with one partition and 1,500 MB of heap was sent ten million keys of 64 characters for one window, which is ten times the input of [large-finals-never-copied](bug-large-finals-never-copied.md).
 It ran out of memory before the window was final, and again 51 s after a new start.
 
+**Found by.** A run of [large-finals-never-copied](bug-large-finals-never-copied.md) with ten times its input. Who ran it is not recorded.
+
 **Cause.** One partition's finals of one window were one array: when they were counted, in the archive's record, and for every read, even of one key. It was copied a few times on the way.
 
 **Fix.** Finals of over about 8 MiB are in parts, each with a range of keys (`WindowFinals`). Smaller ones are counted and read as before.

@@ -3,6 +3,8 @@
 **How it showed.** By reading, and then in a test of the journal alone. An entry held 46 bytes that were a valid header at that very offset. After damage to the segment, the start took them for a skip to entry 999,
 and so for proof that the lane had committed that much. The node would back no leader below that, and nor would holders that started with it, until an operator took `*.damaged` away.
 
+**Found by.** The independent review of b356b388, in its list of suspects, from reading.
+
 **Cause.** Past damage, records are found by trying every offset, and a header's checksum had no secret in it. Ids in hexadecimal are stored as raw bytes, so a producer that guesses the segment and the offset can probably spell a header. That was not tried through ingest.
 
 **Fix.** Each header's checksum has a random salt, which no client sees (`JournalSalt`). A salt that is lost would take all records with it, so it is kept twice, and either place is enough:

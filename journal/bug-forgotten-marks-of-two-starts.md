@@ -4,6 +4,8 @@
 and this time forgot the copy next to it. The first version of one window then came back from another node, and the owner restarted once more, within two horizons.
 It remembered neither copy, and gave a final of 80,000 cents where 0 is right.
 
+**Found by.** The independent review of b356b388, in its list of suspects, from reading.
+
 **Cause.** A start believes the `FORGOTTEN` marks of one author. But an owner kept its author through a restart, so one author could have two versions of a window.
 
 **Fix.** Every start is a new author (`ShardRecovery`).

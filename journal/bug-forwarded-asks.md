@@ -2,6 +2,8 @@
 
 **How it showed.** A `read` token sent long asks for one owner through every node, within its share on each. The owner exited with `OutOfMemoryError`.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Only the node that the client talked to charged for an ask. The owner limited their number, and not their bytes. A key that is not UTF-8 also took more than was charged.
 
 **Fix.** `QueryTransport` charges each query from another node to its token, and answers `unavailable` beyond [a limit](../docs/limits.md#on-an-owner). Both nodes weigh the decoded names.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two of three nodes came back empty, and their loss was accepted. Within 200 ms of the forced change, one of them was started on its old disk. All three lanes then stopped as "gone back", and needed a second `--accept-loss`.
 
+**Found by.** Not recorded. It is among [the suspects](suspects/disks.md).
+
 **Cause.** The voters of a forced change keep their entries, since its first leader has the best of their logs. This node was such a voter, but had voted with its empty disk.
 Its old disk first heard of the change as it was before any leader had stamped it, and so kept committed entries that the lane had gone on without.
 

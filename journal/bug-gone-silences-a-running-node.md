@@ -2,6 +2,8 @@
 
 **How it showed.** In random runs of the lanes alone, a holder was told `--gone` just after its own start. It marked the named node's running process as gone, which then exited with 78.
 
+**Found by.** The independent review of b356b388, in its list of suspects: it had seen this, but kept no reproduction.
+
 **Cause.** A named node is marked unless it was heard in the last second. A process that has just opened the lane has heard nobody.
 
 **Fix.** It marks nobody in its first second, as after a change of voters. The command repeats its word.

@@ -2,6 +2,8 @@
 
 **How it showed.** With 16,777,216 the throttle divided by zero.
 
+**Found by.** The independent review of b356b388, in its list of suspects, from reading.
+
 **Cause.** The rate was multiplied by a megabyte before it was divided by one, and overflowed.
 
 **Fix.** It is divided first.

@@ -2,6 +2,8 @@
 
 **How it showed.** Four million events of one key, each with its own stamp, were saved in one window, with `memory_mb=64` and 512 MB of heap. When it closed, all three owners exited.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** A window was joined at once, outside the budget, at over 100 bytes for each distinct stamp. A read of that key's open window needed more still.
 
 **Fix.** `WindowJoin` holds slices of authorizations against slices of the signals in their reach, and adds the counts up. The digests are made in the first round.

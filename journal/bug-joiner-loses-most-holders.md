@@ -2,6 +2,8 @@
 
 **How it shows.** A joining node has founded its lane, and both other holders are removed before the lane has a leader. The node stays joining. Its lane has no events, so nothing is lost.
 
+**Found by.** Not recorded. It was noticed beside [removed-holder-stalls-joiner](bug-removed-holder-stalls-joiner.md), and first written down with that fix.
+
 **Cause.** No removal waits for a joining node's lane ([as here](bug-removed-holder-stalls-joiner.md)), and this one is left without a quorum.
 
 **Not fixed.** The node's status now says what has happened, and what to do: remove the node, and add another. Three fixes were thought through, and none was built:

@@ -2,6 +2,8 @@
 
 **How it showed.** Events with unknown members of 50,000 characters were rightly refused, but 40 requests left 590 MB on the heap.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Jackson keeps up to 6,000 member names in a table that belongs to the factory.
 
 **Fix.** That table is off, in both factories. A name may now be as long as the body, and spoils only its own event.

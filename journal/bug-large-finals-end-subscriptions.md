@@ -3,6 +3,8 @@
 **How it showed.** One partition had 142 MB of finals in one window. No subscription without a filter got past it, however often it resumed. Over HTTP far less was enough:
 a stream or a listing failed with 413 once eleven times a block, or the window's blocks of all partitions, had no room in `reply_bytes`.
 
+**Found by.** The independent review of b356b388, in its list of suspects, from reading.
+
 **Cause.** A window's finals in one partition were one block, and an answer had whole blocks only. A node that served HTTP also held the whole window, and one block of it as objects.
 
 **Fix.** An owner answers "large" for a block of over 16 MiB, and gives it in pages. Pages go by keys, so any owner can give the next one. A `Subscription` puts them together, so its listener sees no difference.

@@ -2,6 +2,8 @@
 
 **How it showed.** The wall clock and the monotonic clock of one node of six leapt 4.5 s ahead together. The time that its frontiers follow was at once 4.3 s ahead of true time.
 
+**Found by.** Not recorded. It was left after the fix of [one-clock-outvotes-all](bug-one-clock-outvotes-all.md).
+
 **Cause.** The peers' answers were carried forward on the node's own clocks for up to 5 s. After a leap they therefore agreed with those clocks, as they rightly do after a pause.
 
 **Fix.** A running node looks at the time at least every 200 ms, so a leap shows as a gap, just as a pause does. A peer's answer is carried over a gap by 250 ms only (`SecondOpinion`).

@@ -3,6 +3,8 @@
 **How it showed.** It was found by reading, and run on a partition's pages alone. The owner failed with "Two horizons of one partition need over 2097152 pages". The other owners have the same events, and a replay comes to the same point.
 Each window with an event takes a page, and a page has at most 1,024 events. So it took `window=10ms` with `horizon=3h`, or 12,000 events a second in one partition with `horizon=1d`.
 
+**Found by.** The independent review of b356b388, in its list of suspects, from reading.
+
 **Cause.** A copy was named by a locator of 32 bits, of which 21 told the live pages apart. Behind that limit, four more things grew with the horizon, whatever `memory_mb` said:
 about 400 bytes for each page and its window; the ids that waited on the heap until they were a 64th of those on the disk; a checksum for each 128 spilled ids, and a whole table while it was merged;
 and the windows that one chunk of a snapshot opened on its receiver.

@@ -4,6 +4,8 @@
 And where an id had been used for two events, a look-up with the `sent` of one could give the other, as final, in place of a 503 or a 410.
 A 404 without `sent` also read as if the event had never been saved, though only two horizons had been searched.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** `EventAnswers` looked only at copies that count, and took the nearest one however far it was from `sent`. So a repeat was taken for no copy at all, and any counted copy for the right one.
 
 **Fix.** A look-up now names a saved copy, counted or not: one within a horizon of `sent`, or else the newest. It is answered with the last counted copy that does not follow that one.

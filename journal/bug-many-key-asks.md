@@ -2,6 +2,8 @@
 
 **How it showed.** An ask of 1 MiB named 520,000 keys. It took about 65 ms of the asked node's loop, and 50 ms of the owner's.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Only an ask's bytes were limited. Its filter was decoded in one piece, with a string and a place in a table for each key.
 
 **Fix.** `QueryCodec` refuses a filter of over 16,384 keys before it reads any. About so many keys of full length fit in an ask anyway.

@@ -3,6 +3,8 @@
 **How it showed.** One node had `window=10ms`, `grace=7h`, `memory_mb=64` and 512 MB of heap, and was sent one event for each window. It ran out of memory at about 200,000 windows, and again after a new start.
 A hold did the same as `grace`, and so did stamps that are thousands of windows wide, in many partitions.
 
+**Found by.** Not recorded. It is among [the suspects](suspects/owners.md).
+
 **Cause.** Each open window with an event has its totals, a small page that is being filled, and its place in the list of windows: about 2.5 KB in each partition. None of that can spill before the window is final.
 Nor can the owner leave those events in the lane, since the frontier that closes the first window comes after them.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Three nodes with `partitions=4096` shared four busy cores. One took 94 s to be whole after a kill, and an emptied one was not whole after 180 s. It computed windows from the lanes that both other nodes had.
 
+**Found by.** `check/extremes.py`, which tries [each setting at both ends](settings-at-both-ends.md).
+
 **Cause.** Five things grew with the partitions, or with their square:
 
 - All archives were fetched at once. A source drops requests beyond 64, so it was taken for silent, and its offers were forgotten.

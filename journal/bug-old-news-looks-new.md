@@ -3,6 +3,8 @@
 **How it showed.** A node was paused, another died, and an operator declared that one gone. When the first woke, a third node forgot the declaration.
 And with one node behind a link that was slow by a second, a dead node was not yet away after 7 s.
 
+**Found by.** The independent review of b356b388, in its list of suspects, from reading.
+
 **Cause.** Gossip says how long ago each node worked, and the receiver dated that by the usual round trip. What had waited in a queue was passed on as fresh, and over a slow link it went round and round.
 
 **Fix.** A node also keeps when each peer *surely* worked. For an answer it takes off all that the round trip was longer than usual. For a question it takes off its own last pause,

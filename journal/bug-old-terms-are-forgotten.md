@@ -3,6 +3,8 @@
 **How it showed.** By reading, and then in a test of two copies. A holder has entries that were committed, but has not heard so. It comes back after 256 more terms, and is told to skip ahead. It dropped those entries, and had a gap there.
 It fetches them again, so they were lost only if no other disk had them. For that, one disk must be lost, and every holder since must have skipped them and failed to copy them through all those terms.
 
+**Found by.** The independent review of b356b388, in its list of suspects, from reading.
+
 **Cause.** Which entries are committed is told by where each term ends, and a holder remembered that only for the last 256 terms. It had also lost those ends in two other ways, after any number of terms:
 a start without its journal did not find the terms of a gap in the chunks, and a copy that dropped entries for an accepted loss kept only its last term.
 

@@ -4,6 +4,8 @@
 clocks, every node said "Most clocks have jumped" and refused all events. If that clock had been slewed 60 s ahead, every frontier went
 59 s ahead of true time. If its machine had been suspended for an hour, finals stayed an hour behind.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** A starting node took its steady time from a single peer, against the majority of clocks, and passed it on as its own.
 Also, a node that heard no majority carried the time forward on its own clocks, for any length of time, and frontiers followed that.
 

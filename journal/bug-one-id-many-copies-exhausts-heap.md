@@ -2,6 +2,8 @@
 
 **How it showed.** In a long window, with pages spilling, one id was sent 10,000 times a second, each time with another amount. Nodes exited after about 1 MB of events.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Needless copies were forgotten only among those in memory, so each round of spilling left two more. Every new copy was checked against each of those, even if both were dropped already.
 And a shard made checks for all that had been delivered, at hundreds of bytes each, before its feeds could be told to wait.
 

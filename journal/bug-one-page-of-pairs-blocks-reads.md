@@ -2,6 +2,8 @@
 
 **How it showed.** A key had 10,000 authorizations with one likely pair each, and 900,000 signals that were only possible pairs. After one request for a page, no node gave another key's final for over 90 s.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** `PairList` walked over all signals in reach for each authorization. The job could not be stopped, and all reads of a partition shared its worker.
 Such a page, and a look-up of one authorization, also held all the key's events in reach at once.
 

@@ -4,6 +4,8 @@
 Each node had replaced those files by garbage, and gave no final for a saved event. The sound bytes were only in `*.bad`, which nothing reads.
 If a file was replaced twice, the second `*.bad` took the place of the first, and those bytes were gone.
 
+**Found by.** Not recorded. It came with the fix of [unreadable-lane-file-blocks-start](bug-unreadable-lane-file-blocks-start.md).
+
 **Cause.** [The fix for bad sectors](bug-unreadable-lane-file-blocks-start.md) judged each sector alone, however many failed, and always used the same name for the original.
 
 **Fix.** A start first examines all the files. It changes nothing if more than two have sectors that are refused, or if a file in `lanes/` has more than four. It then fails as before, and logs their names.

@@ -2,6 +2,8 @@
 
 **How it showed.** A node with a hold was stopped for 0.7 s. Afterwards an event at the hold got `frontier-passed`, while status still listed the hold at its old time.
 
+**Found by.** [The promise check](promise-check.md#what-failed), check 94 in `machines`.
+
 **Cause.** A follower takes a lane after 400 ms of silence. It knew nothing of the home's holds, and moved the frontier to the present.
 
 **Fix.** A home with holds keeps telling its lane's other holders the earliest (`HoldNotices`). Whichever leads the lane keeps its frontier there, until it has had no notice for 5 s or its connection to the home ends.

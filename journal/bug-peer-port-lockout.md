@@ -2,6 +2,8 @@
 
 **How it showed.** With 1,000 hellos open on each peer port, about 130 a second, a node that had been cut off stayed out of the cluster for as long as that lasted.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Handshakes were signed first come, first served. A hello that offers only P-521 takes 9 ms, so the queue was 9 s long, and a peer has 5 s.
 
 **Fix.** `HandshakeThreads` takes turns between addresses (or IPv6 /64s), on both ports. A stranger with many hundreds of addresses can still fill the turns, which needs a firewall.

@@ -4,6 +4,8 @@
 the stop added 64.6 ms to the slowest totals, and the limit is 50. This is that run:
 `simulate --calm --clocks everyday --nodes 12 --seeds 11 --load 5000 --fault SHUTDOWN --for 5 --set horizon=4s --explain 1`.
 
+**Found by.** The simulator, seed 11 of `PlannedRestartTest`.
+
 **Cause.** A stopping node goes on answering for 1.9 s, but with its `GOODBYE` the server at once ended the asks that binary clients had open.
 The client had to hear of that and ask again through another node, which takes a round trip. In this run tokyo-1 was told to stop
 193 ms after a window's end, and computed that window at 200 ms, when the ask for it was gone.

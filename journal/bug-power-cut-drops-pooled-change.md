@@ -3,6 +3,8 @@
 **How it showed.** An add was saved in the lost tail of a lane, and passed to all nodes before the lane was forced. A hold kept it from being judged, and the power failed.
 No node accepted it afterwards. With the logs of changes alone, where one node had judged it before the cut, that node's list then differed from the others'.
 
+**Found by.** Not recorded. It was left after the fix of [accept-loss-splits-members](bug-accept-loss-splits-members.md).
+
 **Cause.** Such a proposal is in no lane any more, and was only in memory.
 
 **Fix.** `members/layout` also has the pooled proposals that are undecided. A node counts as sharing them only once they, and all changes that it has accepted, are on its disk.

@@ -2,6 +2,8 @@
 
 **How it showed.** A window of 10 minutes had 7 million events, which had spilled. A hold stopped the frontier for 20 s, and the nodes exited.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** The preview read the whole present window again. It could give up only older windows, and could not spill.
 
 **Fix.** A preview spills its pages and ids as any shard does, beyond half of the budget, so provisional results go on. If its files are damaged, it is closed, and another is opened.

@@ -2,6 +2,8 @@
 
 **How it showed.** It came with the fix of [totals-never-spill](bug-totals-never-spill.md). A read of a whole open window, or a provisional stream, had only the keys that came before the totals ran out of room, and nothing said so.
 
+**Found by.** Not recorded. It came with the fix of [totals-never-spill](bug-totals-never-spill.md).
+
 **Cause.** Both were made from the running totals. Only a read of one key knew that those may lack keys.
 
 **Fix.** Both are counted from the pages then, as a long read (`RecountedWindows`). A stream of named keys that all have totals is served as before.

@@ -2,6 +2,8 @@
 
 **How it showed.** Its node got SIGTERM while it followed finals, and it died with `KeyError: 'id'`.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** It took every event with `data` for a final, also a `problem`.
 
 **Fix.** After a problem it goes on at the next node if `retry` is true, and raises an error otherwise. A status that no other node would change is

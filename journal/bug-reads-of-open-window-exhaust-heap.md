@@ -2,6 +2,8 @@
 
 **How it showed.** A window of 60 s was open with 600,000 keys, on 512 MB of heap. Eight readers asked for it at once, and a node exited.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Each query copied the window's table of totals before its job was queued, and no limit counted the copies. Polls for changes with pairs did the same.
 
 **Fix.** A read says what it will hold before it copies anything (`PendingQueries.putOffIfLong`). If that does not fit the room for short reads, it waits, holding nothing,

@@ -3,6 +3,8 @@
 **How it showed.** In clause 124, one node gave the final of 92 million events with one stamp, and was stopped and started. It said `ready` and `whole`, with nobody in `held_back_by` and its
 frontier 17 minutes behind. That final was a 503 for about 7 minutes, and then came again, exact. This broke P81, and with it `/readyz` and `whole`, which build on `ready`. It broke P42 for that time. Nothing was lost or wrong.
 
+**Found by.** [The promise check](promise-check.md#what-failed), clause 124.
+
 **Cause.** A final is given before it is stored, and the stop came in between: the log of each start shows the feeds at that window's start. So its events were replayed and counted again, as designed. But:
 
 1. The replay stood still at one frontier and filled the memory, which looks like a stall, so a preview was opened. Its feeds start at the present, and caught up at once. That counted as the group having caught up.

@@ -2,6 +2,8 @@
 
 **How it showed.** After the last node of a row was removed, a node that got no feeds was 38 s behind the others, and still did not end its streams.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** The cluster's frontier in gossip is the lowest of all rows, and nobody reported a row whose lanes were closed. So it stayed at the time of the removal.
 A node without partitions used the same value to skip to the present.
 

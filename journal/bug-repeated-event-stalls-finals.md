@@ -2,6 +2,8 @@
 
 **How it showed.** After ten million distinct events, one event was sent a million times. Its window was not final 98 s later.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Each repeat entered the table of ids and was taken out again, which left a removed slot. Those were never used again, so each repeat walked past all earlier ones.
 
 **Fix.** A copy of a known id takes the first removed slot on its way. The million repeats now take 1 s.

@@ -3,6 +3,8 @@
 **How it showed.** An authorization of 1,200 cents with neither `sent` nor its own stamp was saved. The same bytes were sent again a little over
 two horizons later, and were saved too. The finals of two windows added up to 2,400 cents. No fault was needed, and the README's example had that form.
 
+**Found by.** The promise check of b356b388, with a reproduction on its code.
+
 **Cause.** `sent` was optional. Owners remember ids for two horizons, and a node can refuse a later copy only if the copy says how old it is.
 The guarantees excused this with a fifth assumption, which the brief does not make.
 

@@ -3,6 +3,8 @@
 **How it showed.** All clocks jumped an hour ahead, and every node refused them. Then two of three nodes restarted, or five of six. They believed the jump
 after 3 s, and took that hour to have passed. That would close its windows early, which can't be undone.
 
+**Found by.** Not recorded. It came with the fix of [one-clock-outvotes-all](bug-one-clock-outvotes-all.md).
+
 **Cause.** The first fix of [one-clock-outvotes-all](bug-one-clock-outvotes-all.md) asked for two running peers. It forgot that the one which was left had seen the jump together with the others.
 
 **Fix.** A report of the time says whether its sender sees a jump, and whether it has heard another node see it too. One peer that says the latter is enough to keep a

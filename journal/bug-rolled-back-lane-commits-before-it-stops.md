@@ -3,6 +3,8 @@
 **How it showed.** Clause 110 of the outside check, with seed 9500, on six nodes. Two holders of a lane were restored together while the third was cut off. They heard nodes that knew of the lost entries for 4 s
 before the third came back. The lane did stop, but 6 of the 40 lost events, whose finals had been given, got another final without them first.
 
+**Found by.** [The later promise check](promise-check.md#a-later-check), clause 110 with seed 9500.
+
 **Cause.** `RollbackCheck` held what others had seen against the committed entries only. Those merely look behind until the new leader commits. That same commit moves the frontier
 for a relay that had not read the lost entries.
 

@@ -5,6 +5,8 @@ Fixed, unless the backup is from the last second before the event.
 **How it showed.** An event was saved on two holders, and the power failed before either had written that it was committed. Its bytes were then damaged on one, and the other was restored from a backup.
 All three started, and the window was final with 0 instead of 1,200.
 
+**Found by.** Not recorded. It is among [the suspects](suspects/disks.md).
+
 **Cause.** A damaged entry is given up once both other holders say that they lack it. The restored one said so too, and nothing showed that it had gone back.
 
 **Fix.** Once a second, and in each checkpoint, a holder notes in its journal the last committed entry that each other holder has reported as synced. A committed entry is never dropped

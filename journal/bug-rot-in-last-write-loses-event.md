@@ -3,6 +3,8 @@
 **How it showed.** An event was saved on two holders while the third was cut off, and the power failed before either wrote again. The entry was then damaged on both,
 or the journal's last sector was destroyed on one and the other disk was emptied. All three started, and the window was final with 0 instead of 1,200.
 
+**Found by.** The promise check of b356b388, with a reproduction on its code.
+
 **Cause.** Only the mark in `lanes/synced` tells damage to the last write from a tear. [It is written before each receipt](bug-damage-in-the-last-write.md), which covers a kill, but it was not synced, so a power cut took it.
 The disks then held the very bytes that a power cut during that write leaves, when nobody had a receipt and the lane must go on.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** The input ended after the `12` of `1200`, with four cells under a header of five. 12 cents were saved, and `send` exited with 0.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Only rows with too many cells were refused.
 
 **Fix.** A row with too few is `malformed` too, and so is one whose quote is never closed. A cut inside the last cell

@@ -3,6 +3,8 @@
 **How it showed.** Five real nodes lost power 0.1 s after a lane began to swap a holder, and bits were flipped in each journal, in no entry on all that had it.
 With all nodes running again, status said for good "Some finals wait for entries 515 to 634 of frankfurt-0's lane ... which no running node has". Each holder's chunks had that gap, and the entries were only in `lanes/*.damaged`.
 
+**Found by.** [The later promise check](promise-check.md#a-later-check), `journals_apart5` with seed 9508.
+
 **Cause.** A start took set-aside entries back only by appending them to the log, and forgot them once the log had got past them (`SetAsideTail.isAwaited`).
 But a new or emptied holder *skips* to the committed number, and copies the older entries later. Its log ends as late as any, so it can be elected before the damaged holders have mended each other's logs.
 It then makes them skip too. The entries were then a gap on every holder, and gaps were filled only from chunks. It was already so at 95de744a.

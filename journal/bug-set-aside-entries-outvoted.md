@@ -6,6 +6,8 @@ The event's bytes were sound in `*.damaged`, yet its window became final with 0,
 - It had been emptied, and the damaged node was restarted within its first half second.
 - The damaged node had taken its entries back, and was cut off before it was elected.
 
+**Found by.** Not recorded. It was first written down in 96aa938f.
+
 **Cause.** [The first fix](bug-whole-with-a-damaged-journal.md) gave the damaged holder's floor only to a blank holder, and only for as long as the current report had it.
 That report is forgotten when its sender restarts, and has no such floor once the entries are back. What remained was the short log of its first report.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With `tokens/hold.token`, a record 40 s old failed the task: "The token lacks the right to read". So did every restart.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** The sink looks late records up, which needs `read`. The token lacked it, and nothing checked or said so.
 
 **Fix.** `hold.token` may also read, and the sink checks all of its rights as it connects. Beside it: with `errors.log.enable` and no

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and then in a test: if most records of two polls in a row had fresh times, the hold went to the present while older records were still unread.
 
+**Found by.** Not recorded. It was left after the fix of [sink-future-stamp-moves-hold](bug-sink-future-stamp-moves-hold.md).
+
 **Cause.** [The earlier fix](bug-sink-future-stamp-moves-hold.md) outvoted a few fast clocks, but still judged progress by the records' times alone.
 
 **Fix.** No partition gets beyond [the moment up to which it is known to have been read](bug-sink-takes-unreachable-broker-for-silence.md), whatever its records say.

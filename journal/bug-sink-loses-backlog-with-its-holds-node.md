@@ -3,6 +3,8 @@
 **How it showed.** After kill -9 of all nodes, [62,765 good stamped records became dead letters](kafka-under-faults.md), with `frontier-passed`.
 The death of the one node that had the holds did the same to a backlog, and to the records in flight.
 
+**Found by.** A run of [the Kafka sink under faults](kafka-under-faults.md), on real processes.
+
 **Cause.** A hold was only in one node's memory, and counted only while that node led its own lane. Whoever led the lane next moved its frontier to the present.
 
 **Fix.** Three parts, and each is needed.

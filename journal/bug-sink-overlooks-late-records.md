@@ -3,6 +3,8 @@
 **How it showed.** In two tests, a good record that the hold had covered became a dead letter. In one, the polls before it held records that were
 too late, and one from a fast clock. In the other they held only late records, with fresh Kafka timestamps, as when a producer catches up.
 
+**Found by.** Not recorded. It came with the fix of [sink-future-stamp-moves-hold](bug-sink-future-stamp-moves-hold.md).
+
 **Cause.** The fix of [sink-future-stamp-moves-hold](bug-sink-future-stamp-moves-hold.md) judged a partition's progress by its saved records alone.
 Among late ones, a fast clock's record was then the median. And a partition that brought only late records passed for silent, and so for caught up.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** One of two workers was killed. What came to its partition until the rebalance became dead letters with `frontier-passed`.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** A hold belonged to a task, and each task chose its own node. A task that was cut off for 2 s also left its node, and its hold.
 
 **Fix.** Each partition has a hold. A task that gets a partition, or fails to renew, asks the nodes for its holds with the new call `FIND_HOLD`,

@@ -2,6 +2,8 @@
 
 **How it showed.** After 65 s away, beside a producer of 100,000 events a second, the sink stayed at offset 0, and every new record passed the horizon too.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Each late record was looked up, and each look-up read a minute of its partition's events. If one of a poll's 500 was slow, all answers were
 forgotten and the poll began again.
 

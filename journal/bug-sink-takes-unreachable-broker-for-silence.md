@@ -2,6 +2,8 @@
 
 **How it showed.** A task with `tidemark.hold.ms` read from two brokers, and one of them was dead for some seconds. The hold moved on, and a stamped record that had waited on that broker was not counted.
 
+**Found by.** Not recorded. It was left after the fix of [sink-pause-looks-like-silence](bug-sink-pause-looks-like-silence.md).
+
 **Cause.** The sink guessed from its polls whether a silent partition was caught up: by its other records' timestamps, and by one count of fetches for all brokers.
 It is the cause of [sink-restart-passes-unread-partitions](bug-sink-restart-passes-unread-partitions.md) and [sink-pause-looks-like-silence](bug-sink-pause-looks-like-silence.md) too.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With `keep=15s` and one node of three dead, a source without `tidemark.from` wrote nothing in 45 s. Its task was RUNNING.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** The source finds the oldest window by asking for an older one. "Removed" waits 4 s for the dead owner's opinion, and by then
 the window that it names had been removed too, again and again.
 

@@ -3,6 +3,8 @@
 **How it showed.** With ids beyond `memory_mb`, a sector was zeroed in one node's scratch files, and 200,000 events were sent again. That node's final sum was too high.
 The same design ended nodes in two more ways: with 134 or 200 partitions they used up Linux's 65,530 mappings, and on a full btrfs a store into a mapping was a fatal fault.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Each of a partition's 512 tables of ids spilled into a memory mapping of its own. Nothing checked what it read there, and a mapping has no way to report an error.
 The simulated disk gave plain heap for it, so no seed could damage it.
 

@@ -3,6 +3,8 @@
 **How it showed.** A holder's journal was slow while its chunk took the entries of a new term. It was killed and started, and the power then failed.
 An event that it had synced was gone from its disk, and one more lost disk lost it for good.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** The start went on from the chunk's last entry, and knew only that entry's term. So it could not tell that its own last entries, of the term before,
 were committed, and durably dropped them. The chunk that had them was only in the cache.
 

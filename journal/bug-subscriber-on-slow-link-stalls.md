@@ -2,6 +2,8 @@
 
 **How it showed.** 15 MB of finals were read over a link of 1 MB/s. After 100 s, 100 MB had crossed the link, and no window was complete.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** A read took an answer that was queued on the link for a silent owner. It asked the other owners too, and repeated each ask every 2.5 s,
 so the queue grew. At the fifth ask it withdrew the oldest, so once the queue was 10 s long, every answer was dropped when it came.
 

@@ -3,6 +3,8 @@
 **How it showed.** One node was cut off while another joined, and then the new one died. A Java subscription near the first ended at once, with
 `Invalid: The ASK frame can't be read`.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** The client sends an ask for an unreachable owner through the nearest node. That node did not know the owner's number, and called the frame
 malformed. `Invalid` means that no other owner could do better.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** 92,274,688 authorizations of the largest amount, for one key in one long window, had a final sum of -9219275273801826304. Nothing was refused or logged.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** `WindowTotals` added in a `long` that wrapped, and so did the audit. No format could say more.
 
 **Fix.** `WindowTotals` notes each carry out of a sum or a bound, so they stay exact in any order and when a copy is taken out again. Results carry the whole number: its zigzag

@@ -2,6 +2,8 @@
 
 **How it showed.** In a test, the folder came to name another node and the first stopped answering. `tail` said "Lost the node" and tried it for ever.
 
+**Found by.** The independent review of b356b388, in its list of suspects, from reading.
+
 **Cause.** It read the folder once.
 
 **Fix.** It reads it again whenever no node answers.

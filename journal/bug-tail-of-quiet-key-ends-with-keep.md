@@ -2,6 +2,8 @@
 
 **How it showed.** `tail m42` was up to date, and m42 was quiet for longer than `keep`. When its node was killed, `tail` exited with 1, and said that windows had been removed.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** A stream's place moved only with its finals. For the same reason a stream without `from` had no place before its first final,
 so a reader that reconnected then started at the new present.
 

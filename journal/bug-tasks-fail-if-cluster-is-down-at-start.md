@@ -2,6 +2,8 @@
 
 **How it showed.** The cluster and a worker were restarted, and the worker was back first. Both tasks were FAILED, and stayed so.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Any failure to connect was fatal, and a worker never restarts a failed task.
 
 **Fix.** The tasks go on trying in `put` and `poll`. They fail only if every address gives a reason that waiting can't cure, which the client now

@@ -2,6 +2,8 @@
 
 **How it showed.** A binary event spelled its key's length in ten bytes. It was saved, and every owner halted on it, again after each restart.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** `WireReader.varint` shifted the high bits of a tenth byte out, so every number had further spellings. Ingest saves an event's bytes as they came,
 and the owners' tables take each length for one byte. Ingest and those readers each had their own idea of a sound event.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A client without a token asked for key updates and read nothing. Each 27 bytes left 232 on the heap, until the node ran out of memory.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** TLS writes those answers by itself, beneath all leases, and on the thread that reads. The records also counted as progress of a body, so no deadline ended it.
 
 **Fix.** After the handshake, a connection may send 4 KiB of records that carry no data, and is then closed. That bounds the memory, the work and the false progress alike,

@@ -2,6 +2,8 @@
 
 **How it showed.** With `window=10ms`, one batch had 65,536 keys, each with a stamp of 500 ms. All three nodes exited.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Each event made a row of totals in each of the 51 windows that it touched. Rows counted against the budget, but nothing could free them.
 
 **Fix.** Totals may take half of the budget. Beyond that a window takes no more keys. When it closes, `WindowRecount` counts it from its pages, in as many ranges of keys as it takes.

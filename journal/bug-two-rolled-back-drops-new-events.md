@@ -3,6 +3,8 @@
 **How it showed.** On 12 nodes, two holders of a lane went back by 0.4 s while the third was cut off. The lane went on and used some entry numbers again.
 18 of 300 events that were saved afterwards, on sound disks, had the final 0, and every node was `whole`.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Relays had read further than the lane now reached. Their position was only a number, so they skipped the new entries up to it.
 
 **Fix.** A node now remembers the term and frontier of the last entry that it has read of each lane, saves them every 10 s, and names them in each request. So does a hello, for a disk that comes back late. A holder whose committed entries rule that entry out

@@ -3,6 +3,8 @@
 **How it showed.** `send` saved an event, lost the receipt, and could reach no node for a minute. Its `unknown` said to send the event again "with the same
 'sent'", and never said what that was. The look-up denied the event, the resend got a new `sent`, and 1,200 cents counted as 2,400.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** The Java client set `sent` on a private copy of the event. `send` had no way to set it for a whole file.
 
 **Fix.** `Receipt.Unknown` has `sent()`, which the client fills in for each event, and names in the detail. `send --json` prints it as `sent`.

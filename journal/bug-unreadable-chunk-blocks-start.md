@@ -2,6 +2,8 @@
 
 **How it showed.** A lane's `coverage` was missing, or its journal lagged behind its chunks, and the disk refused to read one closed chunk. Every start failed with exit code 75, though the other holders had all that the chunk had.
 
+**Found by.** Not recorded. It was left after the fix of [unreadable-lane-file-blocks-start](bug-unreadable-lane-file-blocks-start.md).
+
 **Cause.** Such a start reads closed chunks. A failed read is no proof of damage, so it ended the start.
 [The search for bad sectors](bug-unreadable-lane-file-blocks-start.md) that follows left closed chunks out, since it would have had to read all history.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** While one chunk could not be opened, damage to another lane was never found, and `keep` deleted nothing more of the first lane.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** The scrubber could step over a block only after it had read the file's index, so its pass never ended. `Catalog.expire` read the oldest chunk's index before it removed anything,
 and a series tried only its first chore, however often that failed.
 

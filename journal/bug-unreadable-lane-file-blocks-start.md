@@ -3,6 +3,8 @@
 **How it showed.** If `coverage`, `synced` or the `*.open` file in a folder `history/lane-N` could not be read, as on a bad sector, every start failed with exit code 75, though the other holders had all that the file had.
 So it did with the journal, its mark, `members/lanes` and `progress/stored`.
 
+**Found by.** Not recorded. It was left after the fix of [unreadable-lane-file-ends-start-for-good](bug-unreadable-lane-file-ends-start-for-good.md).
+
 **Cause.** A failed read is no proof of damage, so it was passed on and ended the start. [Such a start is tried again](bug-unreadable-lane-file-ends-start-for-good.md), but nothing noticed that it failed every time.
 
 **Fix.** A start that fails leaves a note, and the next one reads all those files first (`BadSectors`). A file with a sector that fails 16 times in a row is replaced by a copy with garbage in that place.

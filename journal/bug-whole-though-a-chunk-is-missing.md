@@ -2,6 +2,8 @@
 
 **How it showed.** A node came back without its oldest chunk, and said `whole` within seconds. After the same slip on a second node, and a new third disk, the lane's first entries were on no disk.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** A start believed the saved coverage. Only a read showed that a file was missing, and the scrubber comes to the oldest one last: with 1 TB, after three hours.
 
 **Fix.** The scrubber also lists the files against the coverage, which reads none of them, and begins again a second after it has finished. A node is not `whole`, and vouches for nothing

@@ -2,6 +2,8 @@
 
 **How it showed.** A lane's oldest chunk gave `Input/output error` on one holder, and later on a second. Both went on saying `whole`. The third disk was replaced, and no readable copy was left.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** A read that failed was rightly not taken for damage, and was then forgotten. So the range was not in `missing`, was offered to other nodes, and was never fetched again.
 A source also threw a whole excerpt away for one failed read.
 

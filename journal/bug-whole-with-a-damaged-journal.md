@@ -3,6 +3,8 @@
 **How it showed.** A sector of a running node's journal went bad. All nodes stayed `whole`. After a power cut and one lost disk, or the same rot on a second holder,
 the newest saved event was missing from its final, though its bytes were sound in `*.damaged`.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Nothing read the journal while a node ran. At a start, one bad header dropped all later records. And the floor covered only what the copy showed
 to be committed, which the last receipt's entry never is.
 

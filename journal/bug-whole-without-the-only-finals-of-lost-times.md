@@ -2,6 +2,8 @@
 
 **How it showed.** After an accepted loss, three disks were replaced in turn, each once all nodes were `whole`. The stored finals of the lost times, their only record, were then on no node.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** The windows of lost times were taken off what a node lacks, whether or not another node had them. They are the oldest, so they were copied last, long after `whole`.
 
 **Fix.** Such a window is excused only once every member that is not declared gone has answered, and none has it or may have it (`History.recoverable`).

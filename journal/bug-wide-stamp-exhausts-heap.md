@@ -2,6 +2,8 @@
 
 **How it showed.** With `window=10ms horizon=1d max_uncertainty=1d` and a few stamps of that width, a node with a heap of 1 GB ran out of memory within 30 s.
 
+**Found by.** The trial of [each setting at both ends](settings-at-both-ends.md), on a real node.
+
 **Cause.** An event has a result in each window that its stamp touches, here 8,640,000, and an owner keeps some hundred bytes for each open window, which can't spill. Making the windows later would not help: finals are stored in order,
 so all windows from an authorization's own to its `latest + within` stay open together. A long `within` keeps as many open under an ordinary load.
 

@@ -3,6 +3,8 @@
 **How it showed.** A final of 100 cents read 200 for a moment, for one key or in a window's listing. It took an owner that started again without its ids
 (after damage to its last two horizons of archive, or as a stand-in that was paused or restarted), and an event that had been sent twice.
 
+**Found by.** The independent review of b356b388, with a reproduction on its code.
+
 **Cause.** Such an owner is fed the two horizons before its first window only for their ids. It has not seen the copies before those, so it counts resends.
 Where the archive had such a window, the query was let in. `KeyAnswers` and `WindowAnswers` then turned to the archive only if the owner had
 finished the window again. Between the window's end and that moment they gave its running totals, and called them final.
