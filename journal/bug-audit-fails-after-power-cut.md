@@ -20,5 +20,5 @@ Windows that are shorter than a second share a sync and a note.
 with windows of 50 ms, 1 s and 3 s, gave no finding.
 
 **Cost.** A busy partition's archive takes 11 syncs in 10 s of windows, and no longer 2. That holds while it catches up too. It adds less under heavy load, since every 512 KB were synced already.
-In two runs each of six nodes at 2,000 events a second, on two cores of an overloaded machine, the median receipt took 22 ms, against 19 to 21 before, and the median final of totals 170 ms, against 135. The load varied, so that needs measuring on quiet machines.
+In two runs each of six nodes at 2,000 events a second, on two cores of an overloaded machine, the median receipt took 22 ms, against 19 to 21 before, and the median final of totals 170 ms, against 135. On a quiet machine [no difference showed](what-the-fixes-cost.md#speed).
 With windows of under a second, the loss of less than the last second of a node's stored finals now looks like lag to the audit.

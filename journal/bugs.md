@@ -233,7 +233,7 @@
 
 ## One file for each later bug
 
-From a close reading of b356b388, and from attacks on the fixes. [The README](../README.md#known-issues) names those that are open.
+From a close reading of b356b388, from testers, and from attacks on the fixes. Each file says who found it. [The README](../README.md#known-issues) names those that are open.
 
 - [404-before-changes-are-known](bug-404-before-changes-are-known.md): Feeds that might lack a new lane could vouch for a 404
 - [abandoned-bodies](bug-abandoned-bodies.md): Bodies whose client had gone stayed queued
@@ -244,12 +244,13 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [ask-names-wrong-partition](bug-ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
 - [audit-aborts-when-a-folder-is-deleted](bug-audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it
 - [audit-fails-after-freed-archive](bug-audit-fails-after-freed-archive.md): The audit failed for good after rot in a freed archive
-- [audit-fails-after-power-cut](bug-audit-fails-after-power-cut.md): The audit calls finals that a power cut has torn damage
+- [audit-fails-after-power-cut](bug-audit-fails-after-power-cut.md): The audit called finals that a power cut had torn damage
 - [audit-fails-for-good-after-keep-is-raised](bug-audit-fails-for-good-after-keep-is-raised.md): The audit failed for good once `keep` had been raised
 - [audit-fails-for-good-after-power-cut-of-stand-in](bug-audit-fails-for-good-after-power-cut-of-stand-in.md): The audit failed for good after a stand-in had lost power
 - [audit-files-signal-for-each-window](bug-audit-files-signal-for-each-window.md): With a long `within` or `max_uncertainty`, the audit filled memory and disk
 - [audit-forgets-damage-when-logs-vanish](bug-audit-forgets-damage-when-logs-vanish.md): The audit forgot damaged finals if the logs beside them vanished
 - [audit-of-flood-exhausts-heap](bug-audit-of-flood-exhausts-heap.md): The audit of a flooded window ran out of memory
+- [audit-passes-after-lane-is-lost](bug-audit-passes-after-lane-is-lost.md): The audit called the logs whole after a lane had lost all of its entries
 - [audit-skips-finals-found-later](bug-audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
 - [audit-walks-idle-time](bug-audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
 - [binary-ask-withdrawn-too-soon](bug-binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
@@ -277,21 +278,26 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [forced-lane-stops-at-restart](bug-forced-lane-stops-at-restart.md): After an accepted loss, an old `*.damaged` file stopped every lane at the next restart
 - [forged-header-stops-lane](bug-forged-header-stops-lane.md): An event's bytes could pass for a record of a damaged journal
 - [forgotten-marks-of-two-starts](bug-forgotten-marks-of-two-starts.md): Marks from before and after a restart could make an owner count a resend twice
+- [format-changed-but-not-raised](bug-format-changed-but-not-raised.md): The formats changed, but their versions did not
+- [forwarded-asks](bug-forwarded-asks.md): One token filled an owner's heap with asks that other nodes forwarded
 - [forwarded-asks-cost-owner-its-lane](bug-forwarded-asks-cost-owner-its-lane.md): One token's forwarded asks kept an owner from taking events
 - [forwarded-asks-fill-link](bug-forwarded-asks-fill-link.md): Forwarded asks could fill a link between nodes
-- [forwarded-asks](bug-forwarded-asks.md): One token filled an owner's heap with asks that other nodes forwarded
 - [full-btrfs-stops-node](bug-full-btrfs-stops-node.md): A full btrfs stopped a node whose ids had spilled
 - [get-calls-open-window-final](bug-get-calls-open-window-final.md): `get` called an open window final if it had no event yet
 - [given-up-disk-stops-lane](bug-given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
 - [gone-removes-on-one-missed-survey](bug-gone-removes-on-one-missed-survey.md): `--gone` removed a running node that missed one survey
 - [gone-silences-a-running-node](bug-gone-silences-a-running-node.md): A holder that had just started marked a running node as gone
-- [gossip-forgets-rollback](bug-gossip-forgets-rollback.md): Gossip forgot the entry that proved a rollback (open)
+- [gossip-forgets-rollback](bug-gossip-forgets-rollback.md): Gossip forgot the entry that proved a rollback
 - [high-copy-rate-overflows](bug-high-copy-rate-overflows.md): A very high `copy_mb_per_s` stopped a node that copied
+- [holders-all-send-the-backlog](bug-holders-all-send-the-backlog.md): After a long cut, all of a lane's holders sent a relay the same backlog
 - [hot-window-exhausts-heap](bug-hot-window-exhausts-heap.md): One hot merchant's window ran all its owners out of memory, at every start
 - [http-swallows-engine-failure](bug-http-swallows-engine-failure.md): A failure of the engine in an HTTP call left the node running
 - [http10-partial-window](bug-http10-partial-window.md): Over HTTP/1.0, a window's listing could end early and look whole
+- [java-client-drops-signals-amount](bug-java-client-drops-signals-amount.md): The Java client dropped a signal's amount without a word
+- [java-client-leaves-its-hold](bug-java-client-leaves-its-hold.md): The Java client took another node's `frontier-passed` for the answer of the node with the hold
 - [java-client-saves-broken-names](bug-java-client-saves-broken-names.md): The Java client made one event of two
 - [java-lookup-denies-old-event](bug-java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
+- [joiner-loses-most-holders](bug-joiner-loses-most-holders.md): A node stays joining if most holders of its new lane are removed (open)
 - [joiners-blind-failure-detector](bug-joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
 - [journal-grows-without-inodes](bug-journal-grows-without-inodes.md): The journal's segment grew while no file could be created
 - [journal-rot-in-turn-loses-event](bug-journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
@@ -311,11 +317,12 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [long-audit-fails-under-keep](bug-long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
 - [long-away-after-keeps-node-out](bug-long-away-after-keeps-node-out.md): With a long `away_after`, a restarted node never took events again
 - [long-horizon-halts-partition](bug-long-horizon-halts-partition.md): A partition halted when two horizons needed over 2,097,152 pages
-- [long-reach-exhausts-heap](bug-long-reach-exhausts-heap.md): A `within` or `max_uncertainty` of thousands of windows keeps them on the heap
+- [long-reach-exhausts-heap](bug-long-reach-exhausts-heap.md): A `within` or `max_uncertainty` of thousands of windows kept them on the heap
 - [long-walk-back-never-ends](bug-long-walk-back-never-ends.md): The look-up of an id that was repeated for hours gave 503 every time
 - [long-within-looks-like-overload](bug-long-within-looks-like-overload.md): A long `within` looked like overload
 - [lookup-404-after-late-repeat](bug-lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
 - [lookup-gives-another-event](bug-lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
+- [lost-lane-read-as-final-zeros](bug-lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
 - [many-key-asks](bug-many-key-asks.md): One ask that named very many keys held a node's loop for 50 to 120 ms
 - [many-open-windows-exhaust-heap](bug-many-open-windows-exhaust-heap.md): Very many open windows ran an owner out of memory
 - [many-partitions-freeze-all](bug-many-partitions-freeze-all.md): With many partitions, adding a node froze every node
@@ -324,6 +331,7 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [memory-mb-above-heap](bug-memory-mb-above-heap.md): A `memory_mb` above the heap turned spilling off
 - [nested-element-fails-batch](bug-nested-element-fails-batch.md): One deeply nested element failed its whole batch
 - [nested-file-hides-history](bug-nested-file-hides-history.md): A file that lay inside another's range hid the positions before it
+- [new-streams-keep-a-queue-full](bug-new-streams-keep-a-queue-full.md): After an overload, new streams kept a relay's network queue full
 - [old-news-looks-new](bug-old-news-looks-new.md): Old news of a dead node looked new
 - [old-terms-are-forgotten](bug-old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
 - [one-clock-outvotes-all](bug-one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
@@ -338,14 +346,17 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [planned-restart-outlier](bug-planned-restart-outlier.md): A planned stop just before a final made that final late
 - [position-hangs-after-close](bug-position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed
 - [power-cut-drops-pooled-change](bug-power-cut-drops-pooled-change.md): A power cut after an accepted loss dropped a change of members, on some nodes or on all
+- [preview-counts-resend-again](bug-preview-counts-resend-again.md): In a stall, a resend counted again in provisional results
 - [preview-of-long-window-exhausts-heap](bug-preview-of-long-window-exhausts-heap.md): With a long window, a short standstill ran the owners out of memory
 - [preview-waits-for-damaged-page](bug-preview-waits-for-damaged-page.md): A preview waited for ever for a damaged page of a window that it had given up
 - [provisional-list-lacks-keys](bug-provisional-list-lacks-keys.md): Provisional lists silently lacked keys when a window's totals did not fit
 - [python-example-dies-on-problem](bug-python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully
+- [python-example-replaces-sent](bug-python-example-replaces-sent.md): The Python example replaced an event's `sent`, and kept the new one to itself
 - [reads-of-open-window-exhaust-heap](bug-reads-of-open-window-exhaust-heap.md): Eight reads at once of an open window ran an owner out of memory
 - [ready-before-finals-are-counted](bug-ready-before-finals-are-counted.md): A restarted node said `ready` and `whole` while it counted a final again, for minutes
 - [relay-spins-at-holders-gap](bug-relay-spins-at-holders-gap.md): A relay asked one holder for ever for what it lacked
 - [removal-stops-stream-watchdog](bug-removal-stops-stream-watchdog.md): Once a row had closed, a stream on a node that had fallen behind never ended
+- [removed-holder-stalls-joiner](bug-removed-holder-stalls-joiner.md): A node stayed joining for good if a holder of its new lane was removed
 - [removed-joiners-lane-stops-node](bug-removed-joiners-lane-stops-node.md): The lane of a joiner that was removed could stop a node, or pass for one at risk
 - [removed-token-silences-subscription](bug-removed-token-silences-subscription.md): A subscription whose token had been removed fell silent
 - [repeated-accept-loss-forces-again](bug-repeated-accept-loss-forces-again.md): A repeated `--accept-loss` gave up events that were saved after the loss
@@ -360,13 +371,17 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [second-force-keeps-too-much](bug-second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
 - [send-holds-back-last-csv-row](bug-send-holds-back-last-csv-row.md): `send` kept a piped CSV row back until the next began
 - [send-saves-cut-off-row](bug-send-saves-cut-off-row.md): `send` saved a CSV row that was cut off
-- [set-aside-entries-not-taken-back](bug-set-aside-entries-not-taken-back.md): Sound entries stay in set-aside journals once a lane has skipped past them
+- [set-aside-entries-not-taken-back](bug-set-aside-entries-not-taken-back.md): Sound entries stayed in set-aside journals once a lane had skipped past them
 - [set-aside-entries-outvoted](bug-set-aside-entries-outvoted.md): Two holders outvoted the only one that had a saved event
 - [set-aside-entries-return-after-loss](bug-set-aside-entries-return-after-loss.md): Entries whose loss was accepted came back from an old `*.damaged` file
 - [short-horizon-shuts-clients-out](bug-short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
+- [sink-counts-aborted-records](bug-sink-counts-aborted-records.md): The Kafka sink counted the records of aborted transactions
+- [sink-dead-letter-also-counts](bug-sink-dead-letter-also-counts.md): A record that the Kafka sink had dead-lettered as `in-the-future` counted after a crash
+- [sink-dead-letter-has-a-copy-on-its-way](bug-sink-dead-letter-has-a-copy-on-its-way.md): A dead letter of the Kafka sink counted, because an earlier attempt's copy was still on its way
 - [sink-dies-without-read-right](bug-sink-dies-without-read-right.md): With the documented token, one late record stopped the Kafka sink for good
 - [sink-fast-clocks-pass-backlog](bug-sink-fast-clocks-pass-backlog.md): Two polls of records from fast clocks moved the Kafka sink's hold past a backlog
 - [sink-future-stamp-moves-hold](bug-sink-future-stamp-moves-hold.md): One record from a fast clock made the Kafka sink refuse its backlog
+- [sink-gives-producers-no-4s](bug-sink-gives-producers-no-4s.md): After an outage of Kafka, the first producer that was back moved the sink's hold past what the others had kept
 - [sink-hold-follows-workers-clock](bug-sink-hold-follows-workers-clock.md): On a worker with a fast clock, the Kafka sink's hold held nothing back
 - [sink-ids-collide-between-topics](bug-sink-ids-collide-between-topics.md): The Kafka sink made one event of two records in the same place
 - [sink-loses-backlog-with-its-holds-node](bug-sink-loses-backlog-with-its-holds-node.md): The Kafka sink lost its backlog with the node that had its holds
@@ -375,11 +390,14 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [sink-pause-looks-like-silence](bug-sink-pause-looks-like-silence.md): A paused Kafka sink moved its hold past all that came meanwhile
 - [sink-rebalance-refuses-held-records](bug-sink-rebalance-refuses-held-records.md): A partition that moved to another task left its hold behind
 - [sink-restart-passes-unread-partitions](bug-sink-restart-passes-unread-partitions.md): The Kafka sink moved its hold past partitions that it had not read yet
+- [sink-stays-on-node-that-refuses](bug-sink-stays-on-node-that-refuses.md): The Kafka sink stayed on a node that took its holds but refused its records
 - [sink-stuck-on-late-backlog](bug-sink-stuck-on-late-backlog.md): After a long outage, the Kafka sink never caught up on a busy cluster
+- [sink-takes-stuck-watermark-for-silence](bug-sink-takes-stuck-watermark-for-silence.md): The Kafka sink took a high watermark that stood still for silence
 - [sink-takes-unreachable-broker-for-silence](bug-sink-takes-unreachable-broker-for-silence.md): The Kafka sink took one unreachable broker for a silent partition
-- [sink-trusts-deposed-leader](bug-sink-trusts-deposed-leader.md): The Kafka sink trusts a leader that does not know that it is deposed (open)
+- [sink-trusts-deposed-leader](bug-sink-trusts-deposed-leader.md): The Kafka sink trusted a leader that did not know that it was deposed
 - [slow-audit-fails-on-running-cluster](bug-slow-audit-fails-on-running-cluster.md): A slow audit failed on a sound, running cluster
 - [slow-query-pins-evicted-pages](bug-slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
+- [sniffer-releases-buffer-twice](bug-sniffer-releases-buffer-twice.md): A client's first bytes were released twice if its connection was closed on its way to an HTTP loop
 - [source-never-starts-with-keep](bug-source-never-starts-with-keep.md): With `keep` set and one owner dead, a new Kafka source wrote nothing
 - [source-stalls-without-progress-topic](bug-source-stalls-without-progress-topic.md): The Kafka source stalled without its progress topic, and did not say why
 - [source-stops-after-quiet-time](bug-source-stops-after-quiet-time.md): After a quiet time longer than `keep`, a restarted Kafka source stopped
@@ -396,17 +414,19 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [tail-keeps-to-replaced-nodes](bug-tail-keeps-to-replaced-nodes.md): `tail --dir` never found the nodes that had replaced all those it knew
 - [tail-of-quiet-key-ends-with-keep](bug-tail-of-quiet-key-ends-with-keep.md): A quiet stream could not move to another node once its last final was older than `keep`
 - [tasks-fail-if-cluster-is-down-at-start](bug-tasks-fail-if-cluster-is-down-at-start.md): Both connectors failed for good if no node answered as they started
-- [ten-byte-length-halts-all-owners](bug-ten-byte-length-halts-all-owners.md): One event halted all three owners of its key
 - [ten-byte-length](bug-ten-byte-length.md): One event halted all three owners of its key, at every start
-- [terms-lost-on-every-disk](bug-terms-lost-on-every-disk.md): A skip drops acknowledged entries if the leader has lost the end of their term
+- [ten-byte-length-halts-all-owners](bug-ten-byte-length-halts-all-owners.md): One event halted all three owners of its key
+- [terms-lost-on-every-disk](bug-terms-lost-on-every-disk.md): A skip dropped acknowledged entries if the leader had lost the end of their term
 - [tls-handshake-buffer](bug-tls-handshake-buffer.md): A stranger filled the heap behind a TLS hello
 - [tls-key-updates](bug-tls-key-updates.md): One connection filled the heap with answers to TLS key updates
 - [token-sent-in-clear](bug-token-sent-in-clear.md): A token went out in clear although an authority was given
 - [too-many-mappings](bug-too-many-mappings.md): Nodes with 200 partitions used up their memory mappings
 - [totals-never-spill](bug-totals-never-spill.md): With short windows, one batch ran every node out of memory, at every start
+- [trysend-saves-broken-names](bug-trysend-saves-broken-names.md): `trySend` still made one event of two
 - [two-rolled-back-drops-new-events](bug-two-rolled-back-drops-new-events.md): After two holders were rolled back, later events were in no final
 - [undone-removal-explains-a-loss](bug-undone-removal-explains-a-loss.md): A removal that had been undone was taken for the cause of a later loss
 - [unknown-hides-its-sent](bug-unknown-hides-its-sent.md): An `unknown` receipt did not say which `sent` to use
+- [unknown-then-not-found-then-counts](bug-unknown-then-not-found-then-counts.md): After `Unknown`, a look-up said "not saved", and the event then counted
 - [unreadable-chunk-blocks-start](bug-unreadable-chunk-blocks-start.md): A closed chunk that could not be read kept its node from starting
 - [unreadable-file-stops-scrubber-and-keep](bug-unreadable-file-stops-scrubber-and-keep.md): One unreadable chunk stopped all scrubbing, and `keep` in its lane
 - [unreadable-lane-file-blocks-start](bug-unreadable-lane-file-blocks-start.md): One unreadable file of a lane kept its node from starting
@@ -421,7 +441,7 @@ From a close reading of b356b388, and from attacks on the fixes. [The README](..
 - [whole-without-a-journal](bug-whole-without-a-journal.md): A node without a journal stayed `whole`
 - [whole-without-the-only-finals-of-lost-times](bug-whole-without-the-only-finals-of-lost-times.md): After `--accept-loss`, nodes were `whole` without the finals of those times
 - [wide-stamp-exhausts-heap](bug-wide-stamp-exhausts-heap.md): With a wide `max_uncertainty` and a short window, one event exhausted the heap
-- [wrong-clocks-deny-saved-event](bug-wrong-clocks-deny-saved-event.md): Wrong clocks can make a look-up deny a saved event
+- [wrong-clocks-deny-saved-event](bug-wrong-clocks-deny-saved-event.md): Wrong clocks could make a look-up deny a saved event
 - [wrong-final-from-paused-stand-in](bug-wrong-final-from-paused-stand-in.md): A stand-in that had been paused gave a second, wrong final
 - [wrong-final-while-owner-warms-up](bug-wrong-final-while-owner-warms-up.md): A final changed while an owner fetched its last two horizons again
 - [wrong-final-while-warming-up](bug-wrong-final-while-warming-up.md): An owner that was catching up gave wrong finals for windows that its own archive had

@@ -22,9 +22,21 @@ So the nodes use perhaps 5 to 8% more CPU, which three runs can't tell from nois
 
 Two later fixes cost more, and are not in that table: [a second sync before each receipt](bug-rot-in-last-write-loses-event.md), and [ids of 12 bytes in place of 8](bug-long-horizon-halts-partition.md).
 
+The fixes from ae74d5b2 to 3bb9e5df, among them [a sync of each stored window](bug-audit-fails-after-power-cut.md) and [barriers for look-ups](bug-wrong-clocks-deny-saved-event.md), were timed in the same way,
+with `steady.json --nodes 6 --rate 200000 --seconds 20 --seed 9301`. Every answer was right.
+
+| Median (range) | ae74d5b2 | 3bb9e5df |
+|---|---|---|
+| Cores | 3.29 (3.08-3.31) | 3.15 (3.13-3.26) |
+| Receipts at p99, ms | 27.4 (27.1-27.4) | 26.8 (26.8-27.2) |
+| The median window's totals, ms | 42 (41-44) | 43 (42-45) |
+| Messages a second from each node | 581 (580-581) | 649 (647-650) |
+
+So only the messages differ beyond the noise, by 12%. That disk syncs in under 2 ms; a slower one will show more.
+
 ## What users must change
 
-- Data folders (format 6) and the peers' messages (format 5) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
+- Data folders (format 7) and the peers' messages (format 6) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
 - [Every event needs `sent` or its own stamp.](bug-resend-without-sent-counts-twice.md) A CSV row needs all its cells, and a line end.
 - A stream may send [an id without data](bug-tail-of-quiet-key-ends-with-keep.md). Java's `findEvent` without `sent` [throws if it finds nothing](bug-java-lookup-denies-old-event.md).
 - The Kafka sink's token [must also be able to read](bug-sink-dies-without-read-right.md). With an authority, [`http://` addresses are refused](bug-token-sent-in-clear.md).
@@ -32,6 +44,8 @@ Two later fixes cost more, and are not in that table: [a second sync before each
 - Other binary clients must learn [to read large windows in pages](bug-large-finals-end-subscriptions.md). A page of pairs [may be short or empty](bug-sparse-pairs-never-listed.md) though more follow.
 - With `keep`, the Kafka source [needs a second topic](bug-source-stops-after-quiet-time.md). The sink's [own ids](bug-sink-ids-collide-between-topics.md) and the names of its holds have changed, so stop it cleanly before an upgrade.
   It [reads two private fields of the worker](bug-sink-takes-unreachable-broker-for-silence.md), and without them keeps finals a horizon back.
+- The sink [refuses to start without `read_committed`](bug-sink-counts-aborted-records.md). With a hold it [needs the right `DescribeConfigs`](bug-sink-takes-stuck-watermark-for-silence.md), and uses [a private method of Kafka's admin client](bug-sink-trusts-deposed-leader.md).
+- Java's `findEvent` is empty only [once the event can no longer be saved](bug-unknown-then-not-found-then-counts.md), and fails until then. A signal [with an amount](bug-java-client-drops-signals-amount.md) is refused there too.
 
 ## Availability
 
@@ -41,6 +55,10 @@ Two later fixes cost more, and are not in that table: [a second sync before each
 - After an accepted loss, emptied owners [take about two horizons longer](bug-whole-without-the-only-finals-of-lost-times.md) to be `whole`.
 - A node is `ready` only [once it has counted its backlog](bug-ready-before-finals-are-counted.md).
 - A hung node with holds [delays finals by up to 5 s](bug-pause-loses-hold.md), or by up to a horizon if only its disk hangs. Holds that [outlive a restart](bug-sink-loses-backlog-with-its-holds-node.md) delay them by up to a horizon too.
+- After an accepted loss, a lost window that no surviving owner had computed [gives 503 for good](bug-lost-lane-read-as-final-zeros.md), for every key, and [the audit fails](bug-audit-passes-after-lane-is-lost.md).
+- With a hold, the Kafka sink keeps finals back while [a replica lags](bug-sink-takes-stuck-watermark-for-silence.md), and [for 4 s after any trouble](bug-sink-gives-producers-no-4s.md). Its dead letters [come up to a horizon later](bug-sink-dead-letter-has-a-copy-on-its-way.md).
+- A `within` of more windows than fit in `memory_mb` [is finalized very slowly](bug-long-reach-exhausts-heap.md). Before, the node ran out of memory.
+- A 404 [takes a round trip to every lane](bug-wrong-clocks-deny-saved-event.md). With 300 ms each way on every link that was 1.95 s, against 1.46 s before, and beyond 2 s the answer is 503.
 - A failure of the engine during an HTTP call [stops the node](bug-http-swallows-engine-failure.md).
 
 ## Where the documents now promise less
@@ -50,4 +68,5 @@ Two later fixes cost more, and are not in that table: [a second sync before each
 - Provisional listings of a window whose keys [don't fit in `memory_mb`](bug-provisional-list-lacks-keys.md) may be refused. With [more open windows than fit](bug-many-open-windows-exhaust-heap.md), reads of the newest, and look-ups that find nothing, wait or give 503. Before, the node ran out of memory.
 - Three failed reads of [spilled ids](bug-spilled-ids-unchecked.md) start those partitions again from their archives.
 - A stopping node answers `unknown` if its lane has just lost its majority. It always did, and no other answer is true then, but members.md did not say so ([the check](promise-check.md)).
-- OpenAPI now has two exceptions that the contract and guarantees.md always had: ids that were chosen to collide in a digest, and a 404 under wrong clocks ([the disagreements](suspects/disagreements.md)).
+- OpenAPI now has an exception that the contract always had: ids that were chosen to collide in a digest ([the disagreements](suspects/disagreements.md)).
+- With windows of under a second, the audit [takes the loss of the last second of one node's stored finals for lag](bug-audit-fails-after-power-cut.md).
