@@ -26,10 +26,10 @@ So could a leader that had been paused through the lost terms, and was never ele
 A first version waited only for `away_after`. But a dead node with the proof looks like a dead node without, so any limit allows a wrong final.
 
 **Test.** In `LostEntriesTest`: `aLaneThatWentBackCommitsNothingMoreThoughItsNewLeaderWasNotTold`, `aLaneWaitsForTheOnlyNodeThatMayKnowOfLostEntries` and `aLeaderThatSleptThroughTheLostTermsCommitsNothingMore`.
-`aStandInThatStartsLateStopsTheLaneAndItsEntriesAreKept` now checks that the lane waits for the stand-in, and ends that wait before it goes on as before.
+`aStandInThatStartsLateStopsTheLaneAndItsEntriesAreKept` now checks that the frontier waits for the stand-in, and ends that wait before it goes on as before.
 
-**Cost.** Availability: if two holders of a lane restart together while any other member is dead, all finals wait until that is back or declared gone. Meanwhile the lane keeps electing.
-`HolderChangesTest.standInsGoOnAfterAPowerCutOfAll` required a lane to go on in just that case, with three of six nodes dead. It now requires the wait, and that the lane goes on once they are left out.
+**Cost.** Availability: if two holders of a lane restart together while any other member is dead, all finals wait until that is back or declared gone.
+At first the lane saved no events either. That was [a new bug](bug-restart-with-dead-member-stalls.md): it now leads after a moment, and only its frontier waits.
 Every such restart takes a round trip to the furthest member longer, and 0.3 s more for each 96 members. At a start of the whole cluster, each lane asks every node.
 
 **What no fix can do.** If no member knows of the entries, nothing shows the loss: see [two-rolled-back-drops-new-events](bug-two-rolled-back-drops-new-events.md). Nor is a member waited for that is declared gone,

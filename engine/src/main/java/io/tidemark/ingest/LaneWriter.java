@@ -126,7 +126,8 @@ final class LaneWriter {
     if (!lane.leads() || lane.promisedMicros() == Micros.NEVER) {
       return;
     }
-    long wanted = wantedFrontier.getAsLong();
+    long limit = Math.max(lane.promisedMicros(), lane.soundUntilMicros());
+    long wanted = Math.min(wantedFrontier.getAsLong(), limit);
     boolean moving = wanted > lane.promisedMicros();
     if (!entryBuilder.isEmpty()) {
       activity.sawEvents();

@@ -55,6 +55,12 @@ public interface Lane {
    */
   OptionalLong rolledBackToMicros();
 
+  /**
+   * While the lane may have gone back, the last frontier that is known to be sound, and else {@code
+   * NEVER}. No new entry may move the frontier then, and no reader may rely on a later one.
+   */
+  long soundUntilMicros();
+
   /** The term of a committed entry, or {@link #NO_TERM}. */
   long termAt(long number);
 

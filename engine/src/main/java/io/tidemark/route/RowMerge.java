@@ -215,6 +215,7 @@ final class RowMerge {
     }
     return new StreamMark(
         flushedFrontier,
+        Micros.NEVER,
         barrier,
         0,
         Lane.NO_TERM,
@@ -371,11 +372,11 @@ final class RowMerge {
           pendingBytes += events.length();
         }
       }
-      boolean stepped =
-          FrontierSteps.passes(host.layout(), frontier.micros(), mark.frontier().micros());
+      Frontier sound = mark.frontier().min(new Frontier(mark.soundUntilMicros()));
+      boolean stepped = FrontierSteps.passes(host.layout(), frontier.micros(), sound.micros());
       position = mark.position();
       LaneFeed.entryOf(mark).ifPresent(entry -> context.progress().noteRead(lane, entry));
-      frontier = frontier.max(mark.frontier());
+      frontier = frontier.max(sound);
       boolean passesBarrier = mark.barrier() > barrier;
       barrier = Math.max(barrier, mark.barrier());
       current = mark.current();

@@ -55,11 +55,6 @@ class HolderChangesTest {
     moveLaneZeroToTheSpares();
     IntStream.of(spares).mapToObj(world::machine).forEach(SimulatedMachine::crash);
     IntStream.of(spares).mapToObj(world::machine).forEach(SimulatedMachine::start);
-    // The dead nodes may know that these disks are old, so only an operator's word ends the wait.
-    assertThat(fixture.confirmsWithin(0, 3 * SECOND)).isFalse();
-    for (int spare : spares) {
-      fixture.lanes(spare).leaveOut(node -> IntStream.of(usual).anyMatch(gone -> gone == node));
-    }
     assertThat(fixture.confirmsWithin(0, 3 * SECOND)).isTrue();
   }
 

@@ -151,9 +151,11 @@ class LostEntriesTest {
         restore(node, backups.get(node));
       }
     }
-    assertThat(world.runUntil(nodes[0].lanes().get(0)::leads, 5 * SECOND)).isFalse();
-    leaveOut(Set.of(standIn));
     assertThat(world.runUntil(nodes[0].lanes().get(0)::leads, 20 * SECOND)).isTrue();
+    long promised = nodes[0].lanes().get(0).promisedMicros();
+    world.runFor(5 * SECOND);
+    assertThat(nodes[0].lanes().get(0).promisedMicros()).isEqualTo(promised);
+    leaveOut(Set.of(standIn));
     world.runFor(2 * SECOND);
     assertThat(nodes[0].lanes().get(0).stranded()).as("only the stand-in knows").isFalse();
 
@@ -387,7 +389,7 @@ class LostEntriesTest {
 
     assertThat(finalSums("shop", window)).isSubsetOf(-1L, 1_200L);
     String name = world.layout().cluster().name(5);
-    assertThat(Arrays.stream(nodes).flatMap(node -> node.status().notReady().stream()))
+    assertThat(Arrays.stream(nodes).flatMap(node -> node.status().copies().missing().stream()))
         .anyMatch(why -> why.contains("waits for " + name + " to say how far it had come"));
     if (wentBack) {
       away.cancel();
@@ -399,6 +401,95 @@ class LostEntriesTest {
       world.runFor(20 * SECOND);
       assertThat(finalSums("after", save("after"))).contains(1_200L).isSubsetOf(-1L, 1_200L);
     }
+  }
+
+  /** The holders have long caught up when they restart, or lose their seats, one at a time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaneInDoubtSavesEventsButNoLaterLeaderMovesItsFrontier(boolean wentBack) {
+    boot(6);
+    List<SimulatedDisk> backups = backUp(2, 3);
+    List<Cancellable> cuts = IntStream.of(0, 1, 4).mapToObj(world.network()::isolate).toList();
+    long window = save(2, "shop");
+    world.runFor(2 * SECOND);
+    cutPowerOf(new int[] {2, 3});
+    Cancellable away = world.network().isolate(5);
+    world.runFor(5 * SECOND);
+    if (wentBack) {
+      restore(2, backups.get(0));
+      restore(3, backups.get(1));
+    }
+    startAll();
+    cuts.forEach(Cancellable::cancel);
+    world.runFor(10 * SECOND);
+    Map<String, Long> meanwhile = new TreeMap<>(Map.of("first", save(2, "first")));
+    long promised = nodes[2].lanes().get(2).promisedMicros();
+    for (int holder : new int[] {2, 3, 0}) {
+      world.machine(holder).crash();
+      world.runFor(10 * SECOND);
+      world.machine(holder).start();
+      world.runFor(15 * SECOND);
+    }
+    meanwhile.put("second", save(2, "second"));
+    assertThat(nodes[2].lanes().get(2).promisedMicros()).isEqualTo(promised);
+    assertThat(finalSums("shop", window)).isSubsetOf(-1L, 1_200L);
+
+    away.cancel();
+
+    assertThat(world.runUntil(nodes[2].lanes().get(2)::stranded, 20 * SECOND)).isEqualTo(wentBack);
+    if (wentBack) {
+      acceptLoss(Set.of(2, 3));
+    }
+    awaitWhole();
+    assertThat(finalSums(meanwhile)).containsOnly(1_200L);
+    assertThat(finalSums("shop", window)).isSubsetOf(-1L, 1_200L);
+  }
+
+  /**
+   * Nobody had taken the old leader's last entries, and the lost events lie before their frontier.
+   */
+  @Test
+  void aFrontierThatALaneInDoubtInheritsIsNotReliedOn() {
+    install(6, Settings.of(Map.of("away_after", "60s")));
+    awaitWhole();
+    world.machine(0).crash();
+    world.runFor(3 * SECOND);
+    int leader = nodes[1].lanes().get(0).leads() ? 1 : 2;
+    Lane copy = nodes[leader].lanes().get(0);
+    List<SimulatedDisk> backups = backUp(0, 3 - leader);
+    world.network().isolate(5);
+    // Its followers hear no more of it, but it hears them for a while.
+    Cancellable unheard = world.network().drop((from, to, message) -> from == leader);
+    world.runFor(3 * SECOND);
+    long sound = copy.newest().frontier();
+    assertThat(copy.promisedMicros()).isGreaterThan(sound + SECOND / 4);
+    restore(0, backups.get(0));
+    restore(3 - leader, backups.get(1));
+    unheard.cancel();
+    world.runFor(20 * SECOND);
+
+    assertThat(copy.newest().frontier()).isGreaterThan(sound + SECOND / 4);
+    assertThat(IntStream.range(0, 5))
+        .allSatisfy(node -> assertThat(nodes[node].status().frontier()).isLessThanOrEqualTo(sound));
+  }
+
+  /** No disk is old, but only the dead node could tell. */
+  @Test
+  void finalsGoOnWhenTwoHoldersRestartWhileAnotherNodeIsDead() {
+    boot(6);
+    world.machine(5).crash();
+    world.runFor(15 * SECOND);
+    cutPowerOf(new int[] {0, 1});
+    world.machine(0).start();
+    world.machine(1).start();
+    world.runFor(10 * SECOND);
+    long window = save("shop");
+
+    boolean passes = world.runUntil(() -> nodes[0].status().frontier() > window, 30 * SECOND);
+    KnownBug.expectFailure("restart-with-dead-member-stalls", () -> assertThat(passes).isTrue());
+    world.machine(5).start();
+    awaitWhole();
+    assertThat(finalSums("shop", window)).containsOnly(1_200L);
   }
 
   /** As an operator's word that those nodes are gone would, but it only ends the wait for them. */

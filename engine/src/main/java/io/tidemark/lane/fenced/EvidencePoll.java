@@ -23,6 +23,7 @@ final class EvidencePoll {
   private final Host host;
   private final LaneHolders holders;
   private final long nonce;
+  private final long openedAtMicros;
   private final BitSet answered = new BitSet();
   private int nextNode;
   private long askedAtMicros = Micros.BEGINNING;
@@ -33,7 +34,12 @@ final class EvidencePoll {
     this.voters = voters;
     host = shared.host();
     nonce = host.random().nextLong() | 1;
+    openedAtMicros = shared.clock().nowMicros();
     answered.set(host.self());
+  }
+
+  long ageMicros() {
+    return shared.clock().nowMicros() - openedAtMicros;
   }
 
   /** May be called at any rate. */

@@ -177,6 +177,11 @@ final class FencedLane implements Lane {
   }
 
   @Override
+  public long soundUntilMicros() {
+    return holders.configuration().doubt().frontierMicros();
+  }
+
+  @Override
   public long termAt(long number) {
     return log.knowsTermAt(number) ? log.termAt(number) : NO_TERM;
   }

@@ -224,8 +224,8 @@ public final class FencedLanes {
         .forEach(node -> host.network().send(node, message, 0));
   }
 
-  /** Whose word this node awaits before it leads a lane that may have gone back, in words. */
-  public List<String> blockersToLeading() {
+  /** Whose word this node awaits before it moves the frontier of a lane in doubt, in words. */
+  public List<String> blockersToFinals() {
     return byNumber.values().stream()
         .flatMap(lane -> lane.rollbackCheck.blocker().stream())
         .toList();

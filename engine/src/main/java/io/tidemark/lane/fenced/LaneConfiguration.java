@@ -31,11 +31,12 @@ record LaneConfiguration(
     List<Integer> holders,
     List<Integer> next,
     Loss loss,
-    long forcedByRun) {
+    long forcedByRun,
+    LaneDoubt doubt) {
 
   /** What a node knows of a lane that it has never heard of. */
   static final LaneConfiguration NONE =
-      new LaneConfiguration(0, 0, 0, List.of(), List.of(), Loss.NONE, 0);
+      new LaneConfiguration(0, 0, 0, List.of(), List.of(), Loss.NONE, 0, LaneDoubt.NONE);
 
   private static final Comparator<LaneConfiguration> AGE =
       Comparator.comparingInt(LaneConfiguration::generation)
@@ -43,7 +44,7 @@ record LaneConfiguration(
           .thenComparingLong(LaneConfiguration::version);
 
   static LaneConfiguration founding(List<Integer> holders) {
-    return new LaneConfiguration(0, 0, 1, holders, List.of(), Loss.NONE, 0);
+    return new LaneConfiguration(0, 0, 1, holders, List.of(), Loss.NONE, 0, LaneDoubt.NONE);
   }
 
   static LaneConfiguration read(WireReader in) {
@@ -58,7 +59,8 @@ record LaneConfiguration(
             in.bool()
                 ? new Loss(in.natural(), LogPosition.natural(in), in.int64(), Ranges.read(in))
                 : Loss.NONE,
-            generation > 0 ? in.int64() : 0);
+            generation > 0 ? in.int64() : 0,
+            LaneDoubt.read(in));
     if (read.holders.isEmpty() && !read.equals(NONE)) {
       throw new MalformedException("A lane's configuration has no holders.");
     }
@@ -77,6 +79,7 @@ record LaneConfiguration(
     if (generation > 0) {
       out.int64(forcedByRun);
     }
+    doubt.writeTo(out);
   }
 
   boolean isNewerThan(LaneConfiguration other) {
@@ -112,21 +115,29 @@ record LaneConfiguration(
   }
 
   /** A new leader's stamp, which outranks whatever earlier leaders began and did not finish. */
-  LaneConfiguration adoptedIn(long newTerm) {
-    return new LaneConfiguration(generation, newTerm, version, holders, next, loss, forcedByRun);
+  LaneConfiguration adoptedIn(long newTerm, LaneDoubt newDoubt) {
+    return new LaneConfiguration(
+        generation, newTerm, version, holders, next, loss, forcedByRun, newDoubt);
+  }
+
+  LaneConfiguration withoutDoubt() {
+    return new LaneConfiguration(
+        generation, term, version + 1, holders, next, loss, forcedByRun, LaneDoubt.NONE);
   }
 
   LaneConfiguration changingTo(List<Integer> nextHolders) {
     return new LaneConfiguration(
-        generation, term, version + 1, holders, nextHolders, loss, forcedByRun);
+        generation, term, version + 1, holders, nextHolders, loss, forcedByRun, doubt);
   }
 
   LaneConfiguration changed() {
-    return new LaneConfiguration(generation, term, version + 1, next, List.of(), loss, forcedByRun);
+    return new LaneConfiguration(
+        generation, term, version + 1, next, List.of(), loss, forcedByRun, doubt);
   }
 
   LaneConfiguration forcedTo(List<Integer> voters, Loss lastLoss, long run) {
-    return new LaneConfiguration(generation + 1, 0, 1, voters, List.of(), lastLoss, run);
+    return new LaneConfiguration(
+        generation + 1, 0, 1, voters, List.of(), lastLoss, run, LaneDoubt.NONE);
   }
 
   /** All whose votes count: the holders, and the next ones. */

@@ -44,7 +44,7 @@ final class LaneFollower extends LaneRole {
     replica.commitWithLeader();
     HolderReport own = report();
     if (holders.ownsTerm() && term > spentTerm && holders.elect(own)) {
-      if (lane.rollbackCheck.lacking().isPresent()) {
+      if (lane.rollbackCheck.lacksSomething()) {
         // Its first commit would move the frontier past the entries that it lacks.
         lane.rollbackCheck.stopIfStillElected(own);
       } else if (lane.rollbackCheck.awaitsEvidence()) {
@@ -87,6 +87,7 @@ final class LaneFollower extends LaneRole {
       lane.fenceFor(leader.node);
       return;
     }
+    lane.rollbackCheck.endPoll();
     long before = replica.frontier();
     replica.accept(append);
     long after = replica.frontier();

@@ -61,7 +61,7 @@ final class LaneLeader extends LaneRole {
     inherited = replica.log.last();
     sinceMicros = clock.nowMicros();
     preferredWellSinceMicros = sinceMicros;
-    install(holders.configuration().adoptedIn(term));
+    install(holders.configuration().adoptedIn(term, lane.rollbackCheck.doubt()));
     host.counters().add(Counter.LANE_TAKEOVERS, 1);
     LOG.debug("This node leads lane {} in term {}.", lane.name(), Terms.text(term));
   }
@@ -133,6 +133,9 @@ final class LaneLeader extends LaneRole {
   }
 
   void tick() {
+    if (holders.configuration().doubt().exists() && lane.rollbackCheck.isProvenSound()) {
+      install(holders.configuration().withoutDoubt());
+    }
     if (isFailing() || (lane.reporter.hints(HolderReport.NO_TRUSTED_TIME) && couldHandOver())) {
       LOG.warn("Lane {} can't go on from here. This node stops leading it.", lane.name());
       // Its log is the longest, so it would be chosen again.
@@ -187,12 +190,20 @@ final class LaneLeader extends LaneRole {
   /** Commits what a quorum has synced. The leader's own disk is just one of them. */
   @Override
   void step() {
+    if (holders.configuration().doubt().exists() && lane.rollbackCheck.lacksSomething()) {
+      lane.rollbackCheck.stopIfStillElected(report());
+      if (!lane.leads()) {
+        return;
+      }
+    }
     if (urgent != null && replica.saved().matched() >= urgent.number()) {
       announceSync(urgent);
     }
     long number = holders.configuration().reachedByQuorum(this::syncedOn);
     // An inherited entry could still lose to a later term's, until one of this term seals it.
-    if (number > inherited) {
+    // Only what is saved is passed on, and whoever learns of a commit must learn of the doubt too.
+    if (number > inherited
+        && (!holders.configuration().doubt().exists() || installedOn(holders.self) > 0)) {
       replica.commit(number);
     }
     if (holders.configuration().isJoint() && isSettled()) {

@@ -14,6 +14,8 @@ import java.util.Optional;
  * back together, the holders alone can't tell that from a lane that got no further.
  */
 final class RollbackCheck {
+  private static final long PATIENCE_MICROS = 2 * Timing.ROUND_TRIP_MICROS;
+
   private final FencedLane lane;
   private final LaneLog log;
 
@@ -121,12 +123,32 @@ final class RollbackCheck {
 
   /**
    * For a node that has been elected. If the lane may have gone back, only other nodes can tell. So
-   * they are asked before anything is committed.
+   * those that run get a moment to answer before anything is committed.
    */
   boolean awaitsEvidence() {
-    if (!mayHaveGoneBack()) {
-      return false;
-    }
+    return mayHaveGoneBack() && !hasHeardAll() && poll.orElseThrow().ageMicros() < PATIENCE_MICROS;
+  }
+
+  /** For a node that begins to lead: the doubt that it inherits, or else its own. */
+  LaneDoubt doubt() {
+    LaneDoubt inherited = lane.holders.configuration().doubt();
+    return inherited.exists() || !mayHaveGoneBack() || hasHeardAll()
+        ? inherited
+        : new LaneDoubt(log.committed(), log.frontierAt(log.committed()));
+  }
+
+  /** For the leader of a lane that is in doubt. */
+  boolean isProvenSound() {
+    return hasHeardAll() && !lacksSomething();
+  }
+
+  /** Another node leads. What this one then lacks for a moment may displace the answers. */
+  void endPoll() {
+    poll = Optional.empty();
+  }
+
+  /** Asks those that have not answered. */
+  private boolean hasHeardAll() {
     List<Incarnation> voters =
         lane.holders.configuration().voters().stream()
             .map(lane.replica.membership()::incarnationOf)
@@ -135,16 +157,16 @@ final class RollbackCheck {
       poll = Optional.of(new EvidencePoll(lane.shared, lane.holders, voters));
     }
     poll.get().ask();
-    return poll.get().awaited().findAny().isPresent();
+    return poll.get().awaited().findAny().isEmpty();
   }
 
-  /** What {@link #awaitsEvidence} waits for, in words for an operator. */
+  /** Whom the frontier waits for, in words for an operator. */
   Optional<String> blocker() {
-    return poll.filter(open -> mayHaveGoneBack() && !lane.holders.isRolledBack())
+    return poll.filter(open -> lane.leads() && lane.holders.configuration().doubt().exists())
         .flatMap(open -> open.awaited().boxed().findFirst())
         .map(
             node ->
-                "Most holders of %s's lane have restarted, so it waits for %s to say how far it had come. Start that node, or see 'tidemark members remove --help'."
+                "Most holders of %s's lane have restarted, so its frontier waits for %s to say how far it had come. Start that node, or see 'tidemark members remove --help'."
                     .formatted(lane.name(), lane.shared.host().layout().cluster().name(node)));
   }
 
@@ -158,6 +180,10 @@ final class RollbackCheck {
                 node == holders.self
                     ? !lane.caughtUp()
                     : !holders.peer(node).current().isCaughtUp());
+  }
+
+  boolean lacksSomething() {
+    return lacking().isPresent();
   }
 
   /** A committed entry that the whole log lacks. That alone only shows that this copy lags. */
@@ -180,7 +206,10 @@ final class RollbackCheck {
 
   private boolean lacks(CommitPoint entry) {
     long term = lane.termAt(entry.number());
-    return entry.number() > log.last() || (term != Lane.NO_TERM && term != entry.term());
+    // A lane in doubt may have used the entry's term and number again, but not its frontier.
+    return entry.number() > log.last()
+        || (term != Lane.NO_TERM && term != entry.term())
+        || entry.frontierMicros() > lane.promisedMicros();
   }
 
   private boolean isSinceLastLoss(CommitPoint entry) {
@@ -252,7 +281,10 @@ final class RollbackCheck {
    * of lost ones. Such a leader gives up within seconds, so the loss may begin that much earlier.
    */
   private void stop(int generation, long kept, long frontierMicros) {
-    long fromMicros = Math.max(Micros.BEGINNING, frontierMicros - Timing.GIVE_UP_MICROS);
-    lane.learn(LaneMembership.NONE.with(new LaneRollback(generation, kept, fromMicros)));
+    LaneDoubt doubt = lane.holders.configuration().doubt();
+    long soundMicros = Math.min(frontierMicros, doubt.frontierMicros());
+    long fromMicros = Math.max(Micros.BEGINNING, soundMicros - Timing.GIVE_UP_MICROS);
+    long sound = Math.min(kept, Math.max(1, doubt.soundEntries()));
+    lane.learn(LaneMembership.NONE.with(new LaneRollback(generation, sound, fromMicros)));
   }
 }

@@ -12,6 +12,7 @@ import java.util.Arrays;
  * Where a stream stands, once a message's events have been taken.
  *
  * @param frontier all events before this have been sent
+ * @param soundUntilMicros as {@link Lane#soundUntilMicros}. It limits what {@code frontier} proves
  * @param barrier all events that had been saved when the consumer raised this barrier have been
  *     sent. 0 if none has been passed
  * @param position from a lane: the last entry covered. From a relay whose row is held back: the
@@ -30,6 +31,7 @@ import java.util.Arrays;
  */
 public record StreamMark(
     Frontier frontier,
+    long soundUntilMicros,
     long barrier,
     long position,
     long term,
@@ -47,6 +49,7 @@ public record StreamMark(
   public static final StreamMark NOTHING_YET =
       new StreamMark(
           Frontier.UNKNOWN,
+          Micros.NEVER,
           0,
           0,
           Lane.NO_TERM,
@@ -66,11 +69,13 @@ public record StreamMark(
   private static final int MOVED = 16;
   private static final int HAS_TERM = 32;
   private static final int LOST = 64;
+  private static final int IN_DOUBT = 128;
 
   /** This news of a relay's health, for a stream that may not have come as far as the relay. */
   public StreamMark at(Frontier frontier, long barrier, long position, boolean current) {
     return new StreamMark(
         frontier,
+        soundUntilMicros,
         barrier,
         position,
         Lane.NO_TERM,
@@ -90,12 +95,16 @@ public record StreamMark(
             (current ? CURRENT : 0)
                 | (stale ? STALE : 0)
                 | (position > 0 ? POSITIONED : 0)
+                | (soundUntilMicros != Micros.NEVER ? IN_DOUBT : 0)
                 | (removed ? REMOVED : 0)
                 | (lostWindows.isEmpty() ? 0 : LOST)
                 | (holders.length > 0 ? MOVED : 0)
                 | (term != Lane.NO_TERM ? HAS_TERM : 0))
         .int64(frontier.micros())
         .varint(barrier);
+    if (soundUntilMicros != Micros.NEVER) {
+      out.int64(soundUntilMicros);
+    }
     if (position > 0) {
       out.varint(position).zigzag(reachMicros - frontier.micros());
     }
@@ -122,6 +131,7 @@ public record StreamMark(
     int flags = in.int8();
     long frontier = in.int64();
     long barrier = in.varint();
+    long soundUntil = (flags & IN_DOUBT) != 0 ? in.int64() : Micros.NEVER;
     long position = (flags & POSITIONED) != 0 ? in.varint() : 0;
     long reach = (flags & POSITIONED) != 0 ? frontier + in.zigzag() : Micros.BEGINNING;
     long term = (flags & HAS_TERM) != 0 ? in.varint() : Lane.NO_TERM;
@@ -134,6 +144,7 @@ public record StreamMark(
     Arrays.setAll(holders, i -> in.natural());
     return new StreamMark(
         new Frontier(frontier),
+        soundUntil,
         barrier,
         position,
         term,
