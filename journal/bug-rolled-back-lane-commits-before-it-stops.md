@@ -23,14 +23,13 @@ So could a leader that had been paused through the lost terms, and was never ele
 
 **Second fix.** A lane can have gone back only if a quorum of its voters has restarted, and none of those has caught up since. The node that is then elected asks every member what it knows, and leads only once all have answered
 (`EvidencePoll`). Those voters refuse a leader of the term that they found, so it must be elected and ask too. Status names the node that is awaited.
-A first version waited only for `away_after`. But a dead node with the proof looks like a dead node without, so any limit allows a wrong final.
+A dead node with the proof looks like a dead node without, so the limit that the wait now has [allows a wrong final](bug-only-witness-of-rollback-is-away.md).
 
 **Test.** In `LostEntriesTest`: `aLaneThatWentBackCommitsNothingMoreThoughItsNewLeaderWasNotTold`, `aLaneWaitsForTheOnlyNodeThatMayKnowOfLostEntries` and `aLeaderThatSleptThroughTheLostTermsCommitsNothingMore`.
-`aStandInThatStartsLateStopsTheLaneAndItsEntriesAreKept` now checks that the frontier waits for the stand-in, and ends that wait before it goes on as before.
 
-**Cost.** Availability: if two holders of a lane restart together while any other member is dead, all finals wait until that is back or declared gone.
-At first the lane saved no events either. That was [a new bug](bug-restart-with-dead-member-stalls.md): it now leads after a moment, and only its frontier waits.
+**Cost.** Availability: if two holders of a lane restart together while any other member is dead, all finals wait until that counts as away.
+At first the wait had no end, and the lane saved no events. That was [a new bug](bug-restart-with-dead-member-stalls.md): it now leads after a moment, and only its frontier waits.
 Every such restart takes a round trip to the furthest member longer, and 0.3 s more for each 96 members. At a start of the whole cluster, each lane asks every node.
 
-**What no fix can do.** If no member knows of the entries, nothing shows the loss: see [two-rolled-back-drops-new-events](bug-two-rolled-back-drops-new-events.md). Nor is a member waited for that is declared gone,
+**What no fix can do.** If no member knows of the entries, nothing shows the loss: see [two-rolled-back-drops-new-events](bug-two-rolled-back-drops-new-events.md). Nor is a member waited for that is away, declared gone,
 or still joining, since that may never have been started. If it turns up with proof, the lane stops then, but may have given finals.

@@ -10,11 +10,15 @@ import java.util.stream.IntStream;
 
 /**
  * Asks every member which committed entries of a lane it knows of. Any one of them may be the only
- * one that knows, so only an operator's word ends the wait for it.
+ * one that knows, but finals must go on without a dead node. So each is waited for until it counts
+ * as away.
  */
 final class EvidencePoll {
   /** So many members are asked in each round trip, since each costs a connection. */
   private static final int MEMBERS_PER_PERIOD = 96;
+
+  /** A node that was cut off takes all others for away, until it has heard their gossip. */
+  private static final long LEAST_WAIT_MICROS = 2 * Timing.SILENCE_MICROS;
 
   /** The voters' processes when it began. Its answers say nothing about the disk of a later one. */
   final List<Incarnation> voters;
@@ -68,6 +72,7 @@ final class EvidencePoll {
   /** The members that it still waits for. One that is joining may never have been started. */
   IntStream awaited() {
     return unheard()
+        .filter(node -> ageMicros() < LEAST_WAIT_MICROS || shared.available().isAvailable(node))
         .filter(node -> host.layout().state(node) != MemberState.JOINING)
         .filter(node -> !shared.stillGone().test(node) && !holders.isGone(node));
   }

@@ -166,7 +166,7 @@ final class RollbackCheck {
         .flatMap(open -> open.awaited().boxed().findFirst())
         .map(
             node ->
-                "Most holders of %s's lane have restarted, so its frontier waits for %s to say how far it had come. Start that node, or see 'tidemark members remove --help'."
+                "Most holders of %s's lane have restarted, so its frontier waits for %s to say how far it had come, or to count as away."
                     .formatted(lane.name(), lane.shared.host().layout().cluster().name(node)));
   }
 
