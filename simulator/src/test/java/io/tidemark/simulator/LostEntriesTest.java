@@ -637,6 +637,32 @@ class LostEntriesTest {
     assertThat(finalSums("after", save("after"))).containsOnly(1_200L);
   }
 
+  /** Nobody has saved how far the lane was read, so only the stored finals tell. */
+  @Test
+  void storedFinalsStopALaneWhoseHoldersAllWentBack() throws IOException {
+    boot(6);
+    world.runFor(12 * SECOND);
+    List<SimulatedDisk> backups = backUp(world.layout().members());
+    Map<String, Long> windows = new TreeMap<>();
+    world.runFor(SECOND);
+    IntStream.range(0, 20).forEach(i -> windows.put("shop-" + i, save("shop-" + i)));
+    assertThat(finalSums(windows)).containsOnly(1_200L);
+    cutPower();
+    // No gossip is left on its way.
+    world.runFor(5 * SECOND);
+    for (int node = 0; node < 3; node++) {
+      world.machine(node).disk().rollBackTo(backups.get(node));
+      write(world.machine(node + 3).disk(), PROGRESS, contentOf(backups.get(node + 3), PROGRESS));
+    }
+
+    startAll();
+
+    world.runFor(20 * SECOND);
+    assertThat(finalSums(windows)).isSubsetOf(-1L, 1_200L);
+    assertStopsUntilTheLossIsAccepted(Set.of(0, 1, 2), windows.get("shop-0"));
+    assertThat(finalSums(windows)).isSubsetOf(-1L, 1_200L);
+  }
+
   /** Its files are from two moments, as in a copy that was made while it ran. */
   @Test
   void aClusterOfOneHasTheSameWayOut() throws IOException {

@@ -51,6 +51,7 @@ final class FencedLane implements Lane {
       LaneDirectory directory,
       ForcingGate gate,
       LongSupplier finalBeforeMicros,
+      LongSupplier archivedBeforeMicros,
       long startedAtMicros) {
 
     LaneHello.Copy blankCopy() {

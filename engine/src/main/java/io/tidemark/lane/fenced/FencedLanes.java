@@ -53,6 +53,7 @@ public final class FencedLanes {
   private int lastToldLane = -1;
   private IntPredicate stillGone = declaredGone::contains;
   private ForcingGate gate = ForcingGate.OPEN;
+  private LongSupplier archivedBeforeMicros = () -> Micros.BEGINNING;
   private LongSupplier finalBeforeMicros = () -> Micros.BEGINNING;
 
   /**
@@ -90,6 +91,7 @@ public final class FencedLanes {
             directory,
             (nodes, withinMicros) -> gate.awaited(nodes, withinMicros),
             () -> finalBeforeMicros.getAsLong(),
+            () -> archivedBeforeMicros.getAsLong(),
             host.loop().nowMicros());
     home = open(host.self());
     followLayout();
@@ -110,6 +112,11 @@ public final class FencedLanes {
   /** Gives the nodes that were declared gone, even before this start, and have not run since. */
   public void leaveOut(IntPredicate stillGone) {
     this.stillGone = stillGone;
+  }
+
+  /** Says where this node's stored finals end, for a lane that may have gone back. */
+  public void takeArchivedBefore(LongSupplier micros) {
+    archivedBeforeMicros = micros;
   }
 
   /** From now on, a lane is stopped if it lacks one of those entries. */
@@ -180,7 +187,9 @@ public final class FencedLanes {
         shared.polls().take(lane, from, reply);
       }
       case EVIDENCE_REQUEST -> {
-        var answer = new NamedEntries(NamedEntries.read(message).nonce(), evidence(lane));
+        long nonce = NamedEntries.read(message).nonce();
+        var answer =
+            new NamedEntries(nonce, evidence(lane), List.of(), archivedBeforeMicros.getAsLong());
         host.network().send(from, answer.toBytes(lane, LaneMessageHeader.Kind.EVIDENCE), 0);
       }
       case EVIDENCE -> {
@@ -212,7 +221,7 @@ public final class FencedLanes {
 
   private void tellHolders(int lane) {
     Layout layout = host.layout();
-    var named = new NamedEntries(0, seen.all(lane), seen.exact(lane));
+    var named = new NamedEntries(0, seen.all(lane), seen.exact(lane), Micros.BEGINNING);
     Runnable confirm = () -> seen.confirm(lane, named.entries());
     find(lane).ifPresent(open -> open.rollbackCheck.verify(named, confirm));
     byte[] message = named.toBytes(lane, LaneMessageHeader.Kind.EVIDENCE);

@@ -44,10 +44,11 @@ final class LaneFollower extends LaneRole {
     replica.commitWithLeader();
     HolderReport own = report();
     if (holders.ownsTerm() && term > spentTerm && holders.elect(own)) {
+      boolean awaitsEvidence = lane.rollbackCheck.awaitsEvidence();
       if (lane.rollbackCheck.lacksSomething()) {
         // Its first commit would move the frontier past the entries that it lacks.
         lane.rollbackCheck.stopIfStillElected(own);
-      } else if (lane.rollbackCheck.awaitsEvidence()) {
+      } else if (awaitsEvidence) {
         // Another term would only elect it again.
         return;
       } else {

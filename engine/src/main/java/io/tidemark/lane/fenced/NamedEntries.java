@@ -1,6 +1,7 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.lane.CommitPoint;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import java.util.List;
 
@@ -10,14 +11,17 @@ import java.util.List;
  * @param nonce of the {@link EvidencePoll} that asks or is answered, or else 0
  * @param exact those of them whose frontiers must be compared too, which may take a read of the
  *     disk
+ * @param archivedBeforeMicros in an answer to a poll, the end of the sender's newest stored final
  */
-record NamedEntries(long nonce, List<CommitPoint> entries, List<CommitPoint> exact) {
+record NamedEntries(
+    long nonce, List<CommitPoint> entries, List<CommitPoint> exact, long archivedBeforeMicros) {
   NamedEntries(long nonce, List<CommitPoint> entries) {
-    this(nonce, entries, List.of());
+    this(nonce, entries, List.of(), Micros.BEGINNING);
   }
 
   static NamedEntries read(WireReader in) {
-    return new NamedEntries(in.int64(), in.list(CommitPoint::read), in.list(CommitPoint::read));
+    return new NamedEntries(
+        in.int64(), in.list(CommitPoint::read), in.list(CommitPoint::read), Micros.read(in));
   }
 
   byte[] toBytes(int lane, LaneMessageHeader.Kind kind) {
@@ -26,6 +30,7 @@ record NamedEntries(long nonce, List<CommitPoint> entries, List<CommitPoint> exa
         .int64(nonce)
         .list(entries, (out, entry) -> entry.writeTo(out))
         .list(exact, (out, entry) -> entry.writeTo(out))
+        .int64(archivedBeforeMicros)
         .toBytes();
   }
 }

@@ -22,7 +22,10 @@ final class RollbackCheck {
   /** The furthest entry that this node has been told was committed. */
   private Optional<CommitPoint> furthest = Optional.empty();
 
-  /** The clock's stamp when it was first told of that one. */
+  /** The end of the newest final that a poll has shown. Every lane that counted had come so far. */
+  private long finalBeforeMicros = Micros.BEGINNING;
+
+  /** The clock's stamp when it was first told of those. */
   private long toldAtMicros;
 
   private Optional<EvidencePoll> poll = Optional.empty();
@@ -39,6 +42,13 @@ final class RollbackCheck {
   void note(CommitPoint entry) {
     if (!isGivenUp(entry) && furthest.filter(known -> !supersedes(entry, known)).isEmpty()) {
       furthest = Optional.of(entry);
+      toldAtMicros = lane.shared.clock().stamp();
+    }
+  }
+
+  private void noteFinalsBefore(long timeMicros) {
+    if (timeMicros > finalBeforeMicros) {
+      finalBeforeMicros = timeMicros;
       toldAtMicros = lane.shared.clock().stamp();
     }
   }
@@ -65,6 +75,7 @@ final class RollbackCheck {
       verify(named, () -> lane.shared.host().network().send(sender, reply, 0));
     } else {
       named.entries().forEach(lane::check);
+      noteFinalsBefore(named.archivedBeforeMicros());
       poll.ifPresent(open -> open.take(sender, named));
       lane.settle();
     }
@@ -155,6 +166,7 @@ final class RollbackCheck {
             .toList();
     if (poll.filter(open -> open.voters.equals(voters)).isEmpty()) {
       poll = Optional.of(new EvidencePoll(lane.shared, lane.holders, voters));
+      noteFinalsBefore(lane.shared.archivedBeforeMicros().getAsLong());
     }
     poll.get().ask();
     return poll.get().awaited().findAny().isEmpty();
@@ -182,8 +194,11 @@ final class RollbackCheck {
                     : !holders.peer(node).current().isCaughtUp());
   }
 
+  /** Whether the whole log lacks a committed entry, or a frontier that a final has needed. */
   boolean lacksSomething() {
-    return lacking().isPresent();
+    long countedFromMicros = lane.shared.host().layout().countedFrom(lane.id());
+    return lacking().isPresent()
+        || finalBeforeMicros > Math.max(lane.promisedMicros(), countedFromMicros);
   }
 
   /** A committed entry that the whole log lacks. That alone only shows that this copy lags. */
