@@ -1,5 +1,6 @@
 """What the documents and --help promise an operator, beyond the contract's own commands."""
 import json
+import re
 
 import web
 from contract_cli import exits, last_line, save_everywhere, unchanged
@@ -65,6 +66,7 @@ def keep(v):
 
 def accepted_loss(v):
     cluster, results = v.cluster, save_everywhere(v)
+    stopping = v.rules.start(now())
     cluster.must("down")
     for node in cluster.names[:2]:
         cluster.wipe(node)
@@ -85,5 +87,11 @@ def accepted_loss(v):
     yield from unchanged(v, "after the loss was accepted", results + save_everywhere(v))
     # The survivor can't know that the others saved nothing while it was down, so that time is lost, and nothing else.
     yield exits("audit since the start", cluster.command("audit", "--from", started), 0)
-    report = json.loads(cluster.command("audit", "--json").stdout.splitlines()[-1])
-    yield report["differences"] == 0 < report["finals_compared"] and all("after an accepted loss" in str(each) for each in report["findings"]), report
+    audit = cluster.command("audit", "--json")
+    yield exits("audit of all", audit, 1)
+    report = json.loads(audit.stdout.splitlines()[-1])
+    yield report["differences"] == 0 < report["finals_compared"] and report["findings"] != [], report
+    for finding in report["findings"]:
+        lost = re.search(r"after an accepted loss.* from (\d+) up to (\d+)", str(finding))
+        # Up to three windows before the stop may pair with events in it.
+        yield lost is not None and stopping - 3 * SECOND <= int(lost[1]) and int(lost[2]) <= started, finding
