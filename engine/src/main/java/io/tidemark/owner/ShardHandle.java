@@ -2,6 +2,7 @@ package io.tidemark.owner;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.answers.PendingQuery;
@@ -61,6 +62,7 @@ final class ShardHandle {
   private Shard.ShardStatus report = Shard.ShardStatus.NONE;
   private OptionalLong openedFrom = OptionalLong.empty();
   private long fedBytes;
+  private Ranges lostWindows = Ranges.NONE;
   private boolean closed;
 
   ShardHandle(ShardContext context, ShardGroup shardGroup) {
@@ -89,6 +91,19 @@ final class ShardHandle {
 
   long fedBytes() {
     return fedBytes;
+  }
+
+  /** All that it has been told to leave out. */
+  Ranges lostWindows() {
+    return lostWindows;
+  }
+
+  /** Whoever gives the shard a frontier must first tell it of the lost windows before that. */
+  void leaveOut(Ranges windows) {
+    if (!windows.without(lostWindows).isEmpty()) {
+      lostWindows = lostWindows.with(windows);
+      tell(shard -> shard.leaveOut(windows));
+    }
   }
 
   void moveTo(ShardGroup other) {

@@ -210,6 +210,7 @@ final class SnapshotFetch {
     levelAtMicros = chunk.isLast() ? host.loop().nowMicros() : Micros.BEGINNING;
     levelWith = chunk.isLast() ? reply.position() : levelWith;
     host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, chunk.events().length);
+    shard.leaveOut(reply.lostWindows());
     shard.gather(new Shard.Run(chunk.events(), 0, chunk.events().length));
     shard.deliver(checkedBeforeMicros, nodeUsage.get(), false);
     check();

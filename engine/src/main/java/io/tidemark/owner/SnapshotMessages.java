@@ -1,5 +1,6 @@
 package io.tidemark.owner;
 
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Network;
 import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.SnapshotChunk;
@@ -38,17 +39,24 @@ final class SnapshotMessages {
    * @param fedBytes all that the source's feeds have given its shard, from which the receiver
    *     learns how fast the partition grows
    * @param position of the source's feeds when it made the chunk
+   * @param lostWindows those that the source knows to have lost events, which its chunks may lack
    */
-  record ChunkReply(long id, Optional<SnapshotChunk> chunk, long fedBytes, FeedPosition position) {
+  record ChunkReply(
+      long id,
+      Optional<SnapshotChunk> chunk,
+      long fedBytes,
+      FeedPosition position,
+      Ranges lostWindows) {
     static ChunkReply refusal(long id) {
-      return new ChunkReply(id, Optional.empty(), 0, FeedPosition.at(Micros.BEGINNING));
+      return new ChunkReply(
+          id, Optional.empty(), 0, FeedPosition.at(Micros.BEGINNING), Ranges.NONE);
     }
 
     WireWriter toMessage(int partition) {
       WireWriter out =
           ArchiveMessage.SNAPSHOT_CHUNK.about(partition).int64(id).bool(chunk.isPresent());
       chunk.ifPresent(present -> present.writeTo(out));
-      return position.writeTo(out.varint(fedBytes));
+      return lostWindows.writeTo(position.writeTo(out.varint(fedBytes)));
     }
 
     static ChunkReply read(WireReader in) {
@@ -56,7 +64,8 @@ final class SnapshotMessages {
           in.int64(),
           in.bool() ? Optional.of(SnapshotChunk.read(in)) : Optional.empty(),
           in.varint(),
-          FeedPosition.read(in));
+          FeedPosition.read(in),
+          Ranges.read(in));
     }
   }
 

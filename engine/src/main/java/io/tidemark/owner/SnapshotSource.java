@@ -1,6 +1,7 @@
 package io.tidemark.owner;
 
 import io.tidemark.gossip.FailureDetector;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
@@ -46,12 +47,15 @@ final class SnapshotSource {
     ShardHandle shard = group.get().flush(partition);
     FeedPosition position = group.get().position();
     long fedBytes = shard.fedBytes();
+    Ranges lost = shard.lostWindows();
     shard.readSnapshot(
         request.cursor().completeBeforeMicros(),
         (snapshot, archive) ->
             snapshot
                 .chunk(archive, request.cursor(), request.maxBytes())
-                .map(chunk -> new ChunkReply(request.id(), Optional.of(chunk), fedBytes, position))
+                .map(
+                    chunk ->
+                        new ChunkReply(request.id(), Optional.of(chunk), fedBytes, position, lost))
                 .map(reply -> reply.toMessage(partition).toBytes()),
         message ->
             message.ifPresentOrElse(

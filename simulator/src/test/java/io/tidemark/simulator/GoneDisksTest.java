@@ -11,6 +11,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.SeriesKind;
+import io.tidemark.host.Counter;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Tuning;
@@ -64,7 +65,11 @@ class GoneDisksTest {
   }
 
   private void boot(int size, long segmentBytes, Tuning tuning) {
-    world = new World(1, Cluster.standard(size, Settings.of(Map.of("horizon", "2s"))));
+    boot(size, segmentBytes, tuning, Map.of("horizon", "2s"));
+  }
+
+  private void boot(int size, long segmentBytes, Tuning tuning, Map<String, String> settings) {
+    world = new World(1, Cluster.standard(size, Settings.of(settings)));
     nodes = new Node[size];
     world.machines().forEach(machine -> machine.setTuning(tuning));
     world.boot(host -> (nodes[host.self()] = Node.open(host, segmentBytes))::receive);
@@ -634,6 +639,35 @@ class GoneDisksTest {
     assertThat(finalSum(before)).isEqualTo(6);
   }
 
+  /** Earlier windows still wait for their pairs, so no archive has the gap yet. */
+  @Test
+  void anOwnerThatStartsFromASnapshotLeavesOutTheLostWindows() {
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "45s", "within", "45s"));
+    save(0, "before", 6);
+    world.runFor(5 * SECOND);
+    world.machine(2).crash();
+    world.runFor(5 * SECOND);
+    long lost = save(0, "lost", 7);
+    assertThat(world.runUntil(() -> isFinal(lost), 10 * SECOND)).isTrue();
+    List.of(0, 1).forEach(node -> world.machine(node).crash());
+    world.runFor(5 * SECOND);
+    world.machine(2).start();
+    loseAndTell(0, 1);
+
+    for (int node : List.of(2, 0, 1)) {
+      world.machine(node).kill();
+      world.machine(node).start();
+      world.runFor(4 * SECOND);
+      assertThat(world.machine(node).host().counters().get(Counter.SNAPSHOTS_INSTALLED))
+          .isPositive();
+    }
+    world.runFor(55 * SECOND);
+
+    assertThat(List.of(0, 1, 2))
+        .allSatisfy(owner -> assertThat(result(owner, lost)).isInstanceOf(Answer.Missing.class));
+    awaitWhole();
+  }
+
   private int[] ownersOfKey() {
     return world.layout().owners(world.layout().partitionOf(KEY));
   }
@@ -655,6 +689,11 @@ class GoneDisksTest {
   }
 
   private void loseAndAccept(int... lost) {
+    loseAndTell(lost);
+    awaitWhole();
+  }
+
+  private void loseAndTell(int... lost) {
     IntStream.of(lost).forEach(node -> world.machine(node).crash());
     IntStream.of(lost).forEach(this::empty);
     world.runFor(5 * SECOND);
@@ -664,7 +703,6 @@ class GoneDisksTest {
       }
       world.runFor(SECOND);
     }
-    awaitWhole();
   }
 
   /** Nor after a restart of all, and new events count. */
