@@ -1,5 +1,6 @@
 package io.tidemark.owner;
 
+import io.tidemark.event.EventCursor;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.Counter;
@@ -30,6 +31,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +119,9 @@ final class Shard {
 
   /** Whether some of the last delivery still waits. */
   private boolean leftRuns;
+
+  /** Where the first of those runs goes on, if it has been taken in part. */
+  private @Nullable EventCursor begunRun;
 
   private boolean reportDue;
   private @Nullable Wanted wanted;
@@ -241,6 +246,7 @@ final class Shard {
   /**
    * Takes events, after which all before {@code frontier} have come, or in a preview are old.
    * Returns the runs that must wait, together with the frontier, for the disk or the next report.
+   * They must be the next delivery.
    */
   List<Run> deliver(List<Run> runs, long frontier, boolean current) {
     if (!(stage instanceof Open open)) {
@@ -258,8 +264,8 @@ final class Shard {
 
   /**
    * Joins short runs first, so that the cache misses of many events can overlap. Returns how many
-   * it took: an event in a page, or a check that waits for the disk, is many times its size in a
-   * run.
+   * it took in full: an event in a page, or a check that waits for the disk, is many times its size
+   * in a run, and a snapshot's chunk is one run.
    */
   private int take(List<Run> runs, Open open) {
     Deduplicator deduplicator = open.deduplicator();
@@ -271,17 +277,24 @@ final class Shard {
             : open.state().expiredBeforeMicros() - open.state().influence.repeatsMicros();
     long bytes = 0;
     int taken = 0;
-    while (taken < runs.size()
-        && hasRoom(open, shareBytes)
-        && (postponed == null || !postponed.isFull())) {
-      Run run = runs.get(taken++);
-      bytes += run.length();
+    BooleanSupplier mayTake =
+        () -> hasRoom(open, shareBytes) && (postponed == null || !postponed.isFull());
+    while (taken < runs.size() && mayTake.getAsBoolean()) {
+      Run run = runs.get(taken);
       if (run.length() > SHORT_RUN_BYTES) {
-        deduplicator.take(run.bytes(), run.offset(), run.length(), fromMicros);
+        EventCursor events =
+            begunRun != null ? begunRun : new EventCursor(run.bytes(), run.offset(), run.length());
+        deduplicator.take(events, fromMicros, mayTake);
+        begunRun = events.hasNext() ? events : null;
+        if (begunRun != null) {
+          break;
+        }
       } else if (shortRuns.raw(run.bytes(), run.offset(), run.length()).size()
           > 8 * SHORT_RUN_BYTES) {
         takeShortRuns(deduplicator, fromMicros);
       }
+      taken++;
+      bytes += run.length();
     }
     if (bytes > 0) {
       takeShortRuns(deduplicator, fromMicros);

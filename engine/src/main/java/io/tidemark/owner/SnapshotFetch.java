@@ -157,8 +157,10 @@ final class SnapshotFetch {
    * A shard that is level keeps up with its source while the others of its shard group are copied.
    */
   private boolean wantsChunk() {
+    // All of a node's partitions may be copied at once.
+    long shareBytes = shard.context.shareOf(host.tuning().get(SizeLimit.OWNER_BACKLOG_BYTES));
     return levelAtMicros == Micros.BEGINNING
-        ? shard.backlogBytes() < host.tuning().get(SizeLimit.OWNER_BACKLOG_BYTES)
+        ? shard.backlogBytes() <= shareBytes
         : state == State.LEVEL && host.loop().nowMicros() - levelAtMicros > announcePeriodMicros();
   }
 

@@ -395,6 +395,54 @@ class OwnerMemoryTest {
     assertThat(heldBy(fixture.feed())).isLessThan(128 << 20);
   }
 
+  @Test
+  @Tag("slow")
+  void closedWindowsSpillWhileTheyWaitToBeCounted() {
+    OwnerFixture fixture = new OwnerFixture(1, ONE_PARTITION, BUDGET, List.of());
+    fixture.settle(ms(0));
+    Runnable countAgain = fixture.machine.disk().stall("owner-count-0");
+
+    // As in a catch-up, each window comes together with a frontier that has passed it.
+    for (int second = 0; second < 40; second++) {
+      EventWriter run = new EventWriter(1 << 16);
+      for (int i = 0; i < 5_000; i++) {
+        run.add(authorization("a" + (5_000 * second + i), 1, 1_000 * second, 1_000 * second));
+      }
+      fixture.feed().sink.events(0, run.array(), 0, run.size());
+      fixture.feed().deliver(ms(1_000 * second + 1_000), ms(0), 1);
+    }
+    fixture.settle(ms(41_000));
+    assertThat(heldBy(fixture.feed())).isLessThan(4 * BUDGET);
+
+    countAgain.run();
+    assertThat(fixture.finals(ms(40_000)))
+        .hasSize(40)
+        .allMatch(result -> result.totals().count() == 5_000);
+  }
+
+  @Test
+  @Tag("slow")
+  void oneLongRunLikeASnapshotsChunkIsTakenOnlyAsFastAsItSpills() {
+    OwnerFixture fixture = new OwnerFixture(1, ONE_PARTITION, BUDGET, List.of());
+    fixture.settle(ms(0));
+    fixture.machine.disk().hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    EventWriter run = new EventWriter(1 << 16);
+    for (int i = 0; i < 600_000; i++) {
+      run.add(authorization("a" + i, 1, 0, 0));
+    }
+
+    fixture.feed().sink.events(0, run.array(), 0, run.size());
+    fixture.settle(ms(2_000));
+    assertThat(heldBy(fixture.feed())).isLessThan(30 << 20);
+
+    fixture.machine.disk().respond();
+    assertThat(fixture.finals(ms(2_000)))
+        .singleElement()
+        .matches(result -> result.totals().count() == 600_000);
+    fixture.settle(ms(2_000));
+    assertThat(fixture.feed().sink.backlogBytes()).isZero();
+  }
+
   private static long heldBy(OwnerFixture.Feed feed) {
     ShardMemoryUsage usage = ((ShardGroup) feed.sink).usage();
     return usage.idBytes() + usage.windowBytes();

@@ -30,6 +30,10 @@ public final class EventCursor {
     in = new WireReader(bytes, offset, length);
   }
 
+  public boolean hasNext() {
+    return in.remaining() > 0;
+  }
+
   /** Moves to the next event, or returns false at the end. */
   public boolean next() {
     if (in.remaining() == 0) {

@@ -16,6 +16,7 @@ import io.tidemark.simulator.client.QueryClient;
 import io.tidemark.simulator.client.SimulatedProducer;
 import io.tidemark.simulator.fault.RandomDraws;
 import io.tidemark.simulator.fault.WrongDigests;
+import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
@@ -171,6 +172,34 @@ class SnapshotTest {
     world.machine(node).crash();
     assertThat(microsToRestart(node)).isLessThan(4 * SECOND);
     assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
+    checkResults();
+  }
+
+  @Test
+  void allPartitionsThatAreCopiedShareOneLimitOnWhatWaitsToBeComputed() {
+    boot(3, Map.of("window", "100ms", "partitions", "8"), 2 * Micros.MILLI);
+    world.runFor(15 * SECOND);
+    producer.stop();
+    loseArchives(owners[0]);
+    SimulatedMachine machine = world.machine(owners[0]);
+    int limitBytes = 256 << 10;
+    machine.setMemoryBudget(16 << 10);
+    machine.setTuning(
+        size ->
+            switch (size) {
+              case OWNER_BACKLOG_BYTES -> limitBytes;
+              case SNAPSHOT_CHUNK_BYTES -> 4 << 10;
+              default -> size.usual();
+            });
+
+    // Its shards can write nothing. Their events pile up in pages, at several times the size.
+    machine.disk().fill(32 << 20);
+    machine.start();
+    world.runFor(5 * SECOND);
+    assertThat(count(owners[0], Counter.SNAPSHOT_BYTES_COPIED)).isBetween(1L, limitBytes / 2L);
+
+    machine.disk().repair();
+    awaitLevel(owners[0], 30 * SECOND);
     checkResults();
   }
 

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -106,8 +107,13 @@ public final class Deduplicator {
 
   /** Takes a run of events. Those before {@code fromMicros} have been here, or bear on nothing. */
   public void take(byte[] bytes, int offset, int length, long fromMicros) {
+    take(new EventCursor(bytes, offset, length), fromMicros, () -> true);
+  }
+
+  /** The same, but it leaves the rest of the run once there is no room. */
+  public void take(EventCursor run, long fromMicros, BooleanSupplier hasRoom) {
     state.version++;
-    for (EventCursor run = new EventCursor(bytes, offset, length); batch.read(run, fromMicros); ) {
+    while (hasRoom.getAsBoolean() && batch.read(run, fromMicros)) {
       prefetcher.prepare(batch);
       for (int next = 0; next < batch.count(); ) {
         int end = batch.stretchEnd(next);
