@@ -17,3 +17,6 @@ When those came back, a node exited with `OutOfMemoryError`. Its heap had 85 MB 
 In `SnapshotTest`, `allPartitionsThatAreCopiedShareOneLimitOnWhatWaitsToBeComputed`.
 
 **Cost.** When memory is short and storing is more than two windows behind, pages are written twice. A node with many partitions fetches less far ahead of what it has computed.
+
+**Afterwards.** All nodes came through the same case twice, and once with a stall of 213 s and 6 million events. The most that a full collection left was 112, 117 and 89 MB.
+That is still far over so small a budget, since several allowances have floors of 4 to 16 MB. A snapshot's chunk, of up to 32 MB, is also in no budget while it waits.
