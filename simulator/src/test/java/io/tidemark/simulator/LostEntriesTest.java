@@ -59,6 +59,7 @@ class LostEntriesTest {
 
   private World world;
   private Node[] nodes;
+  private Cancellable witnessCut;
 
   /** The third holder is cut off meanwhile, so only the relays know how far the lane had come. */
   @ParameterizedTest
@@ -151,8 +152,6 @@ class LostEntriesTest {
         restore(node, backups.get(node));
       }
     }
-    assertThat(world.runUntil(nodes[0].lanes().get(0)::leads, 5 * SECOND)).isFalse();
-    leaveOut(Set.of(standIn));
     assertThat(world.runUntil(nodes[0].lanes().get(0)::leads, 20 * SECOND)).isTrue();
     world.runFor(2 * SECOND);
     assertThat(nodes[0].lanes().get(0).stranded()).as("only the stand-in knows").isFalse();
@@ -367,30 +366,16 @@ class LostEntriesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLaneWaitsForTheOnlyNodeThatMayKnowOfLostEntries(boolean wentBack) {
-    boot(6);
-    assertThat(world.layout().holders(2)).containsExactly(2, 3, 0);
-    List<SimulatedDisk> backups = backUp(2, 3);
-    List<Cancellable> cuts = IntStream.of(0, 1, 4).mapToObj(world.network()::isolate).toList();
-    long window = save(2, "shop");
-    world.runFor(2 * SECOND);
-    cutPowerOf(new int[] {2, 3});
-    Cancellable away = world.network().isolate(5);
-    // No gossip is left on its way.
-    world.runFor(5 * SECOND);
-    if (wentBack) {
-      restore(2, backups.get(0));
-      restore(3, backups.get(1));
-    }
-    startAll();
-    cuts.forEach(Cancellable::cancel);
+    bootWithPatience();
+    long window = saveWhatOnlyNodeFiveHearsOf(wentBack);
     world.runFor(60 * SECOND);
 
     assertThat(finalSums("shop", window)).isSubsetOf(-1L, 1_200L);
     String name = world.layout().cluster().name(5);
-    assertThat(Arrays.stream(nodes).flatMap(node -> node.status().notReady().stream()))
+    assertThat(Arrays.stream(nodes).flatMap(node -> node.status().copies().missing().stream()))
         .anyMatch(why -> why.contains("waits for " + name + " to say how far it had come"));
     if (wentBack) {
-      away.cancel();
+      witnessCut.cancel();
       assertThat(world.runUntil(nodes[2].lanes().get(2)::stranded, 20 * SECOND)).isTrue();
       assertThat(finalSums("shop", window)).isSubsetOf(-1L, 1_200L);
     } else {
@@ -399,6 +384,122 @@ class LostEntriesTest {
       world.runFor(20 * SECOND);
       assertThat(finalSums("after", save("after"))).contains(1_200L).isSubsetOf(-1L, 1_200L);
     }
+  }
+
+  /** The holders have long caught up when they restart again, one at a time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaneInDoubtSavesEventsButNoLaterLeaderMovesItsFrontier(boolean wentBack) {
+    bootWithPatience();
+    long window = saveWhatOnlyNodeFiveHearsOf(wentBack);
+    world.runFor(10 * SECOND);
+    Map<String, Long> meanwhile = new TreeMap<>(Map.of("first", save(2, "first")));
+    long promised = nodes[2].lanes().get(2).promisedMicros();
+    for (int holder : new int[] {2, 3, 0}) {
+      world.machine(holder).crash();
+      world.runFor(10 * SECOND);
+      world.machine(holder).start();
+      world.runFor(15 * SECOND);
+    }
+    meanwhile.put("second", save(2, "second"));
+    assertThat(nodes[2].lanes().get(2).promisedMicros()).isEqualTo(promised);
+    assertThat(finalSums("shop", window)).isSubsetOf(-1L, 1_200L);
+
+    witnessCut.cancel();
+
+    assertThat(world.runUntil(nodes[2].lanes().get(2)::stranded, 20 * SECOND)).isEqualTo(wentBack);
+    if (wentBack) {
+      acceptLoss(Set.of(2, 3));
+    }
+    awaitWhole();
+    assertThat(finalSums(meanwhile)).containsOnly(1_200L);
+    assertThat(finalSums("shop", window)).isSubsetOf(-1L, 1_200L);
+  }
+
+  /**
+   * Nobody had taken the old leader's last entries, and the lost events lie before their frontier.
+   */
+  @Test
+  void aFrontierThatALaneInDoubtInheritsIsNotReliedOn() {
+    bootWithPatience();
+    world.machine(0).crash();
+    world.runFor(3 * SECOND);
+    int leader = nodes[1].lanes().get(0).leads() ? 1 : 2;
+    Lane copy = nodes[leader].lanes().get(0);
+    List<SimulatedDisk> backups = backUp(0, 3 - leader);
+    world.network().isolate(5);
+    // Its followers hear no more of it, but it hears them for a while.
+    Cancellable unheard = world.network().drop((from, to, message) -> from == leader);
+    world.runFor(3 * SECOND);
+    long sound = copy.newest().frontier();
+    assertThat(copy.promisedMicros()).isGreaterThan(sound + SECOND / 4);
+    restore(0, backups.get(0));
+    restore(3 - leader, backups.get(1));
+    unheard.cancel();
+    world.runFor(20 * SECOND);
+
+    assertThat(copy.newest().frontier()).isGreaterThan(sound + SECOND / 4);
+    assertThat(IntStream.range(0, 5))
+        .allSatisfy(node -> assertThat(nodes[node].status().frontier()).isLessThanOrEqualTo(sound));
+  }
+
+  /** No disk is old, but only the dead node could tell. */
+  @Test
+  void finalsGoOnWhenTwoHoldersRestartWhileAnotherNodeIsDead() {
+    boot(6);
+    world.machine(5).crash();
+    world.runFor(15 * SECOND);
+    cutPowerOf(new int[] {0, 1});
+    world.machine(0).start();
+    world.machine(1).start();
+    world.runFor(3 * SECOND);
+    long window = save("shop");
+
+    assertThat(world.runUntil(() -> nodes[0].status().frontier() > window, 10 * SECOND)).isTrue();
+    world.machine(5).start();
+    awaitWhole();
+    assertThat(finalSums("shop", window)).containsOnly(1_200L);
+  }
+
+  /** To the running nodes, this is the same as if the holders had kept their disks. */
+  @Test
+  void noFinalIsWrongWhileTheOnlyNodeThatKnowsOfLostEntriesIsAway() {
+    boot(6);
+    long window = saveWhatOnlyNodeFiveHearsOf(true);
+    world.runFor(60 * SECOND);
+    List<Long> sums = finalSums("shop", window);
+    witnessCut.cancel();
+
+    assertThat(world.runUntil(nodes[2].lanes().get(2)::stranded, 20 * SECOND)).isTrue();
+    KnownBug.expectFailure(
+        "only-witness-of-rollback-is-away",
+        () -> assertThat(sums).as("no final, or the right one").isSubsetOf(-1L, 1_200L));
+  }
+
+  /** No node ever counts as away. */
+  private void bootWithPatience() {
+    install(6, Settings.of(Map.of("away_after", "600s")));
+    awaitWhole();
+  }
+
+  /** Then two holders of the event's lane restart, and node 5 is cut off. Returns its window. */
+  private long saveWhatOnlyNodeFiveHearsOf(boolean wentBack) {
+    assertThat(world.layout().holders(2)).containsExactly(2, 3, 0);
+    List<SimulatedDisk> backups = backUp(2, 3);
+    List<Cancellable> cuts = IntStream.of(0, 1, 4).mapToObj(world.network()::isolate).toList();
+    long window = save(2, "shop");
+    world.runFor(2 * SECOND);
+    cutPowerOf(new int[] {2, 3});
+    witnessCut = world.network().isolate(5);
+    // No gossip is left on its way.
+    world.runFor(5 * SECOND);
+    if (wentBack) {
+      restore(2, backups.get(0));
+      restore(3, backups.get(1));
+    }
+    startAll();
+    cuts.forEach(Cancellable::cancel);
+    return window;
   }
 
   /** As an operator's word that those nodes are gone would, but it only ends the wait for them. */
@@ -534,6 +635,32 @@ class LostEntriesTest {
     acceptLoss(setOf(holders));
     awaitWhole();
     assertThat(finalSums("after", save("after"))).containsOnly(1_200L);
+  }
+
+  /** Nobody has saved how far the lane was read, so only the stored finals tell. */
+  @Test
+  void storedFinalsStopALaneWhoseHoldersAllWentBack() throws IOException {
+    boot(6);
+    world.runFor(12 * SECOND);
+    List<SimulatedDisk> backups = backUp(world.layout().members());
+    Map<String, Long> windows = new TreeMap<>();
+    world.runFor(SECOND);
+    IntStream.range(0, 20).forEach(i -> windows.put("shop-" + i, save("shop-" + i)));
+    assertThat(finalSums(windows)).containsOnly(1_200L);
+    cutPower();
+    // No gossip is left on its way.
+    world.runFor(5 * SECOND);
+    for (int node = 0; node < 3; node++) {
+      world.machine(node).disk().rollBackTo(backups.get(node));
+      write(world.machine(node + 3).disk(), PROGRESS, contentOf(backups.get(node + 3), PROGRESS));
+    }
+
+    startAll();
+
+    world.runFor(20 * SECOND);
+    assertThat(finalSums(windows)).isSubsetOf(-1L, 1_200L);
+    assertStopsUntilTheLossIsAccepted(Set.of(0, 1, 2), windows.get("shop-0"));
+    assertThat(finalSums(windows)).isSubsetOf(-1L, 1_200L);
   }
 
   /** Its files are from two moments, as in a copy that was made while it ran. */

@@ -51,6 +51,7 @@ final class FencedLane implements Lane {
       LaneDirectory directory,
       ForcingGate gate,
       LongSupplier finalBeforeMicros,
+      LongSupplier archivedBeforeMicros,
       long startedAtMicros) {
 
     LaneHello.Copy blankCopy() {
@@ -174,6 +175,11 @@ final class FencedLane implements Lane {
     return holders.isRolledBack()
         ? OptionalLong.of(replica.membership().rollback().fromMicros())
         : OptionalLong.empty();
+  }
+
+  @Override
+  public long soundUntilMicros() {
+    return holders.configuration().doubt().frontierMicros();
   }
 
   @Override
