@@ -205,6 +205,8 @@ paths:
         of either kind. Comments keep a quiet stream alive. If `keep` has removed what is asked for,
         the stream ends with an event of type `problem`. So it does if this node has fallen behind
         the rest of the cluster; the code is then `behind`, and the reader should resume elsewhere.
+        At windows that no node has after an accepted loss, the code is `lost`, and the detail names
+        the first window after them.
       parameters:
         - {name: from, in: query, description: "A time in the first window; by default, the oldest window that is still open.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: key, in: query, description: "Only these keys; repeat it for several.", schema: {type: array, items: {$ref: "#/components/schemas/Name"}}}

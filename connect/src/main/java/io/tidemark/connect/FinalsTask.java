@@ -152,6 +152,10 @@ public final class FinalsTask extends SourceTask {
             removed.oldestWindow());
       }
       windows = WindowReader.subscribe(client, stage, from);
+    } else if (end instanceof Answer.Lost lost) {
+      throw new ConnectException(
+          "%s To skip them, reset this connector's offsets and set %s to that window."
+              .formatted(lost.detail(), ConnectorOptions.FROM));
     } else if (end instanceof Answer.Invalid invalid) {
       throw new ConnectException(invalid.detail());
     }

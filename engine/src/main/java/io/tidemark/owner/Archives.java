@@ -110,6 +110,11 @@ final class Archives implements SeriesRules {
     }
   }
 
+  /** The first window from that one on that is not lost for good. */
+  long skipLost(int partition, long window) {
+    return influence.roundUp(history.lostForGood(SeriesId.archive(partition)).skip(window));
+  }
+
   boolean mustHaveAll(int partition) {
     return owns(partition) || history.mustHaveAll(SeriesId.archive(partition));
   }

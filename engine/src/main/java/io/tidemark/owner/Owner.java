@@ -129,6 +129,13 @@ public final class Owner {
    */
   private Answer withDirections(Query query, PartitionGroup group, Answer answer) {
     if (answer instanceof Answer.Missing missing) {
+      // A subscription has no deadline, so it would wait for lost windows for ever.
+      if (query instanceof Query.Finals || query instanceof Query.Page) {
+        long untilMicros = archives.skipLost(query.partition(), missing.fromMicros());
+        if (untilMicros > missing.fromMicros()) {
+          return new Answer.Lost(missing.fromMicros(), untilMicros);
+        }
+      }
       if (!(query instanceof Query.Digest)) {
         archives.demand(query.partition(), missing.fromMicros());
       }

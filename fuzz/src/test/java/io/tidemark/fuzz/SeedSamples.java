@@ -100,6 +100,7 @@ public final class SeedSamples {
         new Answer.Events(true, List.of(STAMPED)),
         new Answer.Unavailable("Later."),
         new Answer.Removed(WINDOW),
+        new Answer.Lost(WINDOW, 2 * WINDOW),
         new Answer.Missing("Not yet.", WINDOW, WINDOW + Micros.SECOND, List.of(1, 2)),
         new Answer.Owners(List.of(1, 2)),
         new Answer.Invalid("No."),

@@ -87,6 +87,18 @@ public sealed interface Answer {
   /** The {@code keep} setting has removed all windows before {@code oldestWindow}. */
   record Removed(long oldestWindow) implements Answer {}
 
+  /**
+   * No node has the partition's windows from {@code fromMicros} up to {@code untilMicros}, and none
+   * ever will, since an operator has accepted the loss of their events. It answers {@link
+   * Query.Finals} and {@link Query.Page}.
+   */
+  record Lost(long fromMicros, long untilMicros) implements Answer {
+    public String detail() {
+      return "The windows from %d up to %d were lost with their disks, for some keys or all. The first window after them is %d."
+          .formatted(fromMicros, untilMicros, untilMicros);
+    }
+  }
+
   /** The query itself is wrong, as with a forged cursor. */
   record Invalid(String detail) implements Answer {}
 }

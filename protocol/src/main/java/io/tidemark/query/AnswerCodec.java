@@ -33,6 +33,7 @@ public final class AnswerCodec {
   private static final int OWNERS = 13;
   private static final int LARGE = 14;
   private static final int PAGE = 15;
+  private static final int LOST = 16;
 
   private AnswerCodec() {}
 
@@ -94,6 +95,8 @@ public final class AnswerCodec {
       out.int8(UNAVAILABLE).string(unavailable.detail());
     } else if (answer instanceof Answer.Removed removed) {
       out.int8(REMOVED).int64(removed.oldestWindow());
+    } else if (answer instanceof Answer.Lost lost) {
+      out.int8(LOST).int64(lost.fromMicros()).int64(lost.untilMicros());
     } else if (answer instanceof Answer.Digest digest) {
       out.int8(DIGEST).int64(digest.untilMicros()).int64(digest.checksum());
     } else if (answer instanceof Answer.BeforeStart before) {
@@ -130,6 +133,7 @@ public final class AnswerCodec {
       }
       case UNAVAILABLE -> new Answer.Unavailable(in.string());
       case REMOVED -> new Answer.Removed(in.int64());
+      case LOST -> new Answer.Lost(in.int64(), in.int64());
       case MISSING ->
           new Answer.Missing(in.string(), in.int64(), in.int64(), in.list(WireReader::natural));
       case OWNERS -> new Answer.Owners(in.list(WireReader::natural));

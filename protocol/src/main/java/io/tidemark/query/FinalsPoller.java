@@ -25,6 +25,7 @@ final class FinalsPoller {
   private int owner;
   private @Nullable Cancellable asking;
   private long askedAtMicros;
+  private Answer.@Nullable Lost lost;
 
   /** When a window's final usually arrives: on the loop's clock, less the window's end. */
   private long usualLagMicros = Micros.NEVER;
@@ -49,6 +50,11 @@ final class FinalsPoller {
     return undelivered.isEmpty() ? query.fromMicros() : undelivered.peek().window();
   }
 
+  /** The lost windows that it has come to, if any. It then asks no more. */
+  Answer.@Nullable Lost lost() {
+    return lost;
+  }
+
   void ask() {
     askedAtMicros = loop.nowMicros();
     long dueIn =
@@ -64,7 +70,10 @@ final class FinalsPoller {
   }
 
   void askIfIdle() {
-    if (asking == null && undelivered.isEmpty() && subscription.mayAskFor(query.fromMicros())) {
+    if (asking == null
+        && lost == null
+        && undelivered.isEmpty()
+        && subscription.mayAskFor(query.fromMicros())) {
       ask();
     }
   }
@@ -74,6 +83,11 @@ final class FinalsPoller {
     if (answer instanceof Answer.Large large) {
       subscription.listener().onLarge(large.window());
       askForPage(large.window(), "", new ArrayList<>());
+      return;
+    }
+    if (answer instanceof Answer.Lost windows) {
+      lost = windows;
+      subscription.onLost();
       return;
     }
     if (!(answer instanceof Answer.Blocks blocks)) {

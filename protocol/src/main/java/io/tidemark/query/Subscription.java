@@ -33,7 +33,10 @@ public final class Subscription implements Cancellable {
     /** That window's finals are about to be read in pages, and put together in one block. */
     default void onLarge(long window) {}
 
-    /** The subscription can't go on: {@link Answer.Removed} or {@link Answer.Invalid}. */
+    /**
+     * The subscription can't go on: {@link Answer.Removed}, {@link Answer.Invalid}, or {@link
+     * Answer.Lost}, which comes after all finals of earlier windows.
+     */
     void onEnd(Answer why);
   }
 
@@ -53,6 +56,7 @@ public final class Subscription implements Cancellable {
   private int chainsAhead;
 
   private long undeliveredBytes;
+  private boolean hasMetLoss;
   private boolean paused;
   private boolean cancelled;
 
@@ -149,6 +153,31 @@ public final class Subscription implements Cancellable {
       }
       finals.forEach(FinalsPoller::askIfIdle);
     }
+    if (hasMetLoss && isFlowing()) {
+      endIfOnlyLostWindowsAreNext();
+    }
+  }
+
+  void onLost() {
+    hasMetLoss = true;
+    onProgress();
+  }
+
+  /**
+   * Partitions may have lost different windows, so it waits for all, and names the longest loss.
+   */
+  private void endIfOnlyLostWindowsAreNext() {
+    long untilMicros = completeBeforeMicros;
+    for (FinalsPoller chain : finals) {
+      if (chain.nextMicros() <= completeBeforeMicros) {
+        Answer.Lost lost = chain.lost();
+        if (lost == null) {
+          return;
+        }
+        untilMicros = Math.max(untilMicros, lost.untilMicros());
+      }
+    }
+    end(new Answer.Lost(completeBeforeMicros, untilMicros));
   }
 
   void onAnswer() {

@@ -76,6 +76,7 @@ class CodecsTest {
           new Answer.Events(false, List.of()),
           new Answer.Unavailable("catching up"),
           new Answer.Removed(WINDOW),
+          new Answer.Lost(WINDOW, 2 * WINDOW),
           new Answer.Missing("a gap", WINDOW, WINDOW + 1, List.of(399, 0)),
           new Answer.Owners(List.of(3, 400)),
           new Answer.Invalid("forged"));

@@ -20,7 +20,13 @@ import io.tidemark.node.DiskLoss.Declaration;
 import io.tidemark.node.Node;
 import io.tidemark.node.StoredLane;
 import io.tidemark.query.Answer;
+import io.tidemark.query.HedgedReads;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Position;
 import io.tidemark.query.Query;
+import io.tidemark.query.Subscription;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -632,6 +638,67 @@ class GoneDisksTest {
 
     assertNeverComputed(lost);
     assertThat(finalSum(before)).isEqualTo(6);
+  }
+
+  @Test
+  void aSubscriptionEndsAtLostWindowsAndSaysWhereToGoOn() {
+    long before = save(0, "before", 6);
+    world.runFor(10 * SECOND);
+    world.machine(2).crash();
+    world.runFor(10 * SECOND);
+    long lost = save(0, "lost", 7);
+    world.runFor(10 * SECOND);
+    List.of(0, 1).forEach(node -> world.machine(node).crash());
+    world.machine(2).start();
+    loseAndAccept(0, 1);
+    long after = save(0, "after", 9);
+
+    Subscriber first = subscribe(before);
+    assertThat(first.windows).containsExactly(before);
+    assertThat(first.end).isInstanceOf(Answer.Lost.class);
+    var loss = (Answer.Lost) first.end;
+    assertThat(loss.fromMicros()).isEqualTo(first.completeBeforeMicros);
+    assertThat(lost).isBetween(loss.fromMicros(), loss.untilMicros() - 1);
+    for (int owner : ownersOfKey()) {
+      assertThat(result(owner, loss.fromMicros())).isInstanceOf(Answer.Missing.class);
+      assertThat(result(owner, loss.untilMicros() - SECOND)).isInstanceOf(Answer.Missing.class);
+    }
+
+    Subscriber second = subscribe(loss.untilMicros());
+    assertThat(second.windows).containsExactly(after);
+    assertThat(second.end).isNull();
+  }
+
+  private Subscriber subscribe(long fromMicros) {
+    var reads =
+        new HedgedReads(world::layout, 0, nodes[2].querySender(), world.machine(2).host().loop());
+    var subscriber = new Subscriber();
+    var interest = new Interest(Stage.FINAL, KeyFilter.ALL, false);
+    var subscription = new Subscription(reads, interest, Position.at(fromMicros), subscriber);
+    world.runFor(15 * SECOND);
+    subscription.cancel();
+    return subscriber;
+  }
+
+  private static final class Subscriber implements Subscription.Listener {
+    final List<Long> windows = new ArrayList<>();
+    long completeBeforeMicros;
+    Answer end;
+
+    @Override
+    public void onFinal(ResultBlock block, int owner) {
+      windows.add(block.window());
+    }
+
+    @Override
+    public void onCompleteBefore(long window) {
+      completeBeforeMicros = window;
+    }
+
+    @Override
+    public void onEnd(Answer why) {
+      end = why;
+    }
   }
 
   private int[] ownersOfKey() {
