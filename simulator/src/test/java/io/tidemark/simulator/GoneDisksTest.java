@@ -687,7 +687,10 @@ class GoneDisksTest {
 
     @Override
     public void onFinal(ResultBlock block, int owner) {
-      windows.add(block.window());
+      // An event near the edge of its window also shows in the bounds of the next.
+      if (block.toList().stream().anyMatch(result -> result.totals().count() > 0)) {
+        windows.add(block.window());
+      }
     }
 
     @Override
