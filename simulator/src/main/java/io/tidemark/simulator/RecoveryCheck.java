@@ -1,8 +1,11 @@
 package io.tidemark.simulator;
 
 import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
+import io.tidemark.history.Ranges;
 import io.tidemark.node.NodeService;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -18,13 +21,16 @@ import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -43,6 +49,11 @@ final class RecoveryCheck {
   private final World world;
 
   private final BitSet haveSaved = new BitSet();
+
+  /** By partition: the windows that some owner has given, and the lost ones that some has not. */
+  private final Map<Integer, Ranges> given = new TreeMap<>();
+
+  private final Map<Integer, Ranges> withheld = new TreeMap<>();
 
   RecoveryCheck(SimulatedCluster nodes) {
     this.nodes = nodes;
@@ -71,6 +82,13 @@ final class RecoveryCheck {
     await("every node to say that it is whole", () -> problems(this::missing));
     long end = world.nowMicros();
     awaitAll("to give all its finals", everyNode(), (node, done) -> readAll(node, end, done));
+    withheld.forEach(
+        (partition, lost) ->
+            Promise.RECOVERY.require(
+                lost.without(given.getOrDefault(partition, Ranges.NONE)).equals(lost),
+                "only some owners of partition %d give the windows %s",
+                partition,
+                lost));
     await(
         "subscribers to catch up",
         () ->
@@ -179,12 +197,7 @@ final class RecoveryCheck {
     }
     Consumer<Answer> readOn =
         answer -> {
-          long next =
-              answer instanceof Answer.Blocks blocks
-                  ? blocks.nextMicros()
-                  : answer instanceof Answer.Removed removed
-                      ? removed.oldestWindow()
-                      : query.fromMicros();
+          long next = nextWindow(query, answer);
           Query.Finals rest =
               new Query.Finals(query.partition(), next, query.stage(), query.keys());
           world
@@ -194,6 +207,22 @@ final class RecoveryCheck {
                   () -> read(owner, rest, endMicros, done));
         };
     nodes.querySender(owner).ask(owner, query, Micros.SECOND, readOn);
+  }
+
+  /** A window whose loss was accepted must not be computed, so it may be one that no owner has. */
+  private long nextWindow(Query.Finals query, Answer answer) {
+    long from = query.fromMicros();
+    if (answer instanceof Answer.Removed removed) {
+      return removed.oldestWindow();
+    } else if (answer instanceof Answer.Blocks blocks && blocks.nextMicros() > from) {
+      given.merge(query.partition(), Ranges.of(from, blocks.nextMicros()), Ranges::with);
+      return blocks.nextMicros();
+    } else if (answer instanceof Answer.Lost lost) {
+      nodes.requireAccepted(lost);
+      withheld.merge(query.partition(), Ranges.of(from, lost.untilMicros()), Ranges::with);
+      return lost.untilMicros();
+    }
+    return from;
   }
 
   /**
@@ -217,7 +246,22 @@ final class RecoveryCheck {
     return Stream.concat(spread, newest.stream())
         .map(event -> oracle.counted(Oracle.Identity.of(event)).get(0))
         .distinct()
+        .filter(event -> !needsLostWindow(event))
         .toList();
+  }
+
+  /** An answer has the event's window, and for an authorization the counts of its pairs. */
+  private boolean needsLostWindow(Event event) {
+    Settings settings = world.layout().settings();
+    Stamp stamp = event.savedStamp();
+    long pairsFrom = stamp.earliest() - settings.withinMicros() - settings.maxUncertaintyMicros();
+    Ranges lost = withheld.getOrDefault(world.layout().partitionOf(event.key()), Ranges.NONE);
+    Ranges needed =
+        event.kind() == Kind.SIGNAL
+            ? lost.within(
+                stamp.earliest(), stamp.window(settings.windowMicros()) + settings.windowMicros())
+            : lost.within(pairsFrom, stamp.latest() + settings.withinMicros() + 1);
+    return !needed.isEmpty();
   }
 
   /**

@@ -7,6 +7,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.history.Boundary;
@@ -701,6 +702,31 @@ class GoneDisksTest {
     Subscriber second = subscribe(loss.untilMicros());
     assertThat(second.windows).containsExactly(after);
     assertThat(second.end).isNull();
+  }
+
+  @Test
+  void anEventBesideLostWindowsIsFoundButNoneIsDenied() {
+    long sent = world.nowMicros();
+    save(0, "before", 6);
+    world.runFor(10 * SECOND);
+    world.machine(2).crash();
+    world.runFor(10 * SECOND);
+    List.of(0, 1).forEach(node -> world.machine(node).crash());
+    world.machine(2).start();
+    loseAndAccept(0, 1);
+    world.runFor(2 * world.layout().settings().horizonMicros());
+
+    assertThat(lookUp("before", sent)).isInstanceOf(Answer.Found.class);
+    assertThat(lookUp("other", sent)).isInstanceOf(Answer.Missing.class);
+  }
+
+  private Answer lookUp(String id, long sent) {
+    List<Answer> answers = new ArrayList<>();
+    int partition = world.layout().partitionOf(KEY);
+    var query = new Query.FindEvent(partition, KEY, Kind.AUTHORIZATION, id, sent);
+    nodes[2].querySender().ask(2, query, 0, answers::add);
+    world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
+    return answers.get(0);
   }
 
   private Subscriber subscribe(long fromMicros) {

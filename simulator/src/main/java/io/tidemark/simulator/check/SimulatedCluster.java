@@ -8,12 +8,14 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipts;
+import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.node.GracefulShutdown;
@@ -39,12 +41,14 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -365,12 +369,36 @@ public final class SimulatedCluster {
     return faults;
   }
 
+  /** Only windows that a forced lane has given up, on an operator's word, may be called lost. */
+  public void requireAccepted(Answer.Lost lost) {
+    Ranges accepted = lostWindows();
+    Promise.RECOVERY.require(
+        Ranges.of(lost.fromMicros(), lost.untilMicros()).without(accepted).isEmpty(),
+        "%s, but the accepted loss covers %s",
+        lost,
+        accepted);
+  }
+
+  private Ranges lostWindows() {
+    return MissingEntries.tailWindows(
+        IntStream.range(0, world.layout().cluster().size())
+            .filter(lane -> allowances.isLossAccepted())
+            .boxed()
+            .flatMap(this::runningCopies)
+            .flatMap(copy -> copy.lost().stream())
+            .toList());
+  }
+
   /** A former holder that has missed a forced change keeps its files (docs/history.md). */
   private boolean wasForced(int lane) {
+    return runningCopies(lane).anyMatch(copy -> copy.loss().count() > 0);
+  }
+
+  private Stream<Lane> runningCopies(int lane) {
     return IntStream.of(world.layout().holders(lane))
         .filter(holder -> world.machine(holder).isUp())
         .mapToObj(holder -> process(holder).lanes().get(lane))
-        .anyMatch(copy -> copy != null && copy.loss().count() > 0);
+        .filter(Objects::nonNull);
   }
 
   /** Calls back once the node's present process has caught up and shown all its log copies. */

@@ -98,14 +98,21 @@ public final class SimulatedSubscriber implements Subscription.Listener {
     completeAt.putIfAbsent(window, world.nowMicros());
   }
 
-  /** A subscriber that has fallen behind {@code keep} starts again from what is left. */
+  /** One that has fallen behind {@code keep}, or comes to lost windows, goes on after them. */
   @Override
   public void onEnd(Answer why) {
     if (why instanceof Answer.Removed removed) {
-      close();
-      fromMicros = Math.max(removed.oldestWindow(), completeBeforeMicros());
-      subscribe(reads, Position.at(fromMicros));
+      goOnFrom(removed.oldestWindow());
+    } else if (why instanceof Answer.Lost lost) {
+      nodes.requireAccepted(lost);
+      goOnFrom(lost.untilMicros());
     }
+  }
+
+  private void goOnFrom(long window) {
+    close();
+    fromMicros = Math.max(window, completeBeforeMicros());
+    subscribe(reads, Position.at(fromMicros));
   }
 
   private void subscribe(HedgedReads through, Position position) {
