@@ -7,6 +7,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.history.Boundary;
@@ -668,6 +669,30 @@ class GoneDisksTest {
     awaitWhole();
   }
 
+  /** The lost windows are within a horizon of both events, so they could hold any other. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 100})
+  void lookUpsFindEventsBesideLostWindowsAndDenyNone(int secondsLater) {
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "15s"));
+    long sentBefore = world.nowMicros();
+    save(0, "before", 6);
+    world.runFor(10 * SECOND);
+    world.machines().forEach(SimulatedMachine::crash);
+    world.runFor(3 * SECOND);
+    world.machine(2).start();
+    loseAndAccept(0, 1);
+    long sentAfter = world.nowMicros();
+    save(0, "after", 7);
+    world.runFor(secondsLater * SECOND);
+
+    for (int owner : ownersOfKey()) {
+      assertThat(lookUp(owner, "before", sentBefore)).isInstanceOf(Answer.Found.class);
+      assertThat(lookUp(owner, "after", sentAfter)).isInstanceOf(Answer.Found.class);
+      assertThat(lookUp(owner, "other", sentBefore)).isInstanceOf(Answer.Missing.class);
+      assertThat(lookUp(owner, "other", sentAfter)).isInstanceOf(Answer.Missing.class);
+    }
+  }
+
   private int[] ownersOfKey() {
     return world.layout().owners(world.layout().partitionOf(KEY));
   }
@@ -808,8 +833,16 @@ class GoneDisksTest {
   }
 
   private Answer result(int owner, long window) {
+    return ask(owner, new Query.KeyResult(world.layout().partitionOf(KEY), KEY, window));
+  }
+
+  private Answer lookUp(int owner, String id, long sent) {
+    int partition = world.layout().partitionOf(KEY);
+    return ask(owner, new Query.FindEvent(partition, KEY, Kind.AUTHORIZATION, id, sent));
+  }
+
+  private Answer ask(int owner, Query query) {
     List<Answer> answers = new ArrayList<>();
-    var query = new Query.KeyResult(world.layout().partitionOf(KEY), KEY, window);
     nodes[owner].querySender().ask(owner, query, 0, answers::add);
     world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
     return answers.get(0);

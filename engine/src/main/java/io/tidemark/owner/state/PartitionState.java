@@ -104,6 +104,9 @@ public final class PartitionState {
    */
   long exactFromMicros = Micros.BEGINNING;
 
+  /** The end of the last window that it is fed without some events, because they are lost. */
+  private long lostBeforeMicros = Micros.BEGINNING;
+
   /** The archive, if this state's windows are appended to it, and queries may read it. */
   Optional<Catalog> archive = Optional.empty();
 
@@ -380,17 +383,24 @@ public final class PartitionState {
    * only a gap here.
    */
   public void missEventsBefore(long timeMicros) {
-    leaveOutBefore(influence.roundUp(timeMicros) + influence.warmUpMicros());
+    long window = influence.roundUp(timeMicros) + influence.warmUpMicros();
+    exactFromMicros = Math.max(exactFromMicros, window);
   }
 
-  /** The earlier windows that it has not stored yet become a gap. */
+  /** Events before that window are lost. The earlier ones that it has not stored become a gap. */
   public void leaveOutBefore(long window) {
+    lostBeforeMicros = Math.max(lostBeforeMicros, window);
     exactFromMicros = Math.max(exactFromMicros, window);
   }
 
   /** Of earlier copies, this partition state may have been given only some, or none. */
   public long fedFromMicros() {
     return exactFromMicros - influence.warmUpMicros();
+  }
+
+  /** Only the archive can say that an earlier copy was never saved. */
+  public long completeFromMicros() {
+    return Math.max(fedFromMicros(), lostBeforeMicros);
   }
 
   public long exactFromMicros() {
