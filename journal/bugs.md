@@ -255,6 +255,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-walks-idle-time](bug-audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
 - [binary-ask-withdrawn-too-soon](bug-binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
 - [blank-learner-hides-a-loss](bug-blank-learner-hides-a-loss.md): A blank learner made the named loss too short
+- [catch-up-exhausts-heap](bug-catch-up-exhausts-heap.md): The catch-up after a stall ran a node out of memory
 - [check-outlives-preview-window](bug-check-outlives-preview-window.md): A check that ended after a preview had given up its window halted the node
 - [chrony-polling-ends](bug-chrony-polling-ends.md): A passing lack of descriptors made a node refuse events for good
 - [client-accepts-another-cluster](bug-client-accepts-another-cluster.md): The Java client took another cluster's node for its own
@@ -320,6 +321,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [long-reach-exhausts-heap](bug-long-reach-exhausts-heap.md): A `within` or `max_uncertainty` of thousands of windows kept them on the heap
 - [long-walk-back-never-ends](bug-long-walk-back-never-ends.md): The look-up of an id that was repeated for hours gave 503 every time
 - [long-within-looks-like-overload](bug-long-within-looks-like-overload.md): A long `within` looked like overload
+- [look-up-503-beside-lost-windows](bug-look-up-503-beside-lost-windows.md): Look-ups of intact events beside lost windows gave 503 for good
+- [look-up-denies-in-lost-windows](bug-look-up-denies-in-lost-windows.md): A look-up gave a final 404 for a time whose events were lost
 - [lookup-404-after-late-repeat](bug-lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
 - [lookup-gives-another-event](bug-lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
 - [lost-lane-read-as-final-zeros](bug-lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
@@ -337,6 +340,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [one-clock-outvotes-all](bug-one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
 - [one-id-many-copies-exhausts-heap](bug-one-id-many-copies-exhausts-heap.md): Many small copies of one id ran an owner out of memory
 - [one-page-of-pairs-blocks-reads](bug-one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes
+- [only-witness-of-rollback-is-away](bug-only-witness-of-rollback-is-away.md): A lane that went back gives finals while the only node that knows is away
 - [other-format-is-mended](bug-other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed
 - [output-errors-go-unnoticed](bug-output-errors-go-unnoticed.md): The commands never noticed that their output was lost
 - [page-says-false-things](bug-page-says-false-things.md): The web page said three false things
@@ -363,8 +367,10 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [repeated-event-stalls-finals](bug-repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
 - [resend-without-sent-counts-twice](bug-resend-without-sent-counts-twice.md): An event with no time of its own counted twice
 - [restart-forgets-found-damage](bug-restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
+- [restart-with-dead-member-stalls](bug-restart-with-dead-member-stalls.md): With one node dead, a joint restart of two others stopped their lanes and all finals
 - [restarts-forgive-a-jump](bug-restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
 - [restored-holder-hears-nobody](bug-restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
+- [rollback-unseen-though-finals-stored](bug-rollback-unseen-though-finals-stored.md): A rollback went unnoticed though other disks had finals that proved it
 - [rolled-back-lane-commits-before-it-stops](bug-rolled-back-lane-commits-before-it-stops.md): A lane that was known to have gone back committed once more, and finals changed
 - [rot-and-backup-lose-event](bug-rot-and-backup-lose-event.md): Rot on one holder and a restored backup on the other lost a saved event
 - [rot-in-last-write-loses-event](bug-rot-in-last-write-loses-event.md): Damage to the last write before a power cut lost a saved event
@@ -397,6 +403,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-trusts-deposed-leader](bug-sink-trusts-deposed-leader.md): The Kafka sink trusted a leader that did not know that it was deposed
 - [slow-audit-fails-on-running-cluster](bug-slow-audit-fails-on-running-cluster.md): A slow audit failed on a sound, running cluster
 - [slow-query-pins-evicted-pages](bug-slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
+- [snapshot-computes-lost-windows](bug-snapshot-computes-lost-windows.md): An owner that started from a snapshot stored lost windows as final zeros
 - [sniffer-releases-buffer-twice](bug-sniffer-releases-buffer-twice.md): A client's first bytes were released twice if its connection was closed on its way to an HTTP loop
 - [source-never-starts-with-keep](bug-source-never-starts-with-keep.md): With `keep` set and one owner dead, a new Kafka source wrote nothing
 - [source-stalls-without-progress-topic](bug-source-stalls-without-progress-topic.md): The Kafka source stalled without its progress topic, and did not say why
@@ -408,6 +415,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [start-drops-synced-entries](bug-start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
 - [state-files-never-scrubbed](bug-state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
 - [stranger-writes-log-lines](bug-stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
+- [stream-stuck-at-lost-windows](bug-stream-stuck-at-lost-windows.md): After an accepted loss, streams waited for the lost windows for ever
 - [subscriber-on-slow-link-stalls](bug-subscriber-on-slow-link-stalls.md): A subscriber with history to read over a slow link never got it
 - [subscription-ends-through-stale-node](bug-subscription-ends-through-stale-node.md): A subscription ended when it asked for a new node through one that had not heard of it
 - [sum-overflows-silently](bug-sum-overflows-silently.md): A sum that passed 64 bits was given as a final, negative total

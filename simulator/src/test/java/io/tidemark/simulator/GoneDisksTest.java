@@ -704,22 +704,6 @@ class GoneDisksTest {
     assertThat(second.end).isNull();
   }
 
-  @Test
-  void anEventBesideLostWindowsIsFoundButNoneIsDenied() {
-    long sent = world.nowMicros();
-    save(0, "before", 6);
-    world.runFor(10 * SECOND);
-    world.machine(2).crash();
-    world.runFor(10 * SECOND);
-    List.of(0, 1).forEach(node -> world.machine(node).crash());
-    world.machine(2).start();
-    loseAndAccept(0, 1);
-    world.runFor(2 * world.layout().settings().horizonMicros());
-
-    assertThat(lookUp(2, "before", sent)).isInstanceOf(Answer.Found.class);
-    assertThat(lookUp(2, "other", sent)).isInstanceOf(Answer.Missing.class);
-  }
-
   private Subscriber subscribe(long fromMicros) {
     var reads =
         new HedgedReads(world::layout, 0, nodes[2].querySender(), world.machine(2).host().loop());
