@@ -14,5 +14,5 @@ One that is ahead by so little that an earlier attempt may have sent it, by anot
 **Test.** In `TasksTest`, `aLateRecordIsNoDeadLetterIfAnEarlierCopyArrivesAfterItsLookUp`, `aDeadLetterFromTheFutureHasNeverBeenSent` and `aRecordThatIsJustAheadIsADeadLetterOnlyOnceTheFrontierHasPassedIt`, and two in `LateRecordsTest`.
 
 **Cost.** Such a dead letter and its offset wait for every lane's frontier, so for `grace` and for all holds: up to a horizon. One from the future without a stamp may wait two horizons more.
-With 20,000 of them waiting the task takes no more records, which may then become late themselves. A task with fresh stamped records waits for a clock reading up to four times a second (not measured).
+With 20,000 of them waiting the task took no more records, which was [a bug of its own](bug-sink-never-catches-up-behind-its-hold.md). A task with fresh stamped records waits for a clock reading up to four times a second (not measured).
 Records that the sink finds to be in the future are in no node's count of refusals, and are called `in-the-future` even if they are also too uncertain or have a bad name.

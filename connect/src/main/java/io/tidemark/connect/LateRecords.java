@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -27,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * just in the future.
  *
  * <p>They are looked up in rounds, many at once, since an owner then searches once for them all.
+ *
+ * <p>A record that waits only for the frontier may be waiting for this task's own hold, which moves
+ * only if the task reads on. So it takes up no room, until it has waited longer than a hold lasts.
  */
 final class LateRecords {
   private static final Logger LOG = LoggerFactory.getLogger(LateRecords.class);
@@ -36,22 +41,34 @@ final class LateRecords {
 
   record Late(SinkRecord record, Event event, Receipt.Refused why) {}
 
-  private record LookUp(Late late, CompletableFuture<Answer> answer) {}
+  private record Kept(Late late, long overdueAtMicros) {}
+
+  private record LookUp(Kept kept, CompletableFuture<Answer> answer) {}
 
   private final Function<Event, CompletableFuture<Answer>> find;
   private final BiConsumer<SinkRecord, DataException> deadLetters;
-  private final Deque<Late> waiting = new ArrayDeque<>();
+  private final LongSupplier monotonicMicros;
+  private final LongSupplier horizonMicros;
+  private final Deque<Kept> waiting = new ArrayDeque<>();
+
+  /** Not found so far, and not ruled out. They get the places in a round that are left over. */
+  private final Deque<Kept> undecided = new ArrayDeque<>();
+
   private final Deque<LookUp> round = new ArrayDeque<>();
 
   LateRecords(
       Function<Event, CompletableFuture<Answer>> find,
-      BiConsumer<SinkRecord, DataException> deadLetters) {
+      BiConsumer<SinkRecord, DataException> deadLetters,
+      LongSupplier monotonicMicros,
+      LongSupplier horizonMicros) {
     this.find = find;
     this.deadLetters = deadLetters;
+    this.monotonicMicros = monotonicMicros;
+    this.horizonMicros = horizonMicros;
   }
 
   void add(Late late) {
-    waiting.add(late);
+    waiting.add(new Kept(late, monotonicMicros.getAsLong() + 2 * horizonMicros.getAsLong()));
   }
 
   boolean isFull() {
@@ -73,42 +90,59 @@ final class LateRecords {
     Answer unclear = null;
     // Each leaves only when it has been dealt with, since a dead letter may stop the task.
     for (; !round.isEmpty(); round.remove()) {
-      Late late = round.element().late();
+      Kept kept = round.element().kept();
+      Late late = kept.late();
       Answer answer = round.element().answer().join();
       if (answer instanceof Answer.NotFound absent) {
         if (absent.rulesOut(late.event())) {
           deadLetters.accept(late.record(), EventsTask.reason(late.why(), ""));
         } else {
-          waiting.add(late);
+          (isOverdue(kept) ? waiting : undecided).add(kept);
         }
       } else if (answer instanceof Answer.Removed) {
         String doubt = " It may have counted before: the cluster no longer keeps that time.";
         deadLetters.accept(late.record(), EventsTask.reason(late.why(), doubt));
       } else if (!(answer instanceof Answer.Found)) {
         unclear = answer;
-        waiting.add(late);
+        waiting.add(kept);
       }
     }
     if (unclear != null) {
       LOG.warn("No owner can tell yet whether some late records count already. {}", unclear);
     }
-    while (!waiting.isEmpty() && round.size() < MAX_ROUND) {
-      round.add(new LookUp(waiting.element(), find.apply(waiting.element().event())));
-      waiting.remove();
+    while (!undecided.isEmpty() && isOverdue(undecided.element())) {
+      waiting.add(undecided.remove());
+    }
+    fillRoundFrom(waiting);
+    fillRoundFrom(undecided);
+  }
+
+  private boolean isOverdue(Kept kept) {
+    return monotonicMicros.getAsLong() >= kept.overdueAtMicros();
+  }
+
+  private void fillRoundFrom(Deque<Kept> queue) {
+    while (!queue.isEmpty() && round.size() < MAX_ROUND) {
+      round.add(new LookUp(queue.element(), find.apply(queue.element().late().event())));
+      queue.remove();
     }
   }
 
   /** Their next task gets these records again. */
   void revoked(Collection<TopicPartition> partitions) {
-    waiting.removeIf(late -> partitions.contains(EventsTask.partitionOf(late.record())));
-    round.removeIf(lookUp -> partitions.contains(EventsTask.partitionOf(lookUp.late().record())));
+    Predicate<Kept> gone =
+        kept -> partitions.contains(EventsTask.partitionOf(kept.late().record()));
+    waiting.removeIf(gone);
+    undecided.removeIf(gone);
+    round.removeIf(lookUp -> gone.test(lookUp.kept()));
   }
 
   /** The same offsets, but none beyond a record that is still here. */
   Map<TopicPartition, OffsetAndMetadata> limit(Map<TopicPartition, OffsetAndMetadata> offsets) {
     Map<TopicPartition, OffsetAndMetadata> limited = new HashMap<>(offsets);
-    Stream.concat(waiting.stream(), round.stream().map(LookUp::late))
-        .map(Late::record)
+    Stream.of(waiting.stream(), undecided.stream(), round.stream().map(LookUp::kept))
+        .flatMap(Function.identity())
+        .map(kept -> kept.late().record())
         .forEach(
             record ->
                 limited.computeIfPresent(

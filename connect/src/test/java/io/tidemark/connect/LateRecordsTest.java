@@ -23,11 +23,13 @@ class LateRecordsTest {
   private static final Event EVENT = Event.signal("s", "m42").withSent(5);
   private static final Answer NEVER_SAVED = new Answer.NotFound(0, 100, true);
   private static final long DELIVERED = 1_000_000;
+  private static final long HORIZON = 30;
 
   private final List<CompletableFuture<Answer>> asked = new ArrayList<>();
   private final List<Long> dead = new ArrayList<>();
   private final List<String> reasons = new ArrayList<>();
   private boolean hasDeadLetterTopic = true;
+  private long nowMicros;
   private final LateRecords late =
       new LateRecords(
           event -> {
@@ -40,7 +42,9 @@ class LateRecordsTest {
             }
             dead.add(record.kafkaOffset());
             reasons.add(why.getMessage());
-          });
+          },
+          () -> this.nowMicros,
+          () -> HORIZON);
 
   @Test
   void onlyUnansweredLookUpsAreRepeatedAndTheirOffsetsWait() {
@@ -133,6 +137,35 @@ class LateRecordsTest {
     late.advance();
     assertThat(dead).isEmpty();
     assertThat(late.isFull()).isFalse();
+  }
+
+  @Test
+  void recordsThatMayBeWaitingForTheTasksOwnHoldDoNotKeepItFromReadingOn() {
+    int count = 2 * LateRecords.MAX_WAITING;
+    Answer notYet = new Answer.NotFound(0, 10, false);
+    add(count);
+    nowMicros = HORIZON;
+
+    answerRounds(notYet);
+    assertThat(late.isFull()).isFalse();
+    assertThat(dead).isEmpty();
+    assertThat(committable()).isZero();
+
+    // No hold explains so long a wait.
+    nowMicros = 2 * HORIZON;
+    answerRounds(notYet);
+    assertThat(late.isFull()).isTrue();
+
+    answerRounds(NEVER_SAVED);
+    assertThat(dead).hasSize(count).doesNotHaveDuplicates();
+    assertThat(committable()).isEqualTo(DELIVERED);
+  }
+
+  private void answerRounds(Answer answer) {
+    for (int round = 0; round < 12; round++) {
+      asked.forEach(each -> each.complete(answer));
+      late.advance();
+    }
   }
 
   private void add(int count) {

@@ -16,6 +16,7 @@ import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
+import io.tidemark.testkit.KnownBug;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -132,6 +133,7 @@ class TasksTest {
   void recordsFromAFastClockDoNotMoveTheHoldPastABacklog() throws Exception {
     startCluster(3);
     EventsTask sink = sink(0, HOLD, 0);
+    pollUntilTheHoldMoves(sink);
     put(sink, plain(0, now()));
     long start = now();
     Thread.sleep(2_000);
@@ -153,6 +155,7 @@ class TasksTest {
   void aFastClockAmongRefusedRecordsDoesNotMoveTheHold() throws Exception {
     startCluster(3);
     EventsTask sink = sink(0, HOLD, 0);
+    pollUntilTheHoldMoves(sink);
     put(sink, plain(0, now()));
     long start = now();
     long tooOld = start - 60 * SECOND;
@@ -173,6 +176,7 @@ class TasksTest {
   void aPartitionWhoseRecordsComeTooLateIsNotSilent() throws Exception {
     startCluster(3);
     EventsTask sink = sink(0, HOLD, 0);
+    pollUntilTheHoldMoves(sink);
     put(sink, plain(0, now()));
     long start = now();
     long tooOld = start - 60 * SECOND;
@@ -327,6 +331,21 @@ class TasksTest {
     return now();
   }
 
+  /** For some seconds after a task's start, nothing at all moves its hold. */
+  private void pollUntilTheHoldMoves(EventsTask sink) throws Exception {
+    TidemarkClient client = client();
+    var name = new MovingHold(client, "kafka/test").nameOf(partition(0));
+    while (client.findHold(0, name).get().isEmpty()) {
+      Thread.sleep(100);
+      put(sink);
+    }
+    long first = client.findHold(0, name).get().orElseThrow();
+    while (client.findHold(0, name).get().orElseThrow() < first + SECOND) {
+      Thread.sleep(100);
+      put(sink);
+    }
+  }
+
   private TidemarkClient client() {
     var client = new ConnectorOptions(ConnectorOptions.SINK, settings(HOLD)).tryToConnect();
     stops.add(client::close);
@@ -337,6 +356,7 @@ class TasksTest {
   void emptyPollsOfAConsumerThatDoesNotFetchAreNoSilence() throws Exception {
     startCluster(3);
     EventsTask sink = sink(0, HOLD, 0);
+    pollUntilTheHoldMoves(sink);
     put(sink, plain(0, now()));
     put(sink);
     long start = now();
@@ -357,6 +377,7 @@ class TasksTest {
     startCluster(spec(1).clocks(List.of(new ClockSpec(-behind, MILLI, 0, behind))));
     EventsTask sink = sink(0, HOLD, 0);
     put(sink, plain(0, now() - behind));
+    pollUntilTheHoldMoves(sink);
     for (int poll = 0; poll < 30; poll++) {
       Thread.sleep(100);
       put(sink);
@@ -409,6 +430,28 @@ class TasksTest {
     assertThat(deadLettersOnceCommitted(next)).hasSize(2);
     Event first = EventRecords.toEvent(poll[0], client().layout().settings(), List.of());
     assertThat(lookUp(first)).isInstanceOf(Answer.NotFound.class);
+  }
+
+  @Test
+  void aDeadLetterFromTheFutureDoesNotCountWhenATaskThatLostItsPartitionWakes() throws Exception {
+    startCluster(1);
+    EventsTask paused = sink(0, HOLD, 0);
+    beginABacklog(paused);
+    EventsTask next = sink(1, HOLD, 0);
+    put(next, plain(0, now()));
+    long soon = now() + 5 * SECOND;
+    SinkRecord record = stamped(0, soon);
+    put(next, record);
+    assertThat(deadLetters).singleElement().asString().startsWith("in-the-future");
+
+    Thread.sleep(5_500);
+    put(paused, record);
+
+    Answer answer = lookUp(EventRecords.toEvent(record, client().layout().settings(), List.of()));
+    assertThat(answer).isInstanceOfAny(Answer.Found.class, Answer.NotFound.class);
+    KnownBug.expectFailure(
+        "sink-paused-worker-counts-dead-letters",
+        () -> assertThat(answer).isInstanceOf(Answer.NotFound.class));
   }
 
   private Answer lookUp(Event event) {
