@@ -157,8 +157,10 @@ final class SnapshotFetch {
    * A shard that is level keeps up with its source while the others of its shard group are copied.
    */
   private boolean wantsChunk() {
+    // All of a node's partitions may be copied at once.
+    long shareBytes = shard.context.shareOf(host.tuning().get(SizeLimit.OWNER_BACKLOG_BYTES));
     return levelAtMicros == Micros.BEGINNING
-        ? shard.backlogBytes() < host.tuning().get(SizeLimit.OWNER_BACKLOG_BYTES)
+        ? shard.backlogBytes() <= shareBytes
         : state == State.LEVEL && host.loop().nowMicros() - levelAtMicros > announcePeriodMicros();
   }
 
@@ -210,6 +212,7 @@ final class SnapshotFetch {
     levelAtMicros = chunk.isLast() ? host.loop().nowMicros() : Micros.BEGINNING;
     levelWith = chunk.isLast() ? reply.position() : levelWith;
     host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, chunk.events().length);
+    shard.leaveOut(reply.lostWindows());
     shard.gather(new Shard.Run(chunk.events(), 0, chunk.events().length));
     shard.deliver(checkedBeforeMicros, nodeUsage.get(), false);
     check();
