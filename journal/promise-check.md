@@ -5,6 +5,7 @@ No saved event was lost, and no final was wrong. "Kept" means only that the evid
 The checker wrote none of the code. Fixes were still coming in, so most of this ran at 95de744a and some at 13d03029. **Neither is the final code.**
 **A [later, partial check](#a-later-check) found P14 and P115 broken too.** P38's fault has since been [fixed](bug-pause-loses-hold.md), and its reproduction passes.
 So have [P42's](bug-ready-before-finals-are-counted.md) and [P115's](bug-rolled-back-lane-commits-before-it-stops.md). Clauses 124 and 110 then held with their seeds, once each, run by the fixes' authors.
+[The latest check](#the-latest-check) found more, mostly through testers who read the code first.
 
 ## What ran
 
@@ -69,6 +70,34 @@ No check was changed, and no failure was run again.
 | A hold, and a pause of 0.7 s or 2 s | A hold on one node was still lost. One on all three holders outlived both pauses, and kill -9 of all nodes | **P38 was still broken at edbde930.** After [its fix](bug-pause-loses-hold.md), at 851375d9, the hold was kept in all five cases. Nothing else ran at that commit |
 
 These did not run: clause 124, so P42's verdict is not renewed; `machines` 1; and `failures`, `members`, `fleet`, `no-spare`, `files`, `moves`, `warming`, `stale`, `replay` and `keep`. Nor did the other outside scenarios, or anything with Kafka.
+
+## The latest check
+
+Fixes were coming in all the while, so **none of this ran on the final code.** The cores were busy, and `--timed` was not used.
+
+Three testers who wrote none of the code attacked 9fd957e0 on real processes: the core, the clients and connectors, and the operator's tools. Others then attacked each fix. [Each bug's file](bugs.md#one-file-for-each-later-bug) says who found it.
+The first held 17 runs on 3 to 9 nodes, with 846,264 saved copies, against every promise, with a checker of their own. 72 were kept, 10 were broken, and the record could not judge 38:
+P10, P50, P54, P55, P58, P59, P61, P67, P69, P70, P72, P73, P76, P79, P80, P81, P83, P85, P89, P91, P92, P93, P94, P97, P98, P99, P100, P101, P102, P105, P106, P108, P109, P114, P116, P118, P119, P120.
+
+| Broken | By | Since |
+|---|---|---|
+| P1, P2, P3 | Two disks that were harmed at once, which is beyond assumption 1 | [Partly fixed](bug-rolled-back-lane-commits-before-it-stops.md). Three known issues are left |
+| P40 | A resend in a stall counted again in provisional results | [Fixed](bug-preview-counts-resend-again.md) |
+| P44 | A 404 after all clocks had stepped back | [Fixed](bug-wrong-clocks-deny-saved-event.md) |
+| P62, P95, P96 | A long `within` ran owners out of memory | [Fixed](bug-long-reach-exhausts-heap.md) |
+| P74 | A joining node whose holders were removed | [Open](bug-joiner-loses-most-holders.md) |
+| P88 | The audit after a power cut | [Fixed](bug-audit-fails-after-power-cut.md) |
+
+The other testers broke P80 and P89 after an accepted loss, P38, P97 and P100 in the Java client, and P101 in the Kafka sink, in several ways. Those are fixed, but for the README's known issues.
+
+| What else ran | Verdict |
+|---|---|
+| `check/run --seed 9600 --only contract`, at b3735b52 | All held |
+| The same seed, at b187f35c: `gone`, `harms`, `stalls`, `warming`, `stale`, `files`, `moves`, `replay`, `keep`, `backup` and `growth` | All held. `failures`, `members`, `machines`, `fleet` and `no-spare` did not run |
+| The outside check, at six commits from 96a85174 to 7d57cd66: 37 runs with seeds from 9700, and `journals_apart5` 9508, which had failed. 2,454,289 events and 3,772 faults, 858 of them power cuts | 35 held. `keep_power` 9706 trusted logs that `keep` had cut, and `members_old` 9754 took a stand-in for an owner. Both rules were replaced, and both seeds then held |
+| The 92 reproductions of b356b388's bugs, at the same commits | All passed. Five could not judge at first, mostly for want of processors |
+
+Clause 47 was changed, since the audit now [rightly fails after an accepted loss](bug-audit-passes-after-lane-is-lost.md). It requires that finding, for the time without power alone, and no other.
 
 ## Each promise
 

@@ -57,6 +57,9 @@ So only the messages differ beyond the noise, by 12%. That disk syncs in under 2
 - A hung node with holds [delays finals by up to 5 s](bug-pause-loses-hold.md), or by up to a horizon if only its disk hangs. Holds that [outlive a restart](bug-sink-loses-backlog-with-its-holds-node.md) delay them by up to a horizon too.
 - After an accepted loss, a lost window that no surviving owner had computed [gives 503 for good](bug-lost-lane-read-as-final-zeros.md), for every key, and [the audit fails](bug-audit-passes-after-lane-is-lost.md).
 - With a hold, the Kafka sink keeps finals back while [a replica lags](bug-sink-takes-stuck-watermark-for-silence.md), and [for 4 s after any trouble](bug-sink-gives-producers-no-4s.md). Its dead letters [come up to a horizon later](bug-sink-dead-letter-has-a-copy-on-its-way.md).
+- The sink's late records [are bounded by time, and not by number](bug-sink-never-catches-up-behind-its-hold.md), so after an outage a worker holds about a horizon's worth.
+- If two holders of a lane restart together while any other member is silent, [finals wait 3 s, or up to `away_after`](bug-restart-with-dead-member-stalls.md).
+- A subscription [ends at lost windows](bug-stream-stuck-at-lost-windows.md), with the new code `lost`, and must be started again after them.
 - A `within` of more windows than fit in `memory_mb` [is finalized very slowly](bug-long-reach-exhausts-heap.md). Before, the node ran out of memory.
 - A 404 [takes a round trip to every lane](bug-wrong-clocks-deny-saved-event.md). With 300 ms each way on every link that was 1.95 s, against 1.46 s before, and beyond 2 s the answer is 503.
 - A failure of the engine during an HTTP call [stops the node](bug-http-swallows-engine-failure.md).
