@@ -66,8 +66,9 @@ def keep(v):
 
 def accepted_loss(v):
     cluster, results = v.cluster, save_everywhere(v)
-    stopping = v.rules.start(now())
     cluster.must("down")
+    down = v.rules.start(now() + SECOND)  # a whole window in which no node runs
+    web.sleep_until(down + 2 * SECOND)
     for node in cluster.names[:2]:
         cluster.wipe(node)
     cluster.start(cluster.names)
@@ -86,12 +87,11 @@ def accepted_loss(v):
     web.eventually(lambda: all(cluster.status(node).get("whole") for node in cluster.names))
     yield from unchanged(v, "after the loss was accepted", results + save_everywhere(v))
     # The survivor can't know that the others saved nothing while it was down, so that time is lost, and nothing else.
-    yield exits("audit since the start", cluster.command("audit", "--from", started), 0)
-    audit = cluster.command("audit", "--json")
-    yield exits("audit of all", audit, 1)
-    report = json.loads(audit.stdout.splitlines()[-1])
-    yield report["differences"] == 0 < report["finals_compared"] and report["findings"] != [], report
+    yield exits("audit since the start", since := cluster.command("audit", "--json", "--from", started), 0)
+    yield last_line(since)["finals_compared"] > 0, since
+    yield exits("audit", whole := cluster.command("audit", "--json"), 1)
+    report = last_line(whole)
+    yield report["differences"] == 0 < report["finals_compared"] and report["damage"] == len(report["findings"]), report
     for finding in report["findings"]:
-        lost = re.search(r"after an accepted loss.* from (\d+) up to (\d+)", str(finding))
-        # Up to three windows before the stop may pair with events in it.
-        yield lost is not None and stopping - 3 * SECOND <= int(lost[1]) and int(lost[2]) <= started, finding
+        lost = re.search(r"after an accepted loss.* from (\d+) up to (\d+)", finding["detail"])
+        yield bool(lost) and max(each["window"] for each in results) < int(lost[1]) <= down < int(lost[2]) <= started, finding

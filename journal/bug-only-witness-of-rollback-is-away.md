@@ -7,6 +7,8 @@ Once that node counts as away, the lane's frontier moves on, and owners give a f
 
 **Found by.** The author of the second fix of [rolled-back-lane-commits-before-it-stops](bug-rolled-back-lane-commits-before-it-stops.md).
 
+A tester showed it on six real processes too, where owners gave 0, 1,200 and 1,200 for one key.
+
 **Why no fix is possible.** Take a second run, in which the event is never sent, and the two holders merely restart. Every node that can be heard has the same disk and gets the same messages in both.
 In the second, only one node is away and no disk is old, so finals must go on (P52). Whatever gives them there gives a wrong one in the first.
 
