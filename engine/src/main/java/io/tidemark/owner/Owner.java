@@ -101,7 +101,9 @@ public final class Owner {
         IntStream.range(0, host.layout().partitions())
             .mapToObj(partition -> new Ownership(host, others, partition))
             .toList();
-    this.context = new PartitionGroup.Context(host, clock, opener, progress, others, this::usage);
+    this.context =
+        new PartitionGroup.Context(
+            host, clock, opener, progress, others, this::usage, this::previewUsage);
     startPlacedPartitions(true);
     followFrontier();
     host.loop().every(settings.paced(Timing.REFRESH_MICROS / 4), this::tick);
@@ -388,6 +390,14 @@ public final class Owner {
 
   private List<ShardHandle> shards() {
     return groups.stream().flatMap(group -> group.shards().stream()).toList();
+  }
+
+  private ShardMemoryUsage previewUsage() {
+    ShardMemoryUsage usage = ShardMemoryUsage.NONE;
+    for (PartitionGroup group : groups) {
+      usage = usage.plus(group.previewUsage());
+    }
+    return usage;
   }
 
   private ShardMemoryUsage usage() {

@@ -47,7 +47,8 @@ final class PartitionGroup extends ShardGroup {
       Feeds.Opener opener,
       ClusterProgress progress,
       OtherOwners others,
-      Supplier<ShardMemoryUsage> nodeUsage) {}
+      Supplier<ShardMemoryUsage> nodeUsage,
+      Supplier<ShardMemoryUsage> previewUsage) {}
 
   final int column;
 
@@ -234,7 +235,7 @@ final class PartitionGroup extends ShardGroup {
       LOG.warn(
           "Finals are stuck at {} and memory is short. Newer events wait in the lanes, and give provisional results only.",
           frontier.micros());
-      preview = new ProvisionalPreview(host, clock, this, context.opener(), this::closePreview);
+      preview = new ProvisionalPreview(context, this, this::closePreview);
     } else if (frontier.hasReached(dueMicros - Timing.FAILOVER_MICROS)) {
       closePreview();
     }
@@ -313,6 +314,10 @@ final class PartitionGroup extends ShardGroup {
   void close() {
     closePreview();
     super.close();
+  }
+
+  ShardMemoryUsage previewUsage() {
+    return preview == null ? ShardMemoryUsage.NONE : preview.usage();
   }
 
   private void closePreview() {

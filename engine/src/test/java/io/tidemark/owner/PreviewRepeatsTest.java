@@ -11,6 +11,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.lane.Frontier;
 import io.tidemark.result.Stage;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,6 +142,23 @@ class PreviewRepeatsTest {
         List.of(authorization("both", 1, 50_000, 50_000), authorization("new", 1, 50_000, 50_000)));
 
     assertThat(count(50_000)).isEqualTo(2);
+  }
+
+  @Test
+  void aResendThatTheExactShardHasWithoutItsFirstCopyDoesNotCountOnceItsWindowIsGivenUp() {
+    stall();
+    Event resend = authorization("resent", 1, 50_000, 50_000);
+    EventWriter run = new EventWriter(64);
+    run.add(resend);
+    fixture.feed().sink.events(0, run.array(), 0, run.size());
+    feed(List.of(authorization("resent", 1, 49_000, 49_000), resend));
+    assertThat(count(49_000)).isOne();
+    assertThat(count(50_000)).isZero();
+
+    load(51, 70);
+
+    long count = count(50_000);
+    KnownBug.expectFailure("stall-exact-shard-counts-resend", () -> assertThat(count).isZero());
   }
 
   @Test

@@ -1,0 +1,97 @@
+package io.tidemark.owner;
+
+import static io.tidemark.owner.EventFixtures.ms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.lane.Frontier;
+import io.tidemark.route.FeedSink;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A node with several groups has a preview for each in a stall. */
+class PreviewMemoryTest {
+  private static final long BUDGET = 8 << 20;
+  private static final int PARTITIONS = 4;
+
+  private final OwnerFixture fixture =
+      new OwnerFixture(1, Settings.of(Map.of("partitions", "" + PARTITIONS)), BUDGET, List.of());
+
+  @Test
+  @Tag("slow")
+  void thePreviewsOfANodeShareOneAllowance() {
+    restartWithAGroupForEachPartition();
+    List<ShardGroup> exact = groups(PartitionGroup.class);
+    assertThat(exact).hasSize(PARTITIONS);
+    for (int second = 6; second < 10; second++) {
+      feed(exact, second);
+    }
+    fixture.passed = ms(50_000);
+    fixture.world.runFor(3 * Micros.SECOND);
+    List<ShardGroup> previews = groups(ProvisionalPreview.class);
+    assertThat(previews).hasSize(PARTITIONS);
+
+    for (int second = 50; second < 110; second++) {
+      fixture.passed = ms(second * 1_000L);
+      feed(previews, second);
+      assertThat(previews.stream().mapToLong(preview -> preview.usage().totalBytes()).sum())
+          .isLessThan(BUDGET);
+    }
+
+    assertThat(fixture.feeds).extracting(feed -> feed.sink).containsAll(previews);
+    fixture.caughtUp = true;
+    assertThat(fixture.result(keyOf(0), ms(109_000)).totals().count()).isEqualTo(3_000);
+  }
+
+  /** Archives that are read late get a group each, and those stay apart until they catch up. */
+  private void restartWithAGroupForEachPartition() {
+    fixture.machine.kill();
+    fixture.caughtUp = false;
+    fixture.machine.disk().failReads(1);
+    fixture.machine.start();
+    fixture.world.runFor(Micros.SECOND);
+    fixture.machine.disk().failReads(0);
+    fixture.world.runFor(10 * Micros.SECOND);
+  }
+
+  private List<ShardGroup> groups(Class<? extends FeedSink> kind) {
+    return fixture.feeds.stream()
+        .map(feed -> feed.sink)
+        .filter(kind::isInstance)
+        .map(ShardGroup.class::cast)
+        .toList();
+  }
+
+  private String keyOf(int partition) {
+    return IntStream.range(0, 1_000)
+        .mapToObj(i -> "m" + i)
+        .filter(key -> fixture.partitionOf(key) == partition)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void feed(List<ShardGroup> groups, int second) {
+    Stamp stamp = new Stamp(ms(second * 1_000L), ms(second * 1_000L));
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      String key = keyOf(partition);
+      EventWriter run = new EventWriter(1 << 16);
+      for (int i = 0; i < 3_000; i++) {
+        run.add(Event.authorization(second + "-" + i, key, 1).withStamp(stamp));
+      }
+      for (ShardGroup group : groups) {
+        group.events(partition, run.array(), 0, run.size());
+      }
+    }
+    for (int step = 0; step < 4; step++) {
+      groups.forEach(group -> group.frontier(new Frontier(ms(5_000))));
+      fixture.world.runFor(Micros.SECOND / 4);
+    }
+  }
+}
