@@ -60,6 +60,8 @@ class PreviewAnswersTest {
     feedThePreview();
     Query list = new Query.Events(partition, KEY, RESENT_IN, 10);
     assertThat(fixture.ask(list, 0)).isEqualTo(new Answer.Events(false, List.of()));
+    Query later = new Query.Events(partition, KEY, ms(56_000), 10);
+    assertThat(fixture.ask(later, Answer.Events.class).events()).as("the preview's").hasSize(1);
 
     fixture.settle(ms(58_000));
 
