@@ -391,12 +391,15 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-hold-follows-workers-clock](bug-sink-hold-follows-workers-clock.md): On a worker with a fast clock, the Kafka sink's hold held nothing back
 - [sink-ids-collide-between-topics](bug-sink-ids-collide-between-topics.md): The Kafka sink made one event of two records in the same place
 - [sink-loses-backlog-with-its-holds-node](bug-sink-loses-backlog-with-its-holds-node.md): The Kafka sink lost its backlog with the node that had its holds
+- [sink-never-catches-up-behind-its-hold](bug-sink-never-catches-up-behind-its-hold.md): After an outage longer than the horizon, a Kafka sink with a hold never caught up
 - [sink-new-settings-lose-holds](bug-sink-new-settings-lose-holds.md): A change to the Kafka sink's `tidemark.nodes` lost its holds
 - [sink-overlooks-late-records](bug-sink-overlooks-late-records.md): The Kafka sink moved its hold past a partition whose records came too late
 - [sink-pause-looks-like-silence](bug-sink-pause-looks-like-silence.md): A paused Kafka sink moved its hold past all that came meanwhile
+- [sink-paused-worker-counts-dead-letters](bug-sink-paused-worker-counts-dead-letters.md): A Connect worker that wakes from a pause makes `in-the-future` dead letters count (open)
 - [sink-rebalance-refuses-held-records](bug-sink-rebalance-refuses-held-records.md): A partition that moved to another task left its hold behind
 - [sink-restart-passes-unread-partitions](bug-sink-restart-passes-unread-partitions.md): The Kafka sink moved its hold past partitions that it had not read yet
 - [sink-stays-on-node-that-refuses](bug-sink-stays-on-node-that-refuses.md): The Kafka sink stayed on a node that took its holds but refused its records
+- [sink-stuck-at-lost-windows](bug-sink-stuck-at-lost-windows.md): After an accepted loss, the Kafka sink stops for good
 - [sink-stuck-on-late-backlog](bug-sink-stuck-on-late-backlog.md): After a long outage, the Kafka sink never caught up on a busy cluster
 - [sink-takes-stuck-watermark-for-silence](bug-sink-takes-stuck-watermark-for-silence.md): The Kafka sink took a high watermark that stood still for silence
 - [sink-takes-unreachable-broker-for-silence](bug-sink-takes-unreachable-broker-for-silence.md): The Kafka sink took one unreachable broker for a silent partition
@@ -412,9 +415,12 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [spilled-id-tables-use-up-mappings](bug-spilled-id-tables-use-up-mappings.md): A node with 134 partitions used up its memory mappings
 - [spilled-ids-unchecked](bug-spilled-ids-unchecked.md): One damaged scratch file made a node count resends twice
 - [stale-certificate](bug-stale-certificate.md): A new node kept the certificate of a mistyped host
+- [stall-exact-shard-counts-resend](bug-stall-exact-shard-counts-resend.md): In a stall, a resend may count in the last windows that the exact shards were fed
+- [stall-preview-runs-out-of-heap](bug-stall-preview-runs-out-of-heap.md): A stall under load can run an owner with a small heap out of memory
 - [start-drops-synced-entries](bug-start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
 - [state-files-never-scrubbed](bug-state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
 - [stranger-writes-log-lines](bug-stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
+- [stream-behind-with-long-within](bug-stream-behind-with-long-within.md): With a long `within`, healthy nodes ended their streams with `behind`
 - [stream-stuck-at-lost-windows](bug-stream-stuck-at-lost-windows.md): After an accepted loss, streams waited for the lost windows for ever
 - [subscriber-on-slow-link-stalls](bug-subscriber-on-slow-link-stalls.md): A subscriber with history to read over a slow link never got it
 - [subscription-ends-through-stale-node](bug-subscription-ends-through-stale-node.md): A subscription ended when it asked for a new node through one that had not heard of it

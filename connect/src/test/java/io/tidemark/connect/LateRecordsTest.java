@@ -7,6 +7,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.query.Answer;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,6 +99,19 @@ class LateRecordsTest {
     asked.get(1).complete(new Answer.NotFound(0, 6, false));
     late.advance();
     assertThat(dead).containsExactly(0L);
+  }
+
+  /** The sink's part only: owners don't tell a look-up yet that its windows are lost for good. */
+  @Test
+  void aRecordWhoseWindowsAreLostDoesNotKeepItsOffsetForEver() {
+    add(1);
+    late.advance();
+
+    asked.get(0).complete(new Answer.Lost(0, 100));
+    late.advance();
+
+    KnownBug.expectFailure(
+        "sink-stuck-at-lost-windows", () -> assertThat(committable()).isEqualTo(DELIVERED));
   }
 
   @Test

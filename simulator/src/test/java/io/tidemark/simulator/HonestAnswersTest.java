@@ -193,6 +193,18 @@ class HonestAnswersTest {
     assertThat(nodes).allMatch(node -> node.whyBehind(stalled, 13 * SECOND) == null);
   }
 
+  @Test
+  @Tag("slow")
+  void aNodeIsNotBehindWhileAWindowWaitsForItsPairs() {
+    boot(3, Map.of("within", "20s"));
+    long window = world.layout().settings().windowOf(world.nowMicros());
+    world.runFor(15 * SECOND);
+    assertThat(nodes[0].whyBehind(window, 15 * SECOND)).isNull();
+
+    world.runFor(20 * SECOND);
+    assertThat(nodes[0].whyBehind(window, 35 * SECOND)).contains("can't get its finals");
+  }
+
   private void boot(int size, Map<String, String> settings) {
     world = new World(1, Cluster.standard(size, Settings.of(settings)));
     nodes = new Node[size];

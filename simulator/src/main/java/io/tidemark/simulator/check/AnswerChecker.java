@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
+import io.tidemark.history.Ranges;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
@@ -41,6 +42,7 @@ public final class AnswerChecker {
   private final Map<Long, List<Pair>> pairsByDigest = new HashMap<>();
   private final Map<Integer, NavigableMap<Long, List<String>>> keysByWindow = new HashMap<>();
   private final Map<List<Object>, Long> checksums = new HashMap<>();
+  private final Map<Integer, Ranges> calledLost = new HashMap<>();
   private Oracle oracle;
   private long heardAtMicros;
 
@@ -119,7 +121,26 @@ public final class AnswerChecker {
     heard.add(new Heard(world.nowMicros(), what, check));
   }
 
+  /** Answers are judged in the order in which they were heard. */
+  private void judgeLoss(Query query, Answer answer) {
+    if (answer instanceof Answer.Lost lost) {
+      require(replication.allowances().isLossAccepted(), lost, "nothing lost");
+      calledLost.merge(
+          query.partition(), Ranges.of(lost.fromMicros(), lost.untilMicros()), Ranges::with);
+    } else if (query instanceof Query.Finals finals
+        && finals.stage() == Stage.FINAL
+        && answer instanceof Answer.Blocks blocks
+        && blocks.nextMicros() > finals.fromMicros()) {
+      Ranges lost = calledLost.getOrDefault(query.partition(), Ranges.NONE);
+      require(
+          lost.within(finals.fromMicros(), blocks.nextMicros()).isEmpty(),
+          answer,
+          "none of the windows that were called lost for good, " + lost);
+    }
+  }
+
   private void judge(Query query, Answer answer) {
+    judgeLoss(query, answer);
     if (answer instanceof Answer.Blocks blocks) {
       blocks.blocks().forEach(block -> block.toList().forEach(r -> judge(r, block.hasPairs())));
       judgeCoverage(query, blocks);

@@ -105,6 +105,8 @@ public final class SimulatedSubscriber implements Subscription.Listener {
       goOnFrom(removed.oldestWindow());
     } else if (why instanceof Answer.Lost lost) {
       nodes.requireAccepted(lost);
+      Promise.GAPLESS_SUBSCRIPTIONS.require(
+          lost.fromMicros() == completeBeforeMicros(), "%s came before earlier finals", lost);
       goOnFrom(lost.untilMicros());
     }
   }
