@@ -12,6 +12,7 @@ import static io.tidemark.history.SampleSeries.entries;
 import static io.tidemark.history.SampleSeries.paths;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.host.DiskUnavailableException;
@@ -346,6 +347,18 @@ class CatalogTest {
     Catalog restarted = Catalog.open(disk, LANE);
     assertThat(restarted.coverage().removed()).isEqualTo(boundary(40));
     assertThat(restarted.coverage().present()).isEqualTo(Ranges.of(40, 65));
+  }
+
+  @Test
+  void expiredFilesAreDeletedThoughThereIsNoRoomToRecordTheirRemoval() throws IOException {
+    appendEntries(lane, 65);
+    lane.expire(50 * SECOND);
+    assertThat(paths(disk, ".history")).hasSize(3);
+    disk.fill(0);
+
+    assertThatCode(lane::tidy).doesNotThrowAnyException();
+
+    assertThat(paths(disk, ".history")).hasSize(1);
   }
 
   @Test
