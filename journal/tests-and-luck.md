@@ -343,3 +343,8 @@ Someone who had not written them read these four changes, and ran nothing.
 | Promise 97 waits for a chunk that the emptied holder has begun too | Yes | |
 | `SAVED_IS_SYNCED` counts a destroyed disk in the lane of a node that never joined | Yes, for every lane that can have events. Receipts are still judged on the present disks | |
 | `historyFaults` excuses only forced lanes | Stricter. It still excuses a former holder that saw the forced change | |
+
+## A plant that a second defence hid
+
+No seed found `whole-without-relearning` any more: [the poll after a restart](bug-rolled-back-lane-commits-before-it-stops.md) now stops the lane in seed 214 before its logs differ, which breaks only `RECOVERY`.
+The plant now takes out that poll too and must break the same promises as before, and seed 214 breaks `LOGS_AGREE` again, but nothing if only the poll is taken out.
