@@ -1,6 +1,6 @@
 # The formats changed, but their versions did not
 
-**How it showed.** A cluster of ae74d5b2 had accepted a loss, and its folders were started with b187f35c. The nodes changed 8 to 12 files, and then stopped with "The message ends early", as did the audit.
+**How it showed.** A cluster of ae74d5b2 had accepted a loss, and its folders were started with ce9d6db2. The nodes changed 8 to 12 files, and then stopped with "The message ends early", as did the audit.
 P31 promises a refusal that names the format and changes nothing. Nothing was lost: the older build started the folders again. Old and new nodes also accepted each other as peers, and one dropped a message that it could not read.
 
 **Found by.** A tester, on real processes.

@@ -2,7 +2,7 @@
 
 **How it showed.** 30 s after the faults had ended, one of nine nodes was still not ready, and finals had stood still for 26 s of them. No answer was wrong.
 
-**Found by.** The simulator, seed 920104, at commits 9fd957e0 and 5d578a7e.
+**Found by.** The simulator, seed 920104, at commits 9fd957e0 and e04d0be2.
 
 **Cause.** A flood left the network cards of two slowed relays 7 s behind. Behind such a queue every stream is late, so owners kept trying other relays, relays read the lanes again for them, and asked holder after holder.
 Credit bounds one stream, but each new stream began with a full window of up to 8 MB, and what a closed one had on the way still came. At the worst node three quarters of the lanes' bytes that arrived

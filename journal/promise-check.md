@@ -93,8 +93,8 @@ The other testers broke P80 and P89 after an accepted loss, P38, P97 and P100 in
 | What else ran | Verdict |
 |---|---|
 | `check/run --seed 9600 --only contract`, at b3735b52 | All held |
-| The same seed, at b187f35c: `gone`, `harms`, `stalls`, `warming`, `stale`, `files`, `moves`, `replay`, `keep`, `backup` and `growth` | All held. `failures`, `members`, `machines`, `fleet` and `no-spare` did not run |
-| The outside check, at six commits from 96a85174 to 7d57cd66: 37 runs with seeds from 9700, and `journals_apart5` 9508, which had failed. 2,454,289 events and 3,772 faults, 858 of them power cuts | 35 held. `keep_power` 9706 trusted logs that `keep` had cut, and `members_old` 9754 took a stand-in for an owner. Both rules were replaced, and both seeds then held |
+| The same seed, at ce9d6db2: `gone`, `harms`, `stalls`, `warming`, `stale`, `files`, `moves`, `replay`, `keep`, `backup` and `growth` | All held. `failures`, `members`, `machines`, `fleet` and `no-spare` did not run |
+| The outside check, at six commits from 58ad5926 to 821d8a62: 37 runs with seeds from 9700, and `journals_apart5` 9508, which had failed. 2,454,289 events and 3,772 faults, 858 of them power cuts | 35 held. `keep_power` 9706 trusted logs that `keep` had cut, and `members_old` 9754 took a stand-in for an owner. Both rules were replaced, and both seeds then held |
 | The 92 reproductions of b356b388's bugs, at the same commits | All passed. Five could not judge at first, mostly for want of processors |
 
 Clause 47 was changed, since the audit now [rightly fails after an accepted loss](bug-audit-passes-after-lane-is-lost.md). It requires that finding, for the time without power alone, and no other.

@@ -22,10 +22,10 @@ So the nodes use perhaps 5 to 8% more CPU, which three runs can't tell from nois
 
 Two later fixes cost more, and are not in that table: [a second sync before each receipt](bug-rot-in-last-write-loses-event.md), and [ids of 12 bytes in place of 8](bug-long-horizon-halts-partition.md).
 
-The fixes from ae74d5b2 to 3bb9e5df, among them [a sync of each stored window](bug-audit-fails-after-power-cut.md) and [barriers for look-ups](bug-wrong-clocks-deny-saved-event.md), were timed in the same way,
+The fixes from ae74d5b2 to c0501619, among them [a sync of each stored window](bug-audit-fails-after-power-cut.md) and [barriers for look-ups](bug-wrong-clocks-deny-saved-event.md), were timed in the same way,
 with `steady.json --nodes 6 --rate 200000 --seconds 20 --seed 9301`. Every answer was right.
 
-| Median (range) | ae74d5b2 | 3bb9e5df |
+| Median (range) | ae74d5b2 | c0501619 |
 |---|---|---|
 | Cores | 3.29 (3.08-3.31) | 3.15 (3.13-3.26) |
 | Receipts at p99, ms | 27.4 (27.1-27.4) | 26.8 (26.8-27.2) |
