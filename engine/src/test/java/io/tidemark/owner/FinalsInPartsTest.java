@@ -15,6 +15,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
@@ -94,6 +95,19 @@ class FinalsInPartsTest {
     fixture.settle(END);
 
     assertThat(answers(fixture)).isEqualTo(answers(inOneBlock(events, 1)));
+  }
+
+  /** With one window for each round trip, a distant reader of short windows would fall behind. */
+  @Test
+  void anAnswerHasAsManyWindowsAsFit() {
+    List<Event> events = events(1, 30);
+    OwnerFixture fixture = owner(2, ROOMY, events, 1, 20_000);
+    fixture.settle(END);
+
+    Answer.Blocks answer =
+        fixture.ask(new Query.Finals(0, ms(0), Stage.FINAL, KeyFilter.ALL), Answer.Blocks.class);
+    assertThat(answer.blocks()).extracting(ResultBlock::window).containsExactly(ms(0), ms(1_000));
+    assertThat(answer.nextMicros()).isGreaterThanOrEqualTo(ms(2_000));
   }
 
   /** There are then more keys than borders between their ranges. */
