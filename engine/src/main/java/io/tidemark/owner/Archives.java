@@ -123,14 +123,17 @@ final class Archives implements SeriesRules {
   Optional<String> missing(ShardHandle shard) {
     SeriesId id = SeriesId.archive(shard.partition());
     Shard.ShardStatus status = shard.report();
+    long oldest = status.oldestMicros();
     // The archive learns of a gap at its end only when the first window after it is stored.
     // The finals of lost times can't be computed again, so they are the last to be excused.
+    // Queries about the oldest kept window read those just before it, which are only ever copied.
     Ranges lacking =
         history
             .lacking(id)
             .with(history.catalog(id).coverage().end().position(), status.exactFromMicros())
             .with(history.recoverable(id))
-            .within(status.oldestMicros(), Micros.NEVER);
+            .within(Math.max(Micros.BEGINNING, oldest - influence.marginMicros()), Micros.NEVER)
+            .without(history.unavailable(id).within(Micros.BEGINNING, oldest));
     return lacking.isEmpty()
         ? Optional.empty()
         : Optional.of("Partition %d lacks the windows %s.".formatted(shard.partition(), lacking));

@@ -12,6 +12,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.history.Catalog;
+import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Disk;
@@ -660,6 +661,27 @@ class OwnerStorageTest {
     fixture.passed = ms(3_700_000);
     fixture.fillGaps(ms(100_000));
     assertThat(fixture.result(KEY, ms(72_000)).totals()).isEqualTo(FOUR);
+  }
+
+  @Test
+  void theWindowsJustBeforeTheOldestKeptOneAreMissedUntilNobodyTurnsOutToHaveThem() {
+    OwnerFixture fixture = new OwnerFixture(steady(100, 4));
+    fixture.removedBefore = ms(10_000);
+    for (long frontier : List.of(ms(90_000), ms(100_000))) {
+      fixture.feed().deliver(frontier, frontier, 1);
+      fixture.world.runFor(Micros.SECOND / 2);
+      fixture.owner.removeBefore(ms(72_000));
+    }
+
+    int partition = fixture.partitionOf(KEY);
+    Query find = new Query.FindEvent(partition, KEY, Kind.AUTHORIZATION, "a284", ms(71_000));
+    assertThat(fixture.ask(find, 0)).isInstanceOf(Answer.Missing.class);
+    assertThat(fixture.owner.missingHistory())
+        .contains(
+            "Partition %d lacks the windows %s."
+                .formatted(partition, Ranges.of(ms(70_000), ms(72_000))));
+
+    fixture.fillGaps(ms(100_000));
   }
 
   @Test

@@ -1,0 +1,16 @@
+# A node was whole while it lacked the windows just before the oldest kept one
+
+**How it showed.** With `keep=4s`, a node had lost its disk, started from a snapshot, and said that it was `whole`. A look-up that it was then asked got a 503, for a window that it did not have yet.
+
+**Found by.** The simulator, seed 9413771.
+
+**Cause.** Pairs and look-ups in the oldest kept window read the pages of the windows just before it, so an archive keeps those, and copies them. But `Archives.missing` counted only gaps from the oldest kept window on.
+Here the gap ended exactly where that window began, and the other owners had what was missing.
+
+**Fix.** A node is not `whole` while it lacks those windows, unless every member has been asked twice and none offers them.
+They are not computed again for their own sake, so it would otherwise wait for as long as `keep` takes to pass them.
+
+**Test.** `OwnerStorageTest.theWindowsJustBeforeTheOldestKeptOneAreMissedUntilNobodyTurnsOutToHaveThem`.
+
+**Cost.** With `keep`, a node may be `whole` later, by the time that it takes to copy or look for two more windows at the default settings.
+If no node offers them, a query that needs them still gets a 503 from a `whole` node, until `keep` moves on.
