@@ -47,6 +47,7 @@ final class NodeConnection {
   private final List<Runnable> untilWelcome = new ArrayList<>();
   private long lastCall = Frame.CONNECTION;
   private long heardAtMicros;
+  private long withdrewAtMicros;
   private boolean closed;
   private boolean saidGoodbye;
   private @Nullable String refusal;
@@ -122,13 +123,15 @@ final class NodeConnection {
       return loop.schedule(0, () -> call.onLost(false, address + " is not taking requests."));
     }
     if (pending.isEmpty() && isOpen()) {
-      heardAtMicros = loop.nowMicros();
+      // Only idle time is excused: the silence after calls that were withdrawn still adds up.
+      heardAtMicros += loop.nowMicros() - Math.max(heardAtMicros, withdrewAtMicros);
     }
     long id = ++lastCall;
     pending.put(id, new Pending<>(decoder, call));
     send(type, id, body);
     return () -> {
       if (pending.remove(id) != null) {
+        withdrewAtMicros = loop.nowMicros();
         send(Frame.CANCEL, id, new byte[0]);
       }
     };

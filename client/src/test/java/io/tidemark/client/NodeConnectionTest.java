@@ -12,6 +12,7 @@ import io.tidemark.binary.Welcome;
 import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.security.CertificateAuthority;
 import io.tidemark.server.security.Credentials;
+import io.tidemark.time.Cancellable;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -150,6 +152,37 @@ class NodeConnectionTest {
         assertThat(onLoop(connection::isOpen)).isTrue();
       }
     }
+  }
+
+  @Tag("slow")
+  @Test
+  void aSilentConnectionIsClosedThoughEachCallIsWithdrawnSooner() throws Exception {
+    try (ServerSocket node = listenWithCertificateFor("localhost")) {
+      NodeConnection connection = open("https://localhost:" + node.getLocalPort());
+      try (Socket socket = node.accept()) {
+        socket.getOutputStream().write(welcome());
+        connection.welcome().join();
+        for (int calls = 0; calls < 8 && onLoop(connection::isOpen); calls++) {
+          Cancellable call =
+              onLoop(
+                  () -> connection.call(Frame.ASK, new byte[0], WireReader::bool, new Unheeded()));
+          Thread.sleep(4_000);
+          loop.execute(call::cancel);
+        }
+        assertThat(onLoop(connection::isClosed)).isTrue();
+      }
+    }
+  }
+
+  private static final class Unheeded implements PendingCall<Boolean> {
+    @Override
+    public void onReply(Boolean reply) {}
+
+    @Override
+    public void onRejected(Frame.ErrorCode problem, String detail) {}
+
+    @Override
+    public void onLost(boolean mayHaveArrived, String why) {}
   }
 
   @Test

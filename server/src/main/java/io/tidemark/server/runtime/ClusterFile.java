@@ -82,18 +82,19 @@ public record ClusterFile(
   }
 
   /** What {@link #write} would write. It fails as that does. */
-  public String loadableText(Path path) {
+  public String loadableText(Path path) throws IOException {
     Path folder = requireNonNull(path.toAbsolutePath().getParent());
-    String text = ClusterFileWriter.format(this, folder);
+    String before = Files.isRegularFile(path) ? Files.readString(path) : "";
     try {
+      String text = ClusterFileWriter.format(this, new PathSpellings(folder, before));
       ClusterFileReader.parse(text, folder);
+      return text;
     } catch (IllegalArgumentException e) {
       throw new SetupException(
           "No node could start from %s after this, so it is not written. %s"
               .formatted(path, e.getMessage()),
           e);
     }
-    return text;
   }
 
   /**

@@ -98,7 +98,7 @@ final class ClusterFileReader {
     return file;
   }
 
-  private static JsonNode tree(String text) {
+  static JsonNode tree(String text) {
     try {
       return new TomlMapper().readTree(text);
     } catch (JacksonException e) {

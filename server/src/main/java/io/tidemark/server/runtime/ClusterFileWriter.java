@@ -3,7 +3,6 @@ package io.tidemark.server.runtime;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.time.Micros;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -12,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 /** Writes a {@link ClusterFile} in sections, for people to edit. */
 final class ClusterFileWriter {
   private final StringBuilder text = new StringBuilder();
-  private final Path folder;
+  private final PathSpellings paths;
 
-  private ClusterFileWriter(Path folder) {
-    this.folder = folder.normalize();
+  private ClusterFileWriter(PathSpellings paths) {
+    this.paths = paths;
   }
 
-  static String format(ClusterFile file, Path folder) {
-    var out = new ClusterFileWriter(folder);
+  static String format(ClusterFile file, PathSpellings paths) {
+    var out = new ClusterFileWriter(paths);
     out.top(file);
     out.section("[settings]");
     file.cluster().settings().toMap().forEach(out::put);
@@ -55,7 +54,7 @@ final class ClusterFileWriter {
 
   private void security(SecurityConfig security) {
     section("[security]");
-    put("certificates", security.folder());
+    put("certificates", paths.certificates(security.folder()));
     for (SecurityConfig.Token token : security.tokens()) {
       section("[[security.token]]");
       put("name", token.name());
@@ -75,7 +74,7 @@ final class ClusterFileWriter {
     put("peer", entry.peer());
     put("client", entry.client());
     put("listen", entry.listen());
-    put("data", entry.data());
+    put("data", paths.data(cluster.name(node), entry.data()));
     put("clock", entry.simulatedClock());
   }
 
@@ -106,9 +105,6 @@ final class ClusterFileWriter {
           clock.maxOffset(),
           clock.driftFromMicros());
     }
-    // Relative paths let the whole folder be moved or copied.
-    Object shown =
-        value instanceof Path path && path.startsWith(folder) ? folder.relativize(path) : value;
-    return TextNode.valueOf(shown.toString()).toString();
+    return TextNode.valueOf(value.toString()).toString();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,10 +12,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterFileTest {
   private static final String SMALLEST =
@@ -54,6 +57,42 @@ class ClusterFileTest {
     file.write(folder.resolve("c.toml"));
 
     assertThat(ClusterFile.read(folder.resolve("c.toml"))).isEqualTo(file);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"../data", "data", "/var/data", "FOLDER/data"})
+  void aChangeOfMembersKeepsRelativePathsRelativeAndAbsoluteOnesAbsolute(String spelt)
+      throws IOException {
+    String base = spelt.replace("FOLDER", folder.toString());
+    var text = new StringBuilder("format = 1\nid = \"x\"\n");
+    text.append("[security]\ncertificates = \"%s/tls\"\n".formatted(base));
+    text.append(
+        "token = [{name = 't', sha256 = '%s', rights = ['read']}]\n".formatted("0".repeat(64)));
+    for (String name : List.of("a", "b", "c")) {
+      text.append(
+          """
+          [[node]]
+          name = "%s"
+          region = "tokyo"
+          peer = "%1$s.example:7401"
+          client = "%1$s.example:7400"
+          data = "%2$s/%1$s-disk"
+          """
+              .formatted(name, base));
+    }
+    Path path = Files.writeString(folder.resolve("c.toml"), text);
+    ClusterFile file = ClusterFile.read(path);
+    var added =
+        new NodeEntry(
+            HostPort.parse("d:1"), HostPort.parse("d:2"), null, file.dataFolderFor("d"), null);
+
+    file.withJoined(new Member("d", 0), added).withRemoved(Set.of("b")).write(path);
+
+    assertThat(Files.readString(path))
+        .contains(
+            Stream.of("tls", "a-disk", "b-disk", "c-disk", "d")
+                .map(last -> "= \"%s/%s\"".formatted(base, last))
+                .toList());
   }
 
   @ParameterizedTest
