@@ -23,3 +23,4 @@ that was already open, and a new process that reminded its restarted peers of it
 rules this out. The first plant's original story also failed without any plant, which showed [a real deadlock](bugs.md).
 
 After the fixes since b356b388, the search for every plant, and nine long simulated stories, moved to the slow group unchanged.
+Ten more followed, also unchanged, when the quick group again took nearly 11 minutes on two busy cores.

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,6 +49,7 @@ class RealRunTest {
   }
 
   @Test
+  @Tag("slow")
   void partsMergeIntoTheSameReport() throws Exception {
     Path workload = workload("");
     List<Path> files = IntStream.range(0, 6).mapToObj(part -> dir.resolve(part + ".part")).toList();

@@ -11,6 +11,7 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import java.io.IOException;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -319,6 +320,7 @@ class FencedLanesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 5})
+  @Tag("slow")
   void nothingConfirmedIsLostUnderRandomFaults(int holders) {
     for (long seed = 0; seed < SEEDS * 3 / Math.max(3, holders * holders / 3); seed++) {
       RandomLaneFaults faults = new RandomLaneFaults(started(seed, holders));

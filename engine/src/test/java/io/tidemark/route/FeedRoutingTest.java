@@ -56,6 +56,7 @@ class FeedRoutingTest {
   }
 
   @Test
+  @Tag("slow")
   void aDeadRelayIsStoodInForAndItsReturnCostsNothing() {
     start(2, 24);
     fixture.world.machine(7).crash();
@@ -130,6 +131,7 @@ class FeedRoutingTest {
   }
 
   @Test
+  @Tag("slow")
   void aLaneWithoutAQuorumIsNamedAndNeverSkipped() {
     start(4, 24);
     int[] holders = fixture.world.layout().holders(4);
@@ -162,6 +164,7 @@ class FeedRoutingTest {
   }
 
   @Test
+  @Tag("slow")
   void aFeedThatIsOnlyQueuedIsNotAskedForAgain() {
     start(6, 24);
     int owner = 9;
@@ -193,6 +196,7 @@ class FeedRoutingTest {
   }
 
   @Test
+  @Tag("slow")
   void everyHomeHearsWhenMostOwnersOfAKeyFallBehindButNotWhenOneDoes() {
     start(8, 24);
     int[] owners = fixture.world.layout().owners(0);
@@ -225,6 +229,7 @@ class FeedRoutingTest {
   }
 
   @Test
+  @Tag("slow")
   void ownersInTheirSlowStartSlowNobodyWhileAWarmOneKeepsUp() {
     start(8, 12);
     int[] owners = fixture.world.layout().owners(0);
@@ -243,6 +248,7 @@ class FeedRoutingTest {
   }
 
   @Test
+  @Tag("slow")
   void anOwnerThatWasCutOffForSomeSecondsCatchesUpFromTheBacklogs() {
     start(9, 24);
     long before = total(Counter.FEED_REREADS);

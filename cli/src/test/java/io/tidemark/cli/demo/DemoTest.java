@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +32,7 @@ class DemoTest {
   }
 
   @Test
+  @Tag("slow")
   void survivesAKilledNodeAndEndsOnASignalWithAMatchingAudit(@TempDir Path temporary)
       throws Exception {
     start(temporary, "--nodes=3", "--rate=300");

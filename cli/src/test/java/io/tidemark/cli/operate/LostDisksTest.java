@@ -31,6 +31,7 @@ class LostDisksTest {
   private final OperatorCalls calls = new OperatorCalls(null, null);
 
   @Test
+  @Tag("slow")
   void aClusterThatLostTwoOfThreeDisksGoesOnOnceTheOperatorAgrees() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(3)).awaitReady()) {
       assertThat(gone("virginia-0", "--accept-loss").err())
