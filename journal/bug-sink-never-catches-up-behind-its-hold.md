@@ -12,5 +12,5 @@ After two horizons, which no hold explains, it counts again, so that a frontier 
 
 **Test.** `LateRecordsTest.recordsThatMayBeWaitingForTheTasksOwnHoldDoNotKeepItFromReadingOn`. On real processes the same sink caught up within 21 s.
 
-**Cost.** A task's memory for late records is bounded by time and no longer by number. After an outage it keeps about a horizon's records, and while a frontier is stuck, up to four horizons' late ones (not measured).
+**Cost.** A task's memory for late records was then bounded by time and no longer by number, [which was a bug too](bug-sink-keeps-late-records-without-limit.md). After an outage it keeps about a horizon's records, and while a frontier is stuck, up to four horizons' late ones (not measured).
 Most of them are looked up at least twice, and their offsets wait until the task has caught up, or for up to four horizons.

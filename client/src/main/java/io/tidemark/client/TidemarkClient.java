@@ -397,6 +397,9 @@ public final class TidemarkClient implements AutoCloseable {
     if (answer instanceof Answer.BeforeStart before) {
       throw new TidemarkException(before.detail());
     }
+    if (answer instanceof Answer.Lost lost) {
+      throw new TidemarkException(lost.detail());
+    }
     if (answer instanceof Answer.Removed removed) {
       throw new TidemarkException(
           "The cluster keeps only the windows from " + removed.oldestWindow() + " on.");

@@ -49,10 +49,17 @@ final class FutureRecords {
     this.lane = client.homeNode();
   }
 
-  /** Reads a clock, unless the last reading lets all of these be sent. */
-  void prepareFor(Collection<Event> events) {
+  /**
+   * Reads a clock, unless the last reading lets all of these be sent.
+   *
+   * @param fence throws unless the task still has its partitions. If it returns, any task that gets
+   *     them next has later readings, and so makes no dead letter of what this one lets be sent
+   */
+  void prepareFor(Collection<Event> events, Runnable fence) {
     if (events.stream().anyMatch(event -> dueMicros(event) > sendUntilMicros)) {
-      sendUntilMicros = readLatest() + LEEWAY_MICROS;
+      long latestMicros = readLatest();
+      fence.run();
+      sendUntilMicros = latestMicros + LEEWAY_MICROS;
     }
   }
 

@@ -1,8 +1,11 @@
 package io.tidemark.connect;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.query.Answer;
+import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -32,12 +35,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A record that waits only for the frontier may be waiting for this task's own hold, which moves
  * only if the task reads on. So it takes up no room, until it has waited longer than a hold lasts.
+ * Only if there are too many to keep does the task stop for them, and its hold then gives way.
  */
 final class LateRecords {
   private static final Logger LOG = LoggerFactory.getLogger(LateRecords.class);
 
   static final int MAX_ROUND = 4_000;
   static final int MAX_WAITING = 20_000;
+
+  /** Of all kinds together. A small record takes about 1.5 KB. */
+  static final int MAX_KEPT = 100_000;
 
   record Late(SinkRecord record, Event event, Receipt.Refused why) {}
 
@@ -72,7 +79,31 @@ final class LateRecords {
   }
 
   boolean isFull() {
-    return waiting.size() >= MAX_WAITING;
+    return waiting.size() >= MAX_WAITING || keepsTooMany();
+  }
+
+  private boolean keepsTooMany() {
+    return waiting.size() + undecided.size() + round.size() >= MAX_KEPT;
+  }
+
+  /**
+   * How far the task's hold must let the frontier go, so that the task can read on: far enough to
+   * rule out half of the records that wait for it. Waiting instead would save none of the records
+   * behind them, since the hold would stand until it was a horizon old.
+   */
+  long neededFrontierMicros() {
+    if (!keepsTooMany() || undecided.isEmpty()) {
+      return Micros.BEGINNING;
+    }
+    return EventsTask.median(
+        undecided.stream().map(kept -> lastEarliestMicros(kept.late().event()) + 1).toList());
+  }
+
+  /** No copy of the event can be saved with a later {@code earliest}. */
+  private long lastEarliestMicros(Event event) {
+    return event.stamp() != null
+        ? event.stamp().earliest()
+        : requireNonNull(event.sent()) + horizonMicros.getAsLong();
   }
 
   /**
@@ -101,6 +132,9 @@ final class LateRecords {
         }
       } else if (answer instanceof Answer.Removed) {
         String doubt = " It may have counted before: the cluster no longer keeps that time.";
+        deadLetters.accept(late.record(), EventsTask.reason(late.why(), doubt));
+      } else if (answer instanceof Answer.Lost) {
+        String doubt = " It may have counted before: the cluster has lost windows of that time.";
         deadLetters.accept(late.record(), EventsTask.reason(late.why(), doubt));
       } else if (!(answer instanceof Answer.Found)) {
         unclear = answer;

@@ -102,6 +102,20 @@ final class RefusalNotes {
     noted.forEach((partition, committed) -> notes.put(partition, Note.of(committed)));
   }
 
+  /**
+   * Throws unless the partition is still this task's, so that no other can have written a note. It
+   * commits what is committed already, which Kafka refuses from a consumer that was thrown out.
+   */
+  void requireStillAssigned(TopicPartition partition) {
+    try {
+      OffsetAndMetadata last = offsets.committed(Set.of(partition)).get(partition);
+      long first = requireNonNull(firstOffsets.get(partition));
+      offsets.commit(Map.of(partition, last != null ? last : new OffsetAndMetadata(first)));
+    } catch (KafkaException e) {
+      throw new RetriableException("Kafka has not confirmed that the task has its partitions.", e);
+    }
+  }
+
   /** The same offsets, with the notes that they have not passed. None if it lacks some notes. */
   Map<TopicPartition, OffsetAndMetadata> keptIn(Map<TopicPartition, OffsetAndMetadata> next) {
     Map<TopicPartition, OffsetAndMetadata> noted = new HashMap<>();

@@ -7,7 +7,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.query.Answer;
-import io.tidemark.testkit.KnownBug;
+import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +101,6 @@ class LateRecordsTest {
     assertThat(dead).containsExactly(0L);
   }
 
-  /** The sink's part only: owners don't tell a look-up yet that its windows are lost for good. */
   @Test
   void aRecordWhoseWindowsAreLostDoesNotKeepItsOffsetForEver() {
     add(1);
@@ -110,8 +109,8 @@ class LateRecordsTest {
     asked.get(0).complete(new Answer.Lost(0, 100));
     late.advance();
 
-    KnownBug.expectFailure(
-        "sink-stuck-at-lost-windows", () -> assertThat(committable()).isEqualTo(DELIVERED));
+    assertThat(reasons).singleElement().asString().contains("may have counted", "lost");
+    assertThat(committable()).isEqualTo(DELIVERED);
   }
 
   @Test
@@ -173,6 +172,23 @@ class LateRecordsTest {
     answerRounds(NEVER_SAVED);
     assertThat(dead).hasSize(count).doesNotHaveDuplicates();
     assertThat(committable()).isEqualTo(DELIVERED);
+  }
+
+  @Test
+  void noMoreThanSoManyAreKeptThoughAllWaitOnlyForTheFrontier() {
+    add(LateRecords.MAX_KEPT);
+    // Nothing says yet that they wait for the frontier.
+    assertThat(late.neededFrontierMicros()).isEqualTo(Micros.BEGINNING);
+
+    for (int i = 0; i < 3; i++) {
+      answerRounds(new Answer.NotFound(0, 10, false));
+    }
+    assertThat(late.isFull()).isTrue();
+    assertThat(late.neededFrontierMicros()).isEqualTo(EVENT.sent() + HORIZON + 1);
+
+    answerRounds(NEVER_SAVED);
+    assertThat(late.isFull()).isFalse();
+    assertThat(late.neededFrontierMicros()).isEqualTo(Micros.BEGINNING);
   }
 
   private void answerRounds(Answer answer) {

@@ -16,7 +16,6 @@ import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
-import io.tidemark.testkit.KnownBug;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -33,6 +32,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.TimestampType;
@@ -66,6 +68,12 @@ class TasksTest {
 
   /** The partitions that have a record waiting. The task has read all others to their ends. */
   private final Set<TopicPartition> unread = new HashSet<>();
+
+  /** Whether the task that is being called has been thrown out of its consumer group. */
+  private boolean isThrownOut;
+
+  /** Runs once, when Kafka has taken a commit and before its answer comes. */
+  private Runnable afterNextCommit = () -> {};
 
   private final KafkaOffsets offsets =
       new KafkaOffsets() {
@@ -101,7 +109,13 @@ class TasksTest {
 
         @Override
         public void commit(Map<TopicPartition, OffsetAndMetadata> next) {
+          if (isThrownOut) {
+            throw new CommitFailedException();
+          }
           committed.putAll(next);
+          Runnable once = afterNextCommit;
+          afterNextCommit = () -> {};
+          once.run();
         }
       };
 
@@ -445,13 +459,57 @@ class TasksTest {
     assertThat(deadLetters).singleElement().asString().startsWith("in-the-future");
 
     Thread.sleep(5_500);
-    put(paused, record);
+    isThrownOut = true;
+    // The worker may try again before it learns of it.
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThatThrownBy(() -> paused.put(List.of(record))).isInstanceOf(RetriableException.class);
+    }
 
     Answer answer = lookUp(EventRecords.toEvent(record, client().layout().settings(), List.of()));
-    assertThat(answer).isInstanceOfAny(Answer.Found.class, Answer.NotFound.class);
-    KnownBug.expectFailure(
-        "sink-paused-worker-counts-dead-letters",
-        () -> assertThat(answer).isInstanceOf(Answer.NotFound.class));
+    assertThat(answer).isInstanceOf(Answer.NotFound.class);
+  }
+
+  /** It may be thrown out during that pause, so it must not use a reading from after it. */
+  @Test
+  void aTaskThatStandsStillJustAfterACommitSendsNothingThatWasThenInTheFuture() throws Exception {
+    startCluster(1);
+    EventsTask paused = sink(0, HOLD, 0);
+    beginABacklog(paused);
+    long soon = now() + 5 * SECOND;
+    SinkRecord record = stamped(0, soon);
+    afterNextCommit =
+        () -> {
+          while (now() < soon) {
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+          }
+          isThrownOut = true;
+        };
+
+    while (!isThrownOut) {
+      assertThatThrownBy(() -> paused.put(List.of(record))).isInstanceOf(RetriableException.class);
+    }
+
+    assertThat(deadLetters).isEmpty();
+    Answer answer = lookUp(EventRecords.toEvent(record, client().layout().settings(), List.of()));
+    assertThat(answer).isInstanceOf(Answer.NotFound.class);
+  }
+
+  /**
+   * The hold would otherwise stand for the whole horizon, which is longer than this test may take.
+   */
+  @Test
+  void aTaskThatKeepsTooManyLateRecordsDoesNotWaitForItsOwnHold() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, HOLD, 0);
+    long sent = beginABacklog(sink) - client().layout().settings().horizonMicros();
+    // They are past the horizon, but can't be ruled out while the frontier stands.
+    Thread.sleep(1_000);
+
+    for (int count = 0; count <= LateRecords.MAX_KEPT; count += 2_000) {
+      put(sink, Stream.generate(() -> plain(0, sent)).limit(2_000).toArray(SinkRecord[]::new));
+    }
+
+    assertThat(deadLetters).isNotEmpty().allMatch(letter -> letter.startsWith("past-horizon"));
   }
 
   private Answer lookUp(Event event) {

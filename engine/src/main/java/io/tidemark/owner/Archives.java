@@ -121,19 +121,23 @@ final class Archives implements SeriesRules {
 
   /** In words, the windows that a shard's archive should have and has not. */
   Optional<String> missing(ShardHandle shard) {
+    Ranges lacking = lacking(shard);
+    return lacking.isEmpty()
+        ? Optional.empty()
+        : Optional.of("Partition %d lacks the windows %s.".formatted(shard.partition(), lacking));
+  }
+
+  /** The windows that a shard's archive has not, and may yet get. */
+  Ranges lacking(ShardHandle shard) {
     SeriesId id = SeriesId.archive(shard.partition());
     Shard.ShardStatus status = shard.report();
     // The archive learns of a gap at its end only when the first window after it is stored.
     // The finals of lost times can't be computed again, so they are the last to be excused.
-    Ranges lacking =
-        history
-            .lacking(id)
-            .with(history.catalog(id).coverage().end().position(), status.exactFromMicros())
-            .with(history.recoverable(id))
-            .within(status.oldestMicros(), Micros.NEVER);
-    return lacking.isEmpty()
-        ? Optional.empty()
-        : Optional.of("Partition %d lacks the windows %s.".formatted(shard.partition(), lacking));
+    return history
+        .lacking(id)
+        .with(history.catalog(id).coverage().end().position(), status.exactFromMicros())
+        .with(history.recoverable(id))
+        .within(status.oldestMicros(), Micros.NEVER);
   }
 
   /** The pairs of the oldest window that is kept may need the events of those just before it. */

@@ -119,20 +119,39 @@ public final class Owner {
       host.loop().execute(() -> call.reply(new Answer.Owners(computing(query.partition()))));
     } else {
       PartitionGroup group = found.get();
+      boolean endsAtLoss = endsAtLoss(query, group);
       call.asked =
           group.ask(
-              query, token, waitMicros, answer -> call.reply(withDirections(query, group, answer)));
+              query,
+              token,
+              waitMicros,
+              answer -> call.reply(withDirections(query, group, endsAtLoss, answer)));
     }
     return call;
   }
 
   /**
+   * Whether the query is to be told of lost windows, since its reader would ask again for ever. A
+   * look-up is told only if no copy can turn up beside them. That must be so before its search.
+   */
+  private boolean endsAtLoss(Query query, PartitionGroup group) {
+    if (query instanceof Query.FindEvent find && find.sent() != null) {
+      ShardHandle shard = group.shard(query.partition());
+      long sent = Math.max(find.sent(), Micros.BEGINNING / 2);
+      long horizon = settings.horizonMicros();
+      return sent < shard.report().frontierMicros() - horizon
+          && archives.lacking(shard).within(sent - horizon, sent + horizon + 1).isEmpty();
+    }
+    return query instanceof Query.Finals || query instanceof Query.Page;
+  }
+
+  /**
    * A catch-up beside the node's other work is no fault, so readers must not hold it against it.
    */
-  private Answer withDirections(Query query, PartitionGroup group, Answer answer) {
+  private Answer withDirections(
+      Query query, PartitionGroup group, boolean endsAtLoss, Answer answer) {
     if (answer instanceof Answer.Missing missing) {
-      // A subscription has no deadline, so it would wait for lost windows for ever.
-      if (query instanceof Query.Finals || query instanceof Query.Page) {
+      if (endsAtLoss) {
         long untilMicros = archives.skipLost(query.partition(), missing.fromMicros());
         if (untilMicros > missing.fromMicros()) {
           return new Answer.Lost(missing.fromMicros(), untilMicros);

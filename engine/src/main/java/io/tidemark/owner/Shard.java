@@ -56,6 +56,7 @@ final class Shard {
   record ShardStatus(
       ShardMemoryUsage usage,
       long owedBytes,
+      long frontierMicros,
       long workedBeforeMicros,
       long storedBeforeMicros,
       long syncedBeforeMicros,
@@ -66,6 +67,7 @@ final class Shard {
         new ShardStatus(
             ShardMemoryUsage.NONE,
             0,
+            Micros.BEGINNING,
             Micros.BEGINNING,
             Micros.BEGINNING,
             Micros.BEGINNING,
@@ -401,6 +403,7 @@ final class Shard {
         new ShardStatus(
             usage,
             owed,
+            state.frontier(),
             finalizer.map(WindowFinalizer::workedBeforeMicros).orElse(Micros.NEVER),
             state.storedBeforeMicros(),
             finalizer.map(WindowFinalizer::syncedBeforeMicros).orElse(Micros.BEGINNING),

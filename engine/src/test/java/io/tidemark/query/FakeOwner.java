@@ -10,7 +10,9 @@ import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -24,6 +26,7 @@ final class FakeOwner implements QueryTransport.Local {
   long lag = USUAL_LAG;
   boolean catchingUp;
   boolean hasRemovedAll;
+  final Map<Integer, Answer.Lost> lostByPartition = new HashMap<>();
   int asks;
   final List<Long> windowsSent = new ArrayList<>();
 
@@ -87,6 +90,10 @@ final class FakeOwner implements QueryTransport.Local {
     if (query instanceof Query.Finals finals) {
       List<ResultBlock> blocks = new ArrayList<>();
       long next = finals.fromMicros();
+      Answer.Lost lost = lostByPartition.get(query.partition());
+      if (lost != null && lost.fromMicros() <= next && next < lost.untilMicros()) {
+        return lost;
+      }
       for (; next < finalBefore() && blocks.size() < 3; next += WINDOW) {
         blocks.add(block(query, next, Stage.FINAL));
         windowsSent.add(next);

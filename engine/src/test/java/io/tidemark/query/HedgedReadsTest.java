@@ -263,6 +263,46 @@ class HedgedReadsTest {
     assertThat(recorder.provisionals).isPositive();
   }
 
+  @Test
+  void aSubscriberThatGoesOnAfterLostWindowsGetsNoFinalOfAnotherPartitionTwice() {
+    start(1);
+    var lost = new Answer.Lost(EPOCH_MICROS, EPOCH_MICROS + 2 * SECOND);
+    owners.forEach(owner -> owner.lostByPartition.put(partition, lost));
+    world.runFor(10 * SECOND);
+    Map<Integer, List<Long>> windows = new HashMap<>();
+    List<Answer> ends = new ArrayList<>();
+    var listener =
+        new Subscription.Listener() {
+          @Override
+          public void onFinal(ResultBlock block, int owner) {
+            windows
+                .computeIfAbsent(block.partition(), none -> new ArrayList<>())
+                .add(block.window());
+          }
+
+          @Override
+          public void onEnd(Answer why) {
+            ends.add(why);
+          }
+        };
+    var first = new Subscription(reads, Interest.ALL_FINALS, Position.at(EPOCH_MICROS), listener);
+    world.runFor(5 * SECOND);
+    assertThat(windows.values()).anyMatch(given -> given.contains(lost.untilMicros()));
+
+    new Subscription(
+        reads, Interest.ALL_FINALS, first.position().skipTo(lost.untilMicros()), listener);
+    world.runFor(5 * SECOND);
+
+    assertThat(ends).containsExactly(lost);
+    assertThat(windows.values())
+        .hasSize(world.layout().partitions())
+        .allSatisfy(
+            given ->
+                assertThat(given)
+                    .doesNotHaveDuplicates()
+                    .contains(lost.untilMicros(), EPOCH_MICROS + 15 * SECOND));
+  }
+
   private Subscription subscribe(Interest interest, Position from) {
     return new Subscription(reads, interest, from, recorder);
   }

@@ -90,7 +90,9 @@ public sealed interface Answer {
   /**
    * No node has the partition's windows from {@code fromMicros} up to {@code untilMicros}, and none
    * ever will, since an operator has accepted the loss of their events. It answers {@link
-   * Query.Finals} and {@link Query.Page}.
+   * Query.Finals} and {@link Query.Page}. It also answers a {@link Query.FindEvent} with {@code
+   * sent} that needs those windows, once no copy can be saved any more. That event may have
+   * counted.
    */
   record Lost(long fromMicros, long untilMicros) implements Answer {
     public String detail() {

@@ -1,6 +1,7 @@
 package io.tidemark.query;
 
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Where a {@link Subscription} stands. A new one from here misses and repeats nothing.
@@ -11,6 +12,16 @@ import java.util.Map;
 public record Position(long window, Map<Integer, Long> ahead) {
   public static Position at(long window) {
     return new Position(window, Map.of());
+  }
+
+  /**
+   * This position without the windows before {@code laterWindow}, as for going on after {@link
+   * Answer.Lost}. Unlike {@link #at}, it repeats nothing of the partitions that are further on.
+   */
+  public Position skipTo(long laterWindow) {
+    Map<Integer, Long> stillAhead = new TreeMap<>(ahead);
+    stillAhead.values().removeIf(next -> next <= laterWindow);
+    return new Position(Math.max(window, laterWindow), stillAhead);
   }
 
   public long next(int partition) {

@@ -35,7 +35,8 @@ public final class Subscription implements Cancellable {
 
     /**
      * The subscription can't go on: {@link Answer.Removed}, {@link Answer.Invalid}, or {@link
-     * Answer.Lost}, which comes after all finals of earlier windows.
+     * Answer.Lost}, which comes after all finals of earlier windows. Some of later ones may have
+     * come too, so go on with {@link Position#skipTo}.
      */
     void onEnd(Answer why);
   }

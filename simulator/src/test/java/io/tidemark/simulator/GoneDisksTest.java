@@ -758,8 +758,10 @@ class GoneDisksTest {
     for (int owner : ownersOfKey()) {
       assertThat(lookUp(owner, "before", sentBefore)).isInstanceOf(Answer.Found.class);
       assertThat(lookUp(owner, "after", sentAfter)).isInstanceOf(Answer.Found.class);
-      assertThat(lookUp(owner, "other", sentBefore)).isInstanceOf(Answer.Missing.class);
-      assertThat(lookUp(owner, "other", sentAfter)).isInstanceOf(Answer.Missing.class);
+      assertThat(lookUp(owner, "other", sentBefore)).isInstanceOf(Answer.Lost.class);
+      // For a horizon, a copy may still come and be found.
+      assertThat(lookUp(owner, "other", sentAfter))
+          .isInstanceOf(secondsLater < 15 ? Answer.Missing.class : Answer.Lost.class);
     }
   }
 

@@ -23,6 +23,7 @@ import picocli.CommandLine.Parameters;
       "%nExamples:",
       "  tidemark tail --dir /tmp/six m42 m43 --provisional",
       "  tidemark tail --dir /tmp/six --from 2027-01-04T13:40:00Z --count 100 --json",
+      "%nAfter an accepted loss, it stops at windows that are lost, with exit code 1, and names the first window after them. Start it again with that as --from.",
       "%nExits with 0 after --count results; " + ExitCodes.USUAL
     })
 public final class TailCommand implements Callable<Integer> {

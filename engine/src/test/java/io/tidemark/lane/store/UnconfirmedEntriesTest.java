@@ -175,6 +175,21 @@ class UnconfirmedEntriesTest {
     assertThat(log(LEADER).termEnds()).containsExactly(new TermEnd(ENTRIES + 1, 3));
   }
 
+  @Test
+  void theTermsOfASkipAreSavedOnceTheDiskTakesThem() throws IOException {
+    missTheCommit();
+    disk(LEADER).failToOpen(path -> path.contains("/skip"));
+    skipOnTheLeader();
+    disk(LEADER).failToOpen(path -> false);
+    world.runFor(2 * SECOND);
+    world.machine(LOST).kill();
+    world.machine(LEADER).kill();
+    disk(LEADER).lose("lanes/0");
+    world.machine(LEADER).start();
+
+    assertThat(log(LEADER).termEnds()).extracting(TermEnd::term).containsExactly(1L, 3L);
+  }
+
   private void copySkipFile(SimulatedDisk from) throws IOException {
     String path = "history/lane-0/skip";
     byte[] bytes = new byte[(int) from.size(path)];

@@ -1,0 +1,228 @@
+package io.tidemark.connect;
+
+import static io.tidemark.time.Micros.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cli.Main;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.event.Receipt;
+import io.tidemark.result.Stage;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import java.lang.reflect.Proxy;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.source.SourceTaskContext;
+import org.apache.kafka.connect.storage.OffsetStorageReader;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Both tasks on a real cluster that was down, lost two of its three disks, and went on. */
+@Tag("slow")
+@Timeout(180)
+class LostWindowsTest {
+  private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+
+  private static LocalCluster cluster;
+  private static TidemarkClient client;
+  private static long outageMicros;
+
+  @BeforeAll
+  @Timeout(300)
+  static void loseTwoDisks(@TempDir Path dir) throws Exception {
+    var spec = new LocalSpec(dir).nodes(3).perProcess(3).settings(Map.of("horizon", "5s"));
+    cluster = LocalCluster.start(spec).awaitReady();
+    try (var first = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      long window = save(first, "before");
+      // Later finals show that the survivor's lanes are well past it.
+      awaitFinal(first, window + first.layout().settings().horizonMicros());
+    }
+    cluster.wipe(0);
+    cluster.wipe(1);
+    outageMicros = now();
+    // The outage is to cover that whole window.
+    Thread.sleep(2_000);
+    cluster.startNode(0);
+    String[] accept = {
+      "members", "remove", "--dir", dir.toString(), "--gone", "--accept-loss", name(0), name(1)
+    };
+    while (Main.commandLine().execute(accept) != 0) {
+      Thread.sleep(500);
+    }
+    cluster.awaitReady();
+    client = TidemarkClient.connect(new ClientConfig(cluster.addresses()));
+    long after = save(client, "after");
+    // The outage is then past the horizon.
+    awaitFinal(client, after + client.layout().settings().horizonMicros());
+  }
+
+  @AfterAll
+  static void stop() {
+    if (client != null) {
+      client.close();
+    }
+    cluster.close();
+  }
+
+  @Test
+  void aRecordOfTheLostTimeIsADeadLetterThatSaysItMayHaveCounted() throws Exception {
+    List<String> deadLetters = new ArrayList<>();
+    ErrantRecordReporter reporter =
+        (record, why) -> {
+          deadLetters.add(why.getMessage());
+          return CompletableFuture.completedFuture(null);
+        };
+    EventsTask sink = new EventsTask((context, options) -> null);
+    sink.initialize(stub(SinkTaskContext.class, reporter));
+    sink.start(
+        settings(
+            Map.of(
+                "errors.deadletterqueue.topic.name", "dead",
+                "consumer.override.isolation.level", "read_committed")));
+    sink.open(List.of(PARTITION));
+    var value = Map.of("id", "s", "kind", "signal", "sent", outageMicros);
+    List<SinkRecord> poll = List.of(new SinkRecord("events", 0, null, "m42", null, value, 0));
+    var delivered = Map.of(PARTITION, new OffsetAndMetadata(1));
+    try {
+      do {
+        try {
+          sink.put(poll);
+          poll = List.of();
+        } catch (RetriableException again) {
+          // The worker would deliver it again too.
+        }
+        Thread.sleep(100);
+      } while (!poll.isEmpty() || !sink.preCommit(delivered).equals(delivered));
+    } finally {
+      sink.stop();
+    }
+
+    assertThat(deadLetters)
+        .singleElement()
+        .asString()
+        .startsWith("past-horizon")
+        .contains("may have counted", "lost");
+  }
+
+  @Test
+  void aLookUpOfTheLostTimeSaysSoAndDeniesNothing() throws Exception {
+    var uri = URI.create(cluster.address(2) + "/v1/keys/m42/events/a?sent=" + outageMicros);
+    HttpClient http = HttpClient.newHttpClient();
+    HttpResponse<String> reply;
+    do {
+      Thread.sleep(100);
+      reply = http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+    } while (reply.statusCode() == 503);
+
+    assertThat(reply.statusCode()).isEqualTo(410);
+    assertThat(reply.body()).contains("\"lost\"");
+    assertThatThrownBy(client.findEvent("m42", Kind.SIGNAL, "s", outageMicros, Duration.ZERO)::join)
+        .hasCauseInstanceOf(TidemarkException.class);
+  }
+
+  @Test
+  void theSourceStopsAfterTheEarlierFinalsAndGoesOnFromTheWindowThatItNames() throws Exception {
+    List<Object> keys = new ArrayList<>();
+    long from = 0;
+    for (String stop; (stop = readUntilTheLastKey(from, keys)) != null; ) {
+      assertThat(keys).containsOnly("before");
+      Matcher next = Pattern.compile("first window after them is (\\d+)").matcher(stop);
+      assertThat(next.find()).as(stop).isTrue();
+      assertThat(Long.parseLong(next.group(1))).isGreaterThan(from);
+      from = Long.parseLong(next.group(1));
+    }
+
+    assertThat(from).isGreaterThan(outageMicros);
+    assertThat(keys).containsOnly("before", "after");
+  }
+
+  /** Returns why the source stopped, or null if it came to the key "after". */
+  private static String readUntilTheLastKey(long from, List<Object> keys) throws Exception {
+    FinalsTask source = new FinalsTask();
+    source.initialize(stub(SourceTaskContext.class, stub(OffsetStorageReader.class, null)));
+    source.start(settings(Map.of("topic", "finals", "tidemark.from", Long.toString(from))));
+    try {
+      while (!keys.contains("after")) {
+        List<SourceRecord> records = source.poll();
+        if (records != null) {
+          records.forEach(record -> keys.add(record.key()));
+        }
+      }
+      return null;
+    } catch (ConnectException stopped) {
+      return stopped.getMessage();
+    } finally {
+      source.stop();
+    }
+  }
+
+  /** Returns the window in which it was saved. */
+  private static long save(TidemarkClient through, String key) throws Exception {
+    while (true) {
+      if (through.send(Event.signal("s" + now(), key)).get() instanceof Receipt.Saved saved) {
+        return saved.stamp().window(through.layout().settings().windowMicros());
+      }
+    }
+  }
+
+  private static void awaitFinal(TidemarkClient through, long window) throws Exception {
+    while (!through
+        .result("m42", window, Duration.ofSeconds(1))
+        .handle((result, failure) -> failure == null && result.stage() == Stage.FINAL)
+        .get()) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static Map<String, String> settings(Map<String, String> more) {
+    Map<String, String> values = new HashMap<>(more);
+    values.put("name", "test");
+    values.put("tidemark.nodes", String.join(",", cluster.addresses()));
+    return values;
+  }
+
+  private static String name(int node) {
+    return cluster.cluster().name(node);
+  }
+
+  /** Every method that can give {@code value} does, and the others give null. */
+  private static <T> T stub(Class<T> type, Object value) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (self, method, arguments) -> method.getReturnType().isInstance(value) ? value : null));
+  }
+
+  private static long now() {
+    return System.currentTimeMillis() * MILLI;
+  }
+}
