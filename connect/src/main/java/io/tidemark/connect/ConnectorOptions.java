@@ -6,12 +6,14 @@ import io.tidemark.client.WrongSettingsException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigDef.Range;
 import org.apache.kafka.common.config.ConfigDef.ValidString;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +56,7 @@ final class ConnectorOptions extends AbstractConfig {
               IGNORE,
               ConfigDef.Type.LIST,
               "",
+              ConnectorOptions::requireNamesKept,
               Importance.MEDIUM,
               "Fields to leave out. Any other that an event does not have makes the record malformed.");
 
@@ -83,6 +86,15 @@ final class ConnectorOptions extends AbstractConfig {
 
   ConnectorOptions(ConfigDef definition, Map<String, String> values) {
     super(definition, values, false);
+  }
+
+  private static void requireNamesKept(String setting, @Nullable Object fields) {
+    if (fields instanceof List<?> list && (list.contains("id") || list.contains("key"))) {
+      throw new ConfigException(
+          setting,
+          fields,
+          "'id' and 'key' name the event, so a record that is delivered again after such a change would count twice. Leave them out of this list.");
+    }
   }
 
   private static ConfigDef common() {

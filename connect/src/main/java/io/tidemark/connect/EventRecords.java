@@ -25,7 +25,8 @@ final class EventRecords {
 
   /** Throws a {@link DataException} for the dead-letter topic if the record is no event. */
   static Event toEvent(SinkRecord record, Settings settings, List<String> ignored) {
-    Map<Object, Object> value = members(record.value(), ignored);
+    Map<Object, Object> whole = members(record.value());
+    Map<Object, Object> value = without(ignored, whole);
     Kind kind = kind(text(value, "kind"), settings);
     Long amount = number(value, "amount");
     if ((amount == null) != (kind == Kind.SIGNAL)) {
@@ -35,8 +36,8 @@ final class EventRecords {
     String device = text(value, "device");
     Stamp stamp = stamp(number(value, "earliest"), number(value, "latest"));
     return new Event(
-        id != null ? id : idFromPlace(record, amount, device, stamp),
-        key(record, text(value, "key")),
+        name("id", id != null ? id : idFromPlace(record, whole)),
+        name("key", key(record, text(value, "key"))),
         kind,
         amount == null ? 0 : amount,
         device,
@@ -44,7 +45,7 @@ final class EventRecords {
         stamp);
   }
 
-  private static Map<Object, Object> members(Object value, List<String> ignored) {
+  private static Map<Object, Object> members(Object value) {
     Map<Object, Object> members = new HashMap<>();
     if (value instanceof Struct struct) {
       struct.schema().fields().forEach(field -> members.put(field.name(), struct.get(field)));
@@ -53,6 +54,11 @@ final class EventRecords {
     } else {
       throw malformed("The value must be an object. Use a converter such as JsonConverter.");
     }
+    return members;
+  }
+
+  private static Map<Object, Object> without(List<String> ignored, Map<Object, Object> whole) {
+    Map<Object, Object> members = new HashMap<>(whole);
     ignored.forEach(members::remove);
     for (Object name : members.keySet()) {
       if (!Event.MEMBERS.contains(String.valueOf(name))) {
@@ -62,6 +68,16 @@ final class EventRecords {
       }
     }
     return members;
+  }
+
+  /** A node would refuse a bad name too, but some records are only looked up, and never sent. */
+  private static String name(String field, String name) {
+    if (!Event.isName(name)) {
+      throw malformed(
+          "'%s' must have 1 to %d printable ASCII characters."
+              .formatted(field, Event.MAX_NAME_LENGTH));
+    }
+    return name;
   }
 
   private static String key(SinkRecord record, @Nullable String member) {
@@ -74,10 +90,15 @@ final class EventRecords {
     throw malformed("An event needs a 'key', or a record whose own key is a string.");
   }
 
-  /** Another Kafka cluster, or a topic that is made again, has other records in the same places. */
-  private static String idFromPlace(
-      SinkRecord record, @Nullable Long amount, @Nullable String device, @Nullable Stamp stamp) {
-    String times = stamp == null ? "" : stamp.earliest() + "/" + stamp.latest();
+  /**
+   * Another Kafka cluster, or a topic that is made again, has other records in the same places.
+   * Ignored fields count too, since that setting may change before a record is delivered again.
+   */
+  private static String idFromPlace(SinkRecord record, Map<Object, Object> whole) {
+    Long amount = asNumber(whole.get("amount"));
+    String device = whole.get("device") instanceof String text ? text : null;
+    Long earliest = asNumber(whole.get("earliest"));
+    String times = earliest == null ? "" : earliest + "/" + asNumber(whole.get("latest"));
     String content =
         record.originalTopic()
             + " "
@@ -141,15 +162,19 @@ final class EventRecords {
   }
 
   private static @Nullable Long number(Map<Object, Object> value, String name) {
-    Object field = value.get(name);
+    Long number = asNumber(value.get(name));
+    if (number == null && value.get(name) != null) {
+      throw malformed("'" + name + "' must be a whole number.");
+    }
+    return number;
+  }
+
+  private static @Nullable Long asNumber(@Nullable Object field) {
     if (field instanceof Long
         || field instanceof Integer
         || field instanceof Short
         || field instanceof Byte) {
       return ((Number) field).longValue();
-    }
-    if (field != null) {
-      throw malformed("'" + name + "' must be a whole number.");
     }
     return null;
   }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps records from the future from being sent. A copy that is held up on its way may arrive in
  * its time, and count. No look-up can rule that out before then, which may be years ahead. So a
- * record that is far ahead of a node's clock is a dead letter because no task can have sent it.
+ * record that is far ahead of every time that a node has given is one that no task is sending. It
+ * may have been saved before the clocks stepped back, so it is still looked up once.
  */
 final class FutureRecords {
   /** How far ahead of a reading records are still sent, so that not every poll needs a new one. */

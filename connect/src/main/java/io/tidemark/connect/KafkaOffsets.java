@@ -17,7 +17,7 @@ interface KafkaOffsets {
 
   /**
    * Asks the partitions' leaders. It fails unless all of them answer, take records, and get those
-   * replicated.
+   * replicated, and the consumer knows of every partition of their topics.
    */
   CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions);
 
@@ -33,6 +33,9 @@ interface KafkaOffsets {
 
   /** Returns once Kafka has them, or throws in the same way. */
   void commit(Map<TopicPartition, OffsetAndMetadata> offsets);
+
+  /** Has the consumer notice new partitions and topics soon. It is cheap, and does not wait. */
+  default void lookForNewPartitions() {}
 
   default void close() {}
 }

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * and count already, or have an earlier copy on its way. So each is looked up, until no copy can be
  * saved any more, before it is a dead letter. Meanwhile later records go on, but no offset is
  * committed beyond it. So it is with those that {@link RefusalNotes} cover, and those that are only
- * just in the future.
+ * just in the future. One that is far ahead has no copy on its way, so one answer settles it.
  *
  * <p>They are looked up in rounds, many at once, since an owner then searches once for them all.
  *
@@ -125,7 +125,7 @@ final class LateRecords {
       Late late = kept.late();
       Answer answer = round.element().answer().join();
       if (answer instanceof Answer.NotFound absent) {
-        if (absent.rulesOut(late.event())) {
+        if (absent.rulesOut(late.event()) || late.why().equals(FutureRecords.FAR_AHEAD)) {
           deadLetters.accept(late.record(), EventsTask.reason(late.why(), ""));
         } else {
           (isOverdue(kept) ? waiting : undecided).add(kept);

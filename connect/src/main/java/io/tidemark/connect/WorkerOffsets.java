@@ -2,6 +2,7 @@ package io.tidemark.connect;
 
 import static io.tidemark.connect.BrokerCalls.TIMEOUT_MS;
 
+import io.tidemark.time.Micros;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
@@ -32,7 +34,13 @@ import org.slf4j.LoggerFactory;
 final class WorkerOffsets implements KafkaOffsets {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerOffsets.class);
 
+  private static final long LOOK_AGAIN_MICROS = Micros.SECOND;
+
   private final Consumer<?, ?> consumer;
+
+  /** The consumer's view of the topics. */
+  private final Metadata metadata;
+
   private final Map<String, Object> settings;
   private final LeaderEpochs epochs;
   private final PartitionEnds ends;
@@ -40,9 +48,12 @@ final class WorkerOffsets implements KafkaOffsets {
   /** Null until it is needed, which without a hold it never is. */
   private @Nullable Admin admin;
 
+  private long lookedAtMicros = Micros.BEGINNING;
+
   private WorkerOffsets(Consumer<?, ?> consumer, Map<String, Object> settings)
-      throws NoSuchMethodException {
+      throws ReflectiveOperationException {
     this.consumer = consumer;
+    this.metadata = (Metadata) field(field(consumer, "delegate"), "metadata");
     var calls = new BrokerCalls();
     this.epochs = new LeaderEpochs(calls);
     this.ends = new PartitionEnds(calls);
@@ -121,7 +132,7 @@ final class WorkerOffsets implements KafkaOffsets {
 
   @Override
   public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions) {
-    return ends.find(admin(), partitions);
+    return ends.find(admin(), partitions, metadata.fetch());
   }
 
   @Override
@@ -160,6 +171,16 @@ final class WorkerOffsets implements KafkaOffsets {
     } catch (WakeupException forTheWorker) {
       consumer.wakeup();
       throw forTheWorker;
+    }
+  }
+
+  /** By itself the consumer looks every 5 minutes, and a connector can't change that. */
+  @Override
+  public void lookForNewPartitions() {
+    long nowMicros = MovingHold.monotonicMicros();
+    if (nowMicros - lookedAtMicros >= LOOK_AGAIN_MICROS) {
+      lookedAtMicros = nowMicros;
+      metadata.requestUpdate(true);
     }
   }
 

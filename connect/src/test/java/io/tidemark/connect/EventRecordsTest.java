@@ -14,6 +14,9 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventRecordsTest {
   private static final Map<String, Object> IN_YEN =
@@ -45,6 +48,40 @@ class EventRecordsTest {
 
     assertThat(idOf(1_000, 5)).isEqualTo(id);
     assertThat(List.of(id, idOf(1_001, 5), idOf(1_000, 6))).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void noFieldThatIsIgnoredChangesTheId() {
+    var value =
+        Map.of("kind", "authorization", "amount", 5, "device", "d", "earliest", 8, "latest", 9L);
+    var record =
+        new SinkRecord("events", 0, null, "shop", null, value, 7, 1L, TimestampType.CREATE_TIME);
+    String id = EventRecords.toEvent(record, Settings.DEFAULTS, List.of()).id();
+
+    for (var ignored : List.of(List.of("device"), List.of("earliest", "latest"))) {
+      assertThat(EventRecords.toEvent(record, Settings.DEFAULTS, ignored).id()).isEqualTo(id);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "till,key"})
+  void theFieldsThatNameAnEventCannotBeIgnored(String ignored) {
+    var values = Map.of("tidemark.nodes", "http://127.0.0.1:1", "tidemark.ignore", ignored);
+
+    assertThatThrownBy(() -> new ConnectorOptions(ConnectorOptions.SINK, values))
+        .hasMessageContaining("count twice");
+  }
+
+  /** No look-up could ever say what has become of it. */
+  @ParameterizedTest
+  @CsvSource({"café,a1,key", "shop,'',id"})
+  void aBadNameIsMalformedBeforeAnythingElseIsJudged(String key, String id, String field) {
+    var value = Map.of("id", id, "kind", "signal", "sent", 9L);
+    var record = new SinkRecord("events", 0, null, key, null, value, 0);
+
+    assertThatThrownBy(() -> EventRecords.toEvent(record, Settings.DEFAULTS, List.of()))
+        .isInstanceOf(DataException.class)
+        .hasMessageContainingAll("malformed", "'" + field + "'");
   }
 
   private static String idOf(long timestampMillis, long amount) {

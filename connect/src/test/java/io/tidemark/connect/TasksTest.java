@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -429,6 +430,7 @@ class TasksTest {
     // The note covers the second too, which the node stamps and saves.
     SinkRecord[] poll = {stamped(0, soon), plain(0, soon), stamped(0, soon + MILLI)};
     put(crashed, poll);
+    awaitDeadLetters(crashed, 2);
     assertThat(deadLetters).hasSize(2).allMatch(letter -> letter.startsWith("in-the-future"));
     assertThat(committed.getOrDefault(partition(0), new OffsetAndMetadata(0)).offset()).isZero();
 
@@ -456,6 +458,7 @@ class TasksTest {
     long soon = now() + 5 * SECOND;
     SinkRecord record = stamped(0, soon);
     put(next, record);
+    awaitDeadLetters(next, 1);
     assertThat(deadLetters).singleElement().asString().startsWith("in-the-future");
 
     Thread.sleep(5_500);
@@ -548,7 +551,9 @@ class TasksTest {
 
     put(sink, stamped(0, far), plain(0, far), plain(0, now()));
 
-    assertThat(deadLetters).hasSize(2).allMatch(letter -> letter.startsWith("in-the-future"));
+    assertThat(deadLettersOnceCommitted(sink))
+        .hasSize(2)
+        .allMatch(letter -> letter.startsWith("in-the-future"));
     assertThat(metrics().lines().filter(line -> line.contains("in-the-future")))
         .singleElement()
         .asString()
@@ -571,6 +576,51 @@ class TasksTest {
     assertThat(now()).isGreaterThan(soon);
   }
 
+  /** The node has given no task the time before, as if it had been restarted. */
+  @Test
+  void aRecordThatCountsIsNoDeadLetterWhenItIsDeliveredAgainAfterTheClockSteppedBack()
+      throws Exception {
+    startCluster(1);
+    TidemarkClient client = client();
+    long time = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from();
+    SinkRecord record = stamped(0, time);
+    Event event = EventRecords.toEvent(record, client.layout().settings(), List.of());
+    assertThat(client.send(0, event).get()).isInstanceOf(Receipt.Saved.class);
+    stepTheClockBackFrom(client, time);
+    EventsTask sink = sink(0, Map.of(), 0);
+
+    put(sink, record);
+
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
+  }
+
+  /** A copy that was sent by the earlier reading may still be on its way. */
+  @Test
+  void aNodeGivesNoEarlierTimeAfterItsClockSteppedBack() throws Exception {
+    startCluster(1);
+    TidemarkClient client = client();
+    long before = readLatest(client);
+
+    stepTheClockBackFrom(client, before);
+
+    assertThat(readLatest(client)).isGreaterThanOrEqualTo(before);
+  }
+
+  private void stepTheClockBackFrom(TidemarkClient client, long timeMicros) throws Exception {
+    cluster.faults().jumpClock(0, -200_000);
+    while (client.readClock(0).get().orElse(timeMicros) > timeMicros - 100 * SECOND) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static long readLatest(TidemarkClient client) throws Exception {
+    OptionalLong latest;
+    while ((latest = client.readLatest(0).get()).isEmpty()) {
+      Thread.sleep(100);
+    }
+    return latest.getAsLong();
+  }
+
   private String metrics() throws Exception {
     var request =
         HttpRequest.newBuilder(URI.create(cluster.address(0) + "/metrics"))
@@ -585,7 +635,11 @@ class TasksTest {
     startCluster(1);
     EventsTask sink = sink(0, Map.of("errors.deadletterqueue.topic.name", ""), 0);
 
-    assertThatThrownBy(() -> put(sink, stamped(0, now() + 3_600 * SECOND)))
+    assertThatThrownBy(
+            () -> {
+              put(sink, stamped(0, now() + 3_600 * SECOND));
+              deadLettersOnceCommitted(sink);
+            })
         .hasMessageContaining("errors.deadletterqueue.topic.name");
   }
 
@@ -715,6 +769,13 @@ class TasksTest {
       put(sink);
     }
     return deadLetters;
+  }
+
+  private void awaitDeadLetters(EventsTask sink, int count) throws InterruptedException {
+    while (deadLetters.size() < count) {
+      Thread.sleep(100);
+      put(sink);
+    }
   }
 
   private SinkRecord plain(int partition, long timeMicros) {

@@ -30,7 +30,10 @@ public interface NodeService {
   /** A time that has surely passed. Empty while this node knows none. */
   OptionalLong readClock();
 
-  /** Beyond this time a stamp is in the future. Empty while this node's clock is not trusted. */
+  /**
+   * Beyond this time a stamp is in the future. Empty while this node's clock is not trusted. It
+   * never steps back while the node runs, since a sender may still act on an earlier answer.
+   */
   OptionalLong readLatest();
 
   /** From when on that hold still lets events in. Empty if this node has no such hold. */

@@ -1,0 +1,87 @@
+package io.tidemark.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.event.Kind;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import io.tidemark.time.Micros;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real worker's topic grows. By itself its consumer would notice after 5 minutes. */
+@Tag("slow")
+@Timeout(280)
+class AddedPartitionTest {
+  @Test
+  void aPunctualRecordOfANewPartitionCounts(@TempDir Path dir) throws Exception {
+    var spec = new LocalSpec(dir.resolve("cluster")).nodes(1).settings(Map.of("horizon", "10m"));
+    try (var kafka = new KafkaFixture(dir.resolve("kafka"));
+        var cluster = LocalCluster.start(spec).awaitReady();
+        var client = TidemarkClient.connect(new ClientConfig(cluster.addresses()));
+        var producer =
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", kafka.bootstrap()),
+                new StringSerializer(),
+                new StringSerializer())) {
+      kafka.createTopic("events", 1);
+      kafka.startWorker();
+      var sink =
+          Map.of(
+              "connector.class",
+              TidemarkSinkConnector.class.getName(),
+              "topics",
+              "events",
+              "tidemark.nodes",
+              cluster.address(0),
+              "tidemark.hold.ms",
+              "1");
+      while (!kafka.tryToAdd("in", sink)) {
+        Thread.sleep(100);
+      }
+      awaitAMovingHold(client, kafka.clusterId() + "/in");
+
+      kafka.growTopic("events", 2);
+      // Once this is written, the broker knows of the partition.
+      producer.send(new ProducerRecord<>("events", 1, "m42", "{\"kind\": \"signal\"}")).get();
+      long time = System.currentTimeMillis() * Micros.MILLI;
+      String value =
+          "{\"id\": \"s\", \"kind\": \"signal\", \"earliest\": %d, \"latest\": %d}"
+              .formatted(time, time);
+      producer.send(new ProducerRecord<>("events", 1, "m42", value)).get();
+
+      var find =
+          new Query.FindEvent(client.layout().partitionOf("m42"), "m42", Kind.SIGNAL, "s", time);
+      Answer answer;
+      do {
+        answer = client.ask(find, Duration.ofSeconds(1)).get();
+      } while (!(answer instanceof Answer.Found)
+          && !(answer instanceof Answer.NotFound absent && absent.frontierMicros() > time));
+      assertThat(answer).isInstanceOf(Answer.Found.class);
+    }
+  }
+
+  private static void awaitAMovingHold(TidemarkClient client, String connector) throws Exception {
+    String name = new MovingHold(client, connector).nameOf(new TopicPartition("events", 0));
+    while (client.findHold(0, name).get().isEmpty()) {
+      Thread.sleep(100);
+    }
+    long first = client.findHold(0, name).get().orElseThrow();
+    while (client.findHold(0, name).get().orElseThrow() < first + Micros.SECOND) {
+      Thread.sleep(100);
+    }
+  }
+}
