@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps records from the future from being sent. A copy that is held up on its way may arrive in
  * its time, and count. No look-up can rule that out before then, which may be years ahead. So a
- * record that is far ahead of a node's clock is a dead letter because no task can have sent it.
+ * record that is far ahead of every time that a node has given is one that no task is sending. It
+ * may have been saved before the clocks stepped back, so it is still looked up once.
  */
 final class FutureRecords {
   /** How far ahead of a reading records are still sent, so that not every poll needs a new one. */
@@ -49,10 +50,17 @@ final class FutureRecords {
     this.lane = client.homeNode();
   }
 
-  /** Reads a clock, unless the last reading lets all of these be sent. */
-  void prepareFor(Collection<Event> events) {
+  /**
+   * Reads a clock, unless the last reading lets all of these be sent.
+   *
+   * @param fence throws unless the task still has its partitions. If it returns, any task that gets
+   *     them next has later readings, and so makes no dead letter of what this one lets be sent
+   */
+  void prepareFor(Collection<Event> events, Runnable fence) {
     if (events.stream().anyMatch(event -> dueMicros(event) > sendUntilMicros)) {
-      sendUntilMicros = readLatest() + LEEWAY_MICROS;
+      long latestMicros = readLatest();
+      fence.run();
+      sendUntilMicros = latestMicros + LEEWAY_MICROS;
     }
   }
 

@@ -16,7 +16,6 @@ import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
-import io.tidemark.testkit.KnownBug;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -31,8 +30,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.TimestampType;
@@ -66,6 +69,12 @@ class TasksTest {
 
   /** The partitions that have a record waiting. The task has read all others to their ends. */
   private final Set<TopicPartition> unread = new HashSet<>();
+
+  /** Whether the task that is being called has been thrown out of its consumer group. */
+  private boolean isThrownOut;
+
+  /** Runs once, when Kafka has taken a commit and before its answer comes. */
+  private Runnable afterNextCommit = () -> {};
 
   private final KafkaOffsets offsets =
       new KafkaOffsets() {
@@ -101,7 +110,13 @@ class TasksTest {
 
         @Override
         public void commit(Map<TopicPartition, OffsetAndMetadata> next) {
+          if (isThrownOut) {
+            throw new CommitFailedException();
+          }
           committed.putAll(next);
+          Runnable once = afterNextCommit;
+          afterNextCommit = () -> {};
+          once.run();
         }
       };
 
@@ -415,6 +430,7 @@ class TasksTest {
     // The note covers the second too, which the node stamps and saves.
     SinkRecord[] poll = {stamped(0, soon), plain(0, soon), stamped(0, soon + MILLI)};
     put(crashed, poll);
+    awaitDeadLetters(crashed, 2);
     assertThat(deadLetters).hasSize(2).allMatch(letter -> letter.startsWith("in-the-future"));
     assertThat(committed.getOrDefault(partition(0), new OffsetAndMetadata(0)).offset()).isZero();
 
@@ -442,16 +458,61 @@ class TasksTest {
     long soon = now() + 5 * SECOND;
     SinkRecord record = stamped(0, soon);
     put(next, record);
+    awaitDeadLetters(next, 1);
     assertThat(deadLetters).singleElement().asString().startsWith("in-the-future");
 
     Thread.sleep(5_500);
-    put(paused, record);
+    isThrownOut = true;
+    // The worker may try again before it learns of it.
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThatThrownBy(() -> paused.put(List.of(record))).isInstanceOf(RetriableException.class);
+    }
 
     Answer answer = lookUp(EventRecords.toEvent(record, client().layout().settings(), List.of()));
-    assertThat(answer).isInstanceOfAny(Answer.Found.class, Answer.NotFound.class);
-    KnownBug.expectFailure(
-        "sink-paused-worker-counts-dead-letters",
-        () -> assertThat(answer).isInstanceOf(Answer.NotFound.class));
+    assertThat(answer).isInstanceOf(Answer.NotFound.class);
+  }
+
+  /** It may be thrown out during that pause, so it must not use a reading from after it. */
+  @Test
+  void aTaskThatStandsStillJustAfterACommitSendsNothingThatWasThenInTheFuture() throws Exception {
+    startCluster(1);
+    EventsTask paused = sink(0, HOLD, 0);
+    beginABacklog(paused);
+    long soon = now() + 5 * SECOND;
+    SinkRecord record = stamped(0, soon);
+    afterNextCommit =
+        () -> {
+          while (now() < soon) {
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+          }
+          isThrownOut = true;
+        };
+
+    while (!isThrownOut) {
+      assertThatThrownBy(() -> paused.put(List.of(record))).isInstanceOf(RetriableException.class);
+    }
+
+    assertThat(deadLetters).isEmpty();
+    Answer answer = lookUp(EventRecords.toEvent(record, client().layout().settings(), List.of()));
+    assertThat(answer).isInstanceOf(Answer.NotFound.class);
+  }
+
+  /**
+   * The hold would otherwise stand for the whole horizon, which is longer than this test may take.
+   */
+  @Test
+  void aTaskThatKeepsTooManyLateRecordsDoesNotWaitForItsOwnHold() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, HOLD, 0);
+    long sent = beginABacklog(sink) - client().layout().settings().horizonMicros();
+    // They are past the horizon, but can't be ruled out while the frontier stands.
+    Thread.sleep(1_000);
+
+    for (int count = 0; count <= LateRecords.MAX_KEPT; count += 2_000) {
+      put(sink, Stream.generate(() -> plain(0, sent)).limit(2_000).toArray(SinkRecord[]::new));
+    }
+
+    assertThat(deadLetters).isNotEmpty().allMatch(letter -> letter.startsWith("past-horizon"));
   }
 
   private Answer lookUp(Event event) {
@@ -490,7 +551,9 @@ class TasksTest {
 
     put(sink, stamped(0, far), plain(0, far), plain(0, now()));
 
-    assertThat(deadLetters).hasSize(2).allMatch(letter -> letter.startsWith("in-the-future"));
+    assertThat(deadLettersOnceCommitted(sink))
+        .hasSize(2)
+        .allMatch(letter -> letter.startsWith("in-the-future"));
     assertThat(metrics().lines().filter(line -> line.contains("in-the-future")))
         .singleElement()
         .asString()
@@ -513,6 +576,51 @@ class TasksTest {
     assertThat(now()).isGreaterThan(soon);
   }
 
+  /** The node has given no task the time before, as if it had been restarted. */
+  @Test
+  void aRecordThatCountsIsNoDeadLetterWhenItIsDeliveredAgainAfterTheClockSteppedBack()
+      throws Exception {
+    startCluster(1);
+    TidemarkClient client = client();
+    long time = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from();
+    SinkRecord record = stamped(0, time);
+    Event event = EventRecords.toEvent(record, client.layout().settings(), List.of());
+    assertThat(client.send(0, event).get()).isInstanceOf(Receipt.Saved.class);
+    stepTheClockBackFrom(client, time);
+    EventsTask sink = sink(0, Map.of(), 0);
+
+    put(sink, record);
+
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
+  }
+
+  /** A copy that was sent by the earlier reading may still be on its way. */
+  @Test
+  void aNodeGivesNoEarlierTimeAfterItsClockSteppedBack() throws Exception {
+    startCluster(1);
+    TidemarkClient client = client();
+    long before = readLatest(client);
+
+    stepTheClockBackFrom(client, before);
+
+    assertThat(readLatest(client)).isGreaterThanOrEqualTo(before);
+  }
+
+  private void stepTheClockBackFrom(TidemarkClient client, long timeMicros) throws Exception {
+    cluster.faults().jumpClock(0, -200_000);
+    while (client.readClock(0).get().orElse(timeMicros) > timeMicros - 100 * SECOND) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static long readLatest(TidemarkClient client) throws Exception {
+    OptionalLong latest;
+    while ((latest = client.readLatest(0).get()).isEmpty()) {
+      Thread.sleep(100);
+    }
+    return latest.getAsLong();
+  }
+
   private String metrics() throws Exception {
     var request =
         HttpRequest.newBuilder(URI.create(cluster.address(0) + "/metrics"))
@@ -527,7 +635,11 @@ class TasksTest {
     startCluster(1);
     EventsTask sink = sink(0, Map.of("errors.deadletterqueue.topic.name", ""), 0);
 
-    assertThatThrownBy(() -> put(sink, stamped(0, now() + 3_600 * SECOND)))
+    assertThatThrownBy(
+            () -> {
+              put(sink, stamped(0, now() + 3_600 * SECOND));
+              deadLettersOnceCommitted(sink);
+            })
         .hasMessageContaining("errors.deadletterqueue.topic.name");
   }
 
@@ -657,6 +769,13 @@ class TasksTest {
       put(sink);
     }
     return deadLetters;
+  }
+
+  private void awaitDeadLetters(EventsTask sink, int count) throws InterruptedException {
+    while (deadLetters.size() < count) {
+      Thread.sleep(100);
+      put(sink);
+    }
   }
 
   private SinkRecord plain(int partition, long timeMicros) {
