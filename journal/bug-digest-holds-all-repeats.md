@@ -8,6 +8,6 @@
 
 **Fix.** With over 1,048,576 dropped copies, the window is taken in rounds, by hash, so the set has about that many at most. The digest is the same.
 
-**Test.** `SnapshotChunksTest.aDigestIsTheSameHoweverFewRepeatsItMayHoldAtOnce` shows that rounds change nothing. No test weighs the set.
+**Test.** `SnapshotChunksTest.aDigestIsTheSameHoweverFewRepeatsItMayHoldAtOnce` shows that rounds change nothing, and `aDigestTakesManyRepeatsInRounds` that there are rounds. No test weighs the set.
 
 **Cost.** Such a window is read again for each million repeats.

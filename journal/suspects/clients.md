@@ -23,3 +23,9 @@
 | `send` saves a CSV row that was cut off | already fixed | [send-saves-cut-off-row](../bug-send-saves-cut-off-row.md) |
 | `send` exits with 1 when the CSV breaks after some rows were saved | already fixed | Such a row is now `malformed`, and `send` exits with 3. See `EventLinesTest.quotesKeepTheirMeaningAndABrokenRowHarmsNoOther`, and [send-holds-back-last-csv-row](../bug-send-holds-back-last-csv-row.md) |
 | After a long outage the sink still does not catch up, as one run on saturated cores showed | dismissed, as a lack of processors | On three cores, shared with nodes that took 100,000 events a second, it caught up in 15 s. With 15 busy loops on those cores too, look-ups timed out, and it was 95 s behind after 70 s. Its offset still rose, to 10,192, and the records that passed the horizon meanwhile were dead letters |
+| A topic that is made again without a rebalance gets false dead letters | fixed | [sink-note-outlives-its-topic](../bug-sink-note-outlives-its-topic.md) |
+| `JsonConverter` wraps an amount of over 64 bits | fixed | [sink-counts-wrapped-amount](../bug-sink-counts-wrapped-amount.md) |
+| `keep` overtakes a new source that is slow to write its first window | dismissed, as promised | With `keep=15s` and small finals, it went on after pauses of 1 to 20 s. After 35 s it stopped and named the gap. Large finals are read less far ahead, which was not tried. To go on would hide a gap among its finals |
+| `--ca` reads only the first certificate of a bundle | fixed | [ca-reads-one-certificate](../bug-ca-reads-one-certificate.md) |
+| `tail ""` follows all keys | fixed | [tail-of-empty-key-follows-all](../bug-tail-of-empty-key-follows-all.md) |
+| The 2 s in which an owner confirms a 404 are too few on slow links | fixed for a slow `pace`, and else dismissed | [look-up-ignores-pace](../bug-look-up-ignores-pace.md) |

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -27,6 +28,7 @@ final class EventRecords {
   static Event toEvent(SinkRecord record, Settings settings, List<String> ignored) {
     Map<Object, Object> whole = members(record.value());
     Map<Object, Object> value = without(ignored, whole);
+    requireUncutNumbers(record, value);
     Kind kind = kind(text(value, "kind"), settings);
     Long amount = number(value, "amount");
     if ((amount == null) != (kind == Kind.SIGNAL)) {
@@ -68,6 +70,16 @@ final class EventRecords {
       }
     }
     return members;
+  }
+
+  private static void requireUncutNumbers(SinkRecord record, Map<Object, Object> value) {
+    Set<Long> cut = OversizedNumbers.lowBitsIn(record);
+    value.forEach(
+        (name, field) -> {
+          if (field instanceof Long number && cut.contains(number)) {
+            throw malformed("'" + name + "' does not fit in 64 bits.");
+          }
+        });
   }
 
   /** A node would refuse a bad name too, but some records are only looked up, and never sent. */

@@ -72,8 +72,15 @@ final class RefusalNotes {
     }
   }
 
+  /**
+   * A note that may cover this record must be read again, with {@link #knows}. The topic may have
+   * been made again, which removes its notes from Kafka and need not cause a rebalance.
+   */
   void delivered(TopicPartition partition, long offset) {
     firstOffsets.merge(partition, offset, Math::min);
+    if (offset < notes.getOrDefault(partition, Note.NONE).untilOffset()) {
+      notes.remove(partition);
+    }
   }
 
   boolean covers(TopicPartition partition, long offset, long timeMicros) {

@@ -69,8 +69,9 @@ class ConnectorsTest {
 
     assertThat(finals).isSorted().doesNotHaveDuplicates();
     assertThat(finalCents).isEqualTo(sentCents);
-    assertThat(deadLetters).containsOnlyKeys("no-amount", "too-wide", "too-old");
+    assertThat(deadLetters).containsOnlyKeys("no-amount", "too-large", "too-wide", "too-old");
     assertThat(deadLetters.get("no-amount")).startsWith("malformed:");
+    assertThat(deadLetters.get("too-large")).startsWith("malformed:");
     assertThat(deadLetters.get("too-wide")).startsWith("too-uncertain:");
     assertThat(deadLetters.get("too-old")).startsWith("past-horizon:");
   }
@@ -78,6 +79,7 @@ class ConnectorsTest {
   private void runThroughACrash() throws Exception {
     await("the first finals, and so the hold", () -> produce(false) && !finals.isEmpty());
     produce("no-amount", "{'kind': 'authorization'}");
+    produce("too-large", "{'kind': 'authorization', 'amount': 18446744073709551621}");
     produce("too-wide", "{'kind': 'signal', 'earliest': %d, 'latest': %d}", now() - 600_000, now());
     produce("too-old", "{'kind': 'signal', 'sent': %d}", now() - 600 * Micros.SECOND);
     await("finals of stamped events", () -> produce(true) && finalCents.containsKey("stamped"));
@@ -87,7 +89,7 @@ class ConnectorsTest {
     await("a backlog", () -> produce(true) && sent > before + 400);
     kafka.startWorker();
 
-    await("every cent", () -> total(finalCents) >= total(sentCents) && deadLetters.size() >= 3);
+    await("every cent", () -> total(finalCents) >= total(sentCents) && deadLetters.size() >= 4);
     // Whatever the restart may have doubled lies before this one.
     produce("~last", "{'kind': 'authorization', 'amount': 1}");
     sentCents.put("~last", 1L);

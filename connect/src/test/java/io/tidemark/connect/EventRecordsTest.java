@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.json.JsonConverter;
+import org.apache.kafka.connect.runtime.InternalSinkRecord;
+import org.apache.kafka.connect.runtime.errors.ProcessingContext;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +87,43 @@ class EventRecordsTest {
     assertThatThrownBy(() -> EventRecords.toEvent(record, Settings.DEFAULTS, List.of()))
         .isInstanceOf(DataException.class)
         .hasMessageContainingAll("malformed", "'" + field + "'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "18446744073709551621, 9, amount",
+    "-18446744073709551611, 9, amount",
+    "5, 9223372036854775808, sent"
+  })
+  void aNumberThatTheConverterHasCutTo64BitsIsMalformed(String amount, String sent, String field) {
+    assertThatThrownBy(() -> fromJson(amount, sent, "1"))
+        .isInstanceOf(DataException.class)
+        .hasMessageContainingAll("malformed", "'" + field + "'", "64 bits");
+  }
+
+  @Test
+  void theLargestNumberThatFitsIsTakenAndAnIgnoredOneMayHaveAnySize() {
+    assertThat(fromJson("5", "9223372036854775807", "89441000300012345678"))
+        .isEqualTo(Event.authorization("a1", "shop", 5).withSent(Long.MAX_VALUE));
+    assertThat(fromJson("5", "9", "\"00000000000000000005\"").amount()).isEqualTo(5);
+  }
+
+  /** As a worker delivers it. */
+  private static Event fromJson(String amount, String sent, String sim) {
+    byte[] json =
+        """
+        {"id": "a1", "kind": "authorization", "amount": %s, "sent": %s, "sim": %s}"""
+            .formatted(amount, sent, sim)
+            .getBytes(StandardCharsets.UTF_8);
+    try (var converter = new JsonConverter()) {
+      converter.configure(Map.of("schemas.enable", "false"), false);
+      Object value = converter.toConnectData("events", json).value();
+      var record =
+          new InternalSinkRecord(
+              new ProcessingContext<>(new ConsumerRecord<>("events", 0, 0, new byte[0], json)),
+              new SinkRecord("events", 0, null, "shop", null, value, 0));
+      return EventRecords.toEvent(record, Settings.DEFAULTS, List.of("sim"));
+    }
   }
 
   private static String idOf(long timestampMillis, long amount) {

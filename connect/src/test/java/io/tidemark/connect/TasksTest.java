@@ -449,6 +449,24 @@ class TasksTest {
   }
 
   @Test
+  void aNoteOfARefusalDoesNotOutliveItsTopic() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0);
+    long ahead = now() + 240 * SECOND;
+    put(sink, stamped(0, ahead));
+    assertThat(deadLettersOnceCommitted(sink)).hasSize(1);
+
+    // Kafka deletes a topic's committed offsets with it, and there need be no rebalance.
+    committed.clear();
+    offset = 0;
+    SinkRecord first = plain(0, ahead);
+    put(sink, first);
+
+    Event event = EventRecords.toEvent(first, client().layout().settings(), List.of());
+    assertThat(lookUp(event)).isInstanceOf(Answer.Found.class);
+  }
+
+  @Test
   void aDeadLetterFromTheFutureDoesNotCountWhenATaskThatLostItsPartitionWakes() throws Exception {
     startCluster(1);
     EventsTask paused = sink(0, HOLD, 0);

@@ -108,7 +108,10 @@ final class LinearizableLookUps implements QueryTransport.Local {
       this.query = query;
       this.reply = reply;
       this.giveUpAtMicros =
-          host.loop().nowMicros() + waitMicros + Query.FindEvent.CONFIRMATION_MICROS;
+          host.loop().nowMicros()
+              + waitMicros
+              + Query.FindEvent.CONFIRMATION_MICROS
+              + Query.FindEvent.extraMicros(host.layout().settings());
     }
 
     void search(long waitMicros) {

@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import io.tidemark.cluster.Settings;
 import io.tidemark.event.Kind;
 import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
@@ -67,6 +68,14 @@ public sealed interface Query {
       implements OfKey {
     /** How long after the wait an owner may take to make sure that the event is absent. */
     public static final long CONFIRMATION_MICROS = 2 * Micros.SECOND;
+
+    /**
+     * How much longer it may take at a slower {@code pace}. Each step of that adds about 200 ms to
+     * a barrier's way, and this allows twice as much.
+     */
+    public static long extraMicros(Settings settings) {
+      return (settings.pace() - 1) * 400 * Micros.MILLI;
+    }
   }
 
   /** A key's first counted events that are filed in a window. Answered by {@link Answer.Events}. */

@@ -29,11 +29,15 @@ final class BareCluster {
 
   /** One node in each of these regions. It returns once all are whole. */
   BareCluster(int... regions) {
+    this(Settings.DEFAULTS, regions);
+  }
+
+  BareCluster(Settings settings, int... regions) {
     List<Member> members = new ArrayList<>();
     for (int region : regions) {
       members.add(new Member("node-" + members.size(), region));
     }
-    world = new World(1, new Cluster(members, Regions.STANDARD, Settings.DEFAULTS));
+    world = new World(1, new Cluster(members, Regions.STANDARD, settings));
     world.boot(
         host -> {
           Node node = Node.open(host);

@@ -58,6 +58,10 @@ public final class TailCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (keys.contains("")) {
+      // A node takes an empty parameter for none, and would give all keys.
+      throw new IllegalArgumentException("A key can't be empty. To follow all keys, name none.");
+    }
     NodeHttp node = options.connect();
     String path = path(node.get("/v1/status"));
     var table = new ResultTable(options.out(), options.json);

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +43,18 @@ class TailCommandTest {
   @Test
   void aNodeWithoutRoomDoesNotEndIt() throws IOException {
     assertThat(tail(FIRST, FULL, SECOND)).isZero();
+  }
+
+  /** As from an unset variable in a script. A node takes an empty parameter for none. */
+  @Test
+  void anEmptyKeyDoesNotMeanAllKeys() throws IOException {
+    HttpServer node = node(FIRST + SECOND);
+    try {
+      assertThat(run("--url=127.0.0.1:" + node.getAddress().getPort(), "")).isEqualTo(1);
+      assertThat(resumedFrom).isEmpty();
+    } finally {
+      node.stop(0);
+    }
   }
 
   @Test
@@ -73,11 +86,12 @@ class TailCommandTest {
     }
   }
 
-  private static int run(String cluster) {
+  private static int run(String... arguments) {
+    var all = Stream.concat(Stream.of("tail", "--json", "--count=2"), Stream.of(arguments));
     return Main.commandLine()
         .setOut(new PrintWriter(new StringWriter()))
         .setErr(new PrintWriter(new StringWriter()))
-        .execute("tail", cluster, "--json", "--count=2");
+        .execute(all.toArray(String[]::new));
   }
 
   /** After its last stream, it hangs up on every call for another. */

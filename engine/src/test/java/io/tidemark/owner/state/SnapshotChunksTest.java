@@ -15,9 +15,12 @@ import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -109,6 +112,36 @@ class SnapshotChunksTest {
 
     assertThat(Snapshot.checksum(UNREAD, twice, 0, SECOND, hash, 10))
         .isEqualTo(Snapshot.checksum(UNREAD, pages, 0, SECOND, hash, 1 << 20));
+  }
+
+  @Test
+  void aDigestTakesManyRepeatsInRounds() throws DamagedException {
+    source.take(events(300));
+    PageView page = source.state.windows.get(0L).pages.get(0).view();
+    CopyFlags dropped = new CopyFlags(page.count());
+    IntStream.range(0, page.count()).forEach(i -> dropped.set(i, CopyFlags.DROPPED));
+    var repeats = new PageView(0, page.count(), 0, SECOND, SECOND, 0, dropped, page.page(), null);
+    var reads = new AtomicInteger();
+    List<PageView> counted =
+        new AbstractList<>() {
+          @Override
+          public PageView get(int index) {
+            Objects.checkIndex(index, 1);
+            reads.incrementAndGet();
+            return repeats;
+          }
+
+          @Override
+          public int size() {
+            return 1;
+          }
+        };
+
+    Snapshot.checksum(UNREAD, counted, 0, SECOND, new TableHash(7), 1);
+
+    // A round has a pass to fill the set, and one to use it.
+    assertThat(page.count()).isGreaterThan(1);
+    assertThat(reads.get()).isGreaterThanOrEqualTo(2 * page.count());
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tidemark.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNullPointerException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.server.http.connection.HttpRoute;
 import io.tidemark.server.runtime.SecurityConfig;
@@ -45,6 +46,22 @@ class CredentialsTest {
     Tokens none = Tokens.of(new SecurityConfig(folder, List.of()));
     assertThat(none.caller(null).permissions()).isEmpty();
     assertThat(none.caller("").permissions()).isEmpty();
+  }
+
+  @Test
+  void aClientTrustsEveryAuthorityInABundle() throws Exception {
+    var first = new SecurityConfig(folder.resolve("first"), List.of());
+    var second = new SecurityConfig(folder.resolve("second"), List.of());
+    CertificateAuthority.create(first);
+    CertificateAuthority.create(second);
+    Path bundle = folder.resolve("bundle.pem");
+    Files.writeString(
+        bundle, Files.readString(first.authority()) + Files.readString(second.authority()));
+
+    assertThat(Credentials.authoritiesIn(bundle).size()).isEqualTo(2);
+
+    Files.writeString(bundle, "");
+    assertThatThrownBy(() -> Credentials.trusting(bundle)).hasMessageContaining("Can't read");
   }
 
   private static boolean names(String subject) {
