@@ -8,6 +8,6 @@
 
 **Fix.** `ProgressWatch` logs an error every 10 s while the worker has not got past such a record. It names the topic and the setting. Connect gives the task no way to fail there, so it is still shown as running.
 
-**Test.** `MissingProgressTopicTest`, with a real broker and worker.
+**Test.** `MissingProgressTopicTest`, with a real broker and worker, and `ProgressWatchTest`.
 
 **Cost.** Nothing.

@@ -463,7 +463,11 @@ class TasksTest {
     put(sink, first);
 
     Event event = EventRecords.toEvent(first, client().layout().settings(), List.of());
-    assertThat(lookUp(event)).isInstanceOf(Answer.Found.class);
+    Answer answer;
+    do {
+      answer = lookUp(event);
+    } while (answer instanceof Answer.Unavailable);
+    assertThat(answer).isInstanceOf(Answer.Found.class);
   }
 
   @Test

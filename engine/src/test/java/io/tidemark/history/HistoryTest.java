@@ -513,6 +513,16 @@ class HistoryTest {
     assertThat(node.history.lostForGood(ARCHIVE))
         .as("a stand-in may have them in memory")
         .isEqualTo(Ranges.NONE);
+
+    cluster.gone.add(4);
+    assertThat(node.history.lostForGood(ARCHIVE))
+        .as("one that is gone has no memory")
+        .isEqualTo(Ranges.of(0, 10 * SECOND));
+
+    cluster.proper = new int[] {1, 2};
+    assertThat(node.history.lostForGood(ARCHIVE))
+        .as("only a proper node can tell")
+        .isEqualTo(Ranges.NONE);
   }
 
   @Test
