@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.Ranges;
@@ -21,6 +22,7 @@ import io.tidemark.membership.LostHistory;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -255,11 +257,29 @@ public final class DataFolders {
     for (int node : byNode.keySet()) {
       if (layout().isMember(node)
           && layout().partitionsOf(node).length > 0
-          && archivedPartitions(disk(node).orElseThrow()).isEmpty()) {
+          && archivedPartitions(disk(node).orElseThrow()).isEmpty()
+          && !isNewOwner(node, findings)) {
         findings.damageInFolder(
             name(node), "it has logs, but no stored finals at all. Let it run until it is whole");
       }
     }
+  }
+
+  /** Whether its own log ends too soon after it became an owner for it to have stored anything. */
+  private boolean isNewOwner(int node, AuditFindings findings) throws IOException {
+    long ownerSinceMicros = Micros.BEGINNING;
+    Layout then = new Layout(layout().founding());
+    for (Proposal change : layout().history()) {
+      if (!then.isMember(node) || then.partitionsOf(node).length == 0) {
+        ownerSinceMicros = change.timeMicros();
+      }
+      then = then.after(change);
+    }
+    long dueMicros = ownerSinceMicros + layout().settings().paced(MissingFinals.USUAL_LAG_MICROS);
+    Optional<JournalReader> journal = journal(node, findings);
+    return ownerSinceMicros != Micros.BEGINNING
+        && journal.isPresent()
+        && journal.get().lane(node).lastFrontier() < dueMicros;
   }
 
   private static List<Integer> archivedPartitions(Disk disk) throws IOException {

@@ -18,7 +18,7 @@ import java.util.function.LongSupplier;
  */
 final class MissingFinals {
   /** Owners store a final a little after the logs allow it, and sync it within 10 s more. */
-  private static final long USUAL_LAG_MICROS = 15 * Micros.SECOND;
+  static final long USUAL_LAG_MICROS = 15 * Micros.SECOND;
 
   /** Folders are read in turn, so one look can miss finals that move from one to another. */
   private static final int NEW_LOOKS = 2;
