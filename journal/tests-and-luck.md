@@ -348,3 +348,23 @@ Someone who had not written them read these four changes, and ran nothing.
 
 No seed found `whole-without-relearning` any more: [the poll after a restart](bug-rolled-back-lane-commits-before-it-stops.md) now stops the lane in seed 214 before its logs differ, which breaks only `RECOVERY`.
 The plant now takes out that poll too and must break the same promises as before, and seed 214 breaks `LOGS_AGREE` again, but nothing if only the poll is taken out.
+
+## Six events that were 6 s late, once
+
+**How it showed.** In one run of CI, `SteadyLoad` in `LostDisksTest` had six events refused as `frontier-passed`, before any fault. They were 18 ms apart, so all for one node, and reached it about 6 s
+after they were sent, with a `grace` of 5 s. None was `unknown`, so no node had taken a copy. The run left no logs.
+
+**The cause is not known.** We repeated the test's opening, a load of half a second on six new nodes:
+
+| Condition | Runs | What happened |
+|---|---|---|
+| Nothing, or other clusters and programs that take memory | 198 | All saved, the slowest in 512 ms |
+| Stamps 4.3 s old, in case a new lane's frontier is early | 30 | All saved |
+| One node stopped for 6 s, before or after its greeting | 13 | All saved, the slowest in 579 ms |
+| The disk frozen for 6 s | 24 | Events fail, but as `unknown` |
+| All nodes stopped for 6 s | 5 | Refusals, but for several nodes, and mostly dozens |
+| The test's process stopped for 6 s, with or without the nodes | 10 | Six or seven refusals in 3 runs, for the nodes that had not yet taken their first events |
+| One node stopped, and 120 ms later the whole machine | 5 | In one run, what CI showed: seven refusals for one node, 1.42 to 1.49 s behind |
+
+So a pause of the machine fits, and the refusals would then be right. But no such pause was seen: the longest of the test's collector was 126 ms, though one page fault on a virtual machine took 1 s.
+The test requires what it did before, so it does need a machine that never stands still for about 5 s. Its failure now names each event's attempts, and the longest pause of the test's own process.

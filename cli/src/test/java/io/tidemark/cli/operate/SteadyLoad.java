@@ -16,11 +16,13 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -35,10 +37,13 @@ final class SteadyLoad implements AutoCloseable {
 
   private final TidemarkClient client;
   private final Thread thread = new Thread(this::send);
+  private final Thread watcher = new Thread(this::watchForPauses);
   private final Map<Long, Map<String, Long>> sumsByWindow = new ConcurrentHashMap<>();
   private final Map<Integer, Long> savedByNode = new ConcurrentHashMap<>();
-  private final List<Receipt> unsaved = new CopyOnWriteArrayList<>();
+  private final List<String> unsaved = new CopyOnWriteArrayList<>();
   private volatile boolean stopped;
+  private volatile boolean closed;
+  private volatile long longestPauseMillis;
 
   /** It is given one address, and must find the others by itself. */
   SteadyLoad(LocalCluster local) throws IOException {
@@ -47,6 +52,7 @@ final class SteadyLoad implements AutoCloseable {
             new ClientConfig(local.addresses().subList(0, 1))
                 .token(local.token())
                 .tls(local.sslContext()));
+    watcher.start();
     thread.start();
   }
 
@@ -57,7 +63,9 @@ final class SteadyLoad implements AutoCloseable {
   }
 
   void assertEveryNodeCountsWhatWasSaved(LocalCluster local) throws Exception {
-    assertThat(unsaved).isEmpty();
+    assertThat(unsaved)
+        .as("unsaved events; the test's own process paused for up to %d ms", longestPauseMillis)
+        .isEmpty();
     OperatorCalls calls = new OperatorCalls(local.sslContext(), local.token());
     for (String node : local.addresses()) {
       for (Map.Entry<Long, Map<String, Long>> window : sumsByWindow.entrySet()) {
@@ -86,19 +94,43 @@ final class SteadyLoad implements AutoCloseable {
               .withStamp(new Stamp(now, now));
       EventWriter run = new EventWriter(64);
       run.add(event.withSent(now));
-      if (!client.trySend(active[serial % active.length], run.toBytes(), 1, listenerFor(event))) {
-        unsaved.add(new Receipt.Unknown("The client had no room."));
+      int chosen = active[serial % active.length];
+      if (!client.trySend(chosen, run.toBytes(), 1, listenerFor(event, chosen))) {
+        unsaved.add("The client had no room.");
       }
       LockSupport.parkNanos(3_000_000);
     }
   }
 
-  private BatchListener listenerFor(Event event) {
+  /** A pause of this process, or of the machine, ages events through no fault of the cluster. */
+  private void watchForPauses() {
+    while (!closed) {
+      long beforeNanos = System.nanoTime();
+      LockSupport.parkNanos(10_000_000);
+      longestPauseMillis = Math.max(longestPauseMillis, millisSince(beforeNanos));
+    }
+  }
+
+  private static long millisSince(long nanos) {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
+  }
+
+  private BatchListener listenerFor(Event event, int chosen) {
+    long sentNanos = System.nanoTime();
+    List<String> attempts = new ArrayList<>();
     return new BatchListener() {
       @Override
       public void onAttempt(int node, int[] positions, Receipts receipts) {
         if (receipts != null && receipts.get(0) instanceof Receipt.Saved) {
           savedByNode.merge(node, 1L, Long::sum);
+        } else {
+          Object answer = receipts == null ? "lost" : receipts.get(0);
+          attempts.add(
+              "node %d after %d ms: %s"
+                  .formatted(
+                      node,
+                      millisSince(sentNanos),
+                      answer instanceof Receipt.Refused refused ? refused.refusal() : answer));
         }
       }
 
@@ -110,7 +142,7 @@ final class SteadyLoad implements AutoCloseable {
                   saved.stamp().window(Micros.SECOND), window -> new ConcurrentHashMap<>())
               .merge(event.key(), event.amount(), Long::sum);
         } else {
-          unsaved.add(outcome.get(0));
+          unsaved.add("%s for node %d: %s, from %s".formatted(event.id(), chosen, outcome.get(0), attempts));
         }
       }
     };
@@ -121,5 +153,7 @@ final class SteadyLoad implements AutoCloseable {
     stopped = true;
     thread.join();
     client.close();
+    closed = true;
+    watcher.join();
   }
 }
