@@ -142,7 +142,9 @@ final class SteadyLoad implements AutoCloseable {
                   saved.stamp().window(Micros.SECOND), window -> new ConcurrentHashMap<>())
               .merge(event.key(), event.amount(), Long::sum);
         } else {
-          unsaved.add("%s for node %d: %s, from %s".formatted(event.id(), chosen, outcome.get(0), attempts));
+          unsaved.add(
+              "%s for node %d: %s, from %s"
+                  .formatted(event.id(), chosen, outcome.get(0), attempts));
         }
       }
     };
