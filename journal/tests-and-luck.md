@@ -351,18 +351,19 @@ The plant now takes out that poll too and must break the same promises as before
 
 ## Six events that were 6 s late, once
 
-**How it showed.** In one run of CI, `SteadyLoad` in `LostDisksTest` had six events refused as `frontier-passed`, before any fault. They were 18 ms apart, so all for one node, and reached it about 6 s
+**How it showed.** In one run of CI, `SteadyLoad` in `LostDisksTest` had six events refused as `frontier-passed`, before any fault. They were 18 ms apart, so probably all for one node, and reached it about 6 s
 after they were sent, with a `grace` of 5 s. None was `unknown`, so no node had taken a copy. The run left no logs.
 
 **The cause is not known.** We repeated the test's opening, a load of half a second on six new nodes:
 
 | Condition | Runs | What happened |
 |---|---|---|
-| Nothing, or other clusters and programs that take memory | 198 | All saved, the slowest in 512 ms |
+| Nothing, or other clusters and programs that take memory | 198 | All saved, the slowest in 512 ms. Once a node was silent for its first 0.4 s, and lost its lane |
 | Stamps 4.3 s old, in case a new lane's frontier is early | 30 | All saved |
 | One node stopped for 6 s, before or after its greeting | 13 | All saved, the slowest in 579 ms |
-| The disk frozen for 6 s | 24 | Events fail, but as `unknown` |
+| The disk frozen for 6 s | 24 | Where events fail, some are `unknown` |
 | All nodes stopped for 6 s | 5 | Refusals, but for several nodes, and mostly dozens |
+| Five or all nodes, or the whole machine, stopped for 4.2 to 5 s | 44 | Events fail in 8 runs, never with the pattern of CI |
 | The test's process stopped for 6 s, with or without the nodes | 10 | Six or seven refusals in 3 runs, for the nodes that had not yet taken their first events |
 | One node stopped, and 120 ms later the whole machine | 5 | In one run, what CI showed: seven refusals for one node, 1.42 to 1.49 s behind |
 
