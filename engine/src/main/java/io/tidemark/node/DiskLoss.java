@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What it would cost to take an operator's word that some nodes' disks are lost, as one node sees
@@ -65,16 +66,25 @@ public record DiskLoss(
             .filter(copy -> copy.lane() < layout.cluster().size())
             .collect(Collectors.groupingBy(StoredLane::lane, TreeMap::new, Collectors.toList()));
     copies.replaceAll((lane, all) -> sinceLastForced(all));
+    List<Integer> unheard =
+        IntStream.of(layout.members())
+            .filter(node -> !named.contains(node) && !heard.contains(node))
+            .boxed()
+            .toList();
+    // If all of a lane's voters are lost, its forcer may know only of earlier ones that are not.
+    Set<Integer> held = lanesWithAVotersCopy(survey);
+    Stream<Integer> leftToFormerHolders =
+        copies.keySet().stream()
+            .filter(lane -> unheard.isEmpty() && !held.contains(lane))
+            .filter(lane -> layout.countedFrom(lane) != Micros.NEVER);
     return new DiskLoss(
         survey.stream()
             .filter(one -> !repeated && named.contains(one.node()) && one.copies().hasItsData())
             .map(PeerStatus::node)
             .toList(),
-        IntStream.of(layout.members())
-            .filter(node -> !named.contains(node) && !heard.contains(node))
-            .boxed()
-            .toList(),
-        lanesWithoutMajority.stream()
+        unheard,
+        Stream.concat(lanesWithoutMajority.stream(), leftToFormerHolders)
+            .distinct()
             .map(lane -> new Tail(lane, frontierMicros(copies.getOrDefault(lane, List.of()))))
             .toList(),
         copies.values().stream().flatMap(lane -> onNoDisk(lane, accepted).stream()).toList());
@@ -82,13 +92,15 @@ public record DiskLoss(
 
   /** The lanes of which some node that answered is a voter, and has entries. */
   static Set<Integer> lanesWithAVotersCopy(Collection<PeerStatus> survey) {
+    return votersCopies(survey).map(ReplicaStatus.HeldLane::lane).collect(Collectors.toSet());
+  }
+
+  static Stream<ReplicaStatus.HeldLane> votersCopies(Collection<PeerStatus> survey) {
     return survey.stream()
         .flatMap(
             one ->
                 one.copies().lanes().stream()
-                    .filter(copy -> copy.committed() > 0 && copy.holders().contains(one.node())))
-        .map(ReplicaStatus.HeldLane::lane)
-        .collect(Collectors.toSet());
+                    .filter(copy -> copy.committed() > 0 && copy.holders().contains(one.node())));
   }
 
   /** Whether a node acts on that word. */

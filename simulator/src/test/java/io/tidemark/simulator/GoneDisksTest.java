@@ -30,11 +30,13 @@ import io.tidemark.query.Subscription;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -620,6 +622,95 @@ class GoneDisksTest {
     assertThat(finalSum(before)).isEqualTo(6);
   }
 
+  /** To node 2 it looks as if the others had stopped at the cut. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0s", "5s"})
+  void aVoterThatWasCutOffDoesNotVouchForWhatWasSavedMeanwhile(String grace) {
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "10s", "grace", grace));
+    long before = save(0, "before", 6);
+    world.runFor(SECOND / 2);
+    world.network().isolate(2);
+    world.runFor(10 * SECOND);
+    long old = save(0, "old", 7);
+    world.runFor(30 * SECOND);
+    long recent = save(0, "recent", 8);
+    world.runFor(5 * SECOND);
+    assertThat(finalSum(recent, 0)).isEqualTo(8);
+
+    loseHealAndAccept(0, 1);
+
+    assertThat(finalSum(before)).isEqualTo(6);
+    assertThat(result(old)).isInstanceOf(Answer.Missing.class);
+    assertThat(result(recent)).isInstanceOf(Answer.Missing.class);
+    long after = save(0, "after", 9);
+    world.runFor(5 * SECOND);
+    assertThat(finalSum(after)).isEqualTo(9);
+  }
+
+  /** Stand-ins take their seats, which no node's directory shows. */
+  @Test
+  void norDoTwoThatWereCutOffInTurn() {
+    boot(5);
+    int[] lost = ownersOfKey();
+    for (int node = 0; node < 5; node++) {
+      if (!setOf(lost).contains(node)) {
+        world.network().isolate(node);
+        world.runFor(20 * SECOND);
+      }
+    }
+    long window = save(lost[0], "lost", 7);
+    assertThat(finalSum(window)).isEqualTo(7);
+
+    loseHealAndAccept(lost);
+
+    assertNeverComputed(window);
+  }
+
+  /** The other lanes go on saving events while one waits for the operator. */
+  @Test
+  void whatALaneWithAMajoritySavesInTheStallStillCounts() {
+    boot(5);
+    int[] lost = Arrays.copyOf(world.layout().holders(0), 2);
+    int home =
+        IntStream.range(0, 5)
+            .filter(lane -> !setOf(lost).contains(lane))
+            .filter(lane -> !setOf(world.layout().holders(lane)).containsAll(setOf(lost)))
+            .findFirst()
+            .orElseThrow();
+    IntStream.of(lost).forEach(this::empty);
+    world.runFor(10 * SECOND);
+    long window = save(home, "meanwhile", 7);
+
+    loseAndAccept(lost);
+
+    assertThat(finalSum(window)).isEqualTo(7);
+  }
+
+  /** Had the others stopped at the cut, the survivor would have to give this very answer. */
+  @Test
+  void theWindowOfTheCutKeepsItsFinalOrIsWithheld() {
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("window", "10s"));
+    world.runFor(12 * SECOND - world.nowMicros() % (10 * SECOND));
+    long window = save(0, "kept", 6);
+    world.runFor(SECOND);
+    world.network().isolate(2);
+    world.runFor(2 * SECOND);
+    assertThat(save(0, "lost", 7)).isEqualTo(window);
+    world.runFor(10 * SECOND);
+    assertThat(finalSum(window, 0)).isEqualTo(13);
+
+    loseHealAndAccept(0, 1);
+    world.runFor(10 * SECOND);
+
+    Answer answer = result(window);
+    KnownBug.expectFailure(
+        "last-finals-change-after-loss",
+        () ->
+            assertThat(
+                    answer instanceof Answer.OneResult one && one.result().totals().sum() != 13)
+                .isFalse());
+  }
+
   /** Node 2 gets no entries and no finals, but hears how far the others have come. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -788,6 +879,13 @@ class GoneDisksTest {
     awaitWhole();
   }
 
+  private void loseHealAndAccept(int... lost) {
+    IntStream.of(lost).forEach(node -> world.machine(node).crash());
+    world.runFor(SECOND);
+    world.network().heal();
+    loseAndAccept(lost);
+  }
+
   private void loseAndTell(int... lost) {
     IntStream.of(lost).forEach(node -> world.machine(node).crash());
     IntStream.of(lost).forEach(this::empty);
@@ -892,8 +990,12 @@ class GoneDisksTest {
   }
 
   private long finalSum(long window) {
+    return finalSum(window, ownersOfKey()[0]);
+  }
+
+  private long finalSum(long window, int owner) {
     world.runFor(5 * SECOND);
-    var result = ((Answer.OneResult) result(window)).result();
+    var result = ((Answer.OneResult) result(owner, window)).result();
     assertThat(result.stage()).isEqualTo(Stage.FINAL);
     return result.totals().sum();
   }

@@ -7,10 +7,12 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.DiskLoss.Declaration;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,6 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An accepted loss ends, and leaves all nodes with the same members. */
 @Tag("slow")
 class MembersAfterLossTest {
+  /** The kind of {@code LANE} message without which no holder is admitted or elected. */
+  private static final int REPORT = 0;
+
   @Test
   void aChangeInTheLostTailIsTakenByAllNodes() {
     var cluster = new BareCluster(0, 1, 2, 3, 4, 5);
@@ -170,8 +175,67 @@ class MembersAfterLossTest {
     acceptLoss(cluster, lost);
   }
 
+  /** Finals go on without a closed lane, so they come further than where it resumes. */
+  @Test
+  void aRemovedNodesLaneThatBeginsAgainHasNotGoneBack() {
+    var cluster = new BareCluster(0, 1, 2, 3, 4, 5);
+    // A former stand-in is the best survivor, and lacks the entry that closed the lane.
+    int[] away = Arrays.copyOf(cluster.world.layout().holders(1), 2);
+    for (int node : away) {
+      cluster.world.machine(node).kill();
+      cluster.world.runFor(10 * SECOND);
+    }
+    IntStream.of(away).forEach(node -> cluster.world.machine(node).start());
+    cluster.world.runFor(20 * SECOND);
+    cluster.agree(new MemberChange.Leave(List.of(1)));
+    cluster.await("the removal", () -> cluster.world.layout().state(1) == MemberState.REMOVED);
+    cluster.world.machine(1).kill();
+    cluster.awaitWhole();
+    Set<Integer> lost = holdersOf(cluster, 1);
+    cluster.empty(lost);
+    cluster.world.runFor(5 * SECOND);
+    // The closed lane is forced, but elects nobody until finals have resumed.
+    Cancellable cut = cluster.world.network().drop((from, to, message) -> isReport(message, 1));
+    acceptLoss(cluster, lost);
+    cluster.world.runFor(10 * SECOND);
+    cut.cancel();
+
+    cluster.awaitWhole();
+    for (int holder : lost) {
+      assertThat(cluster.node(holder).lanes().get(1).loss().count()).isOne();
+    }
+  }
+
+  private static boolean isReport(byte[] message, int lane) {
+    return message[0] == MessageTopic.LANE.ordinal() && message[1] == lane && message[2] == REPORT;
+  }
+
+  /** A node learns who holds other lanes only once after its start. */
+  @Test
+  void theFirstAnswersNameALaneThatHasMovedSinceItsForcerStarted() {
+    var cluster = new BareCluster(0, 1, 2, 3, 4, 5);
+    Set<Integer> before = holdersOf(cluster, 5);
+    cluster.agree(BareCluster.join(0, 1, 2));
+    List.of(6, 7, 8).forEach(node -> cluster.world.machine(node).start());
+    cluster.await("the join", () -> cluster.world.layout().nodes(MemberState.ACTIVE).length == 9);
+    cluster.world.runFor(20 * SECOND);
+    cluster.awaitWhole();
+    Set<Integer> lost = holdersOf(cluster, 5);
+    assertThat(lost).isNotEqualTo(before);
+    lost.forEach(node -> cluster.world.machine(node).crash());
+    cluster.world.runFor(5 * SECOND);
+
+    assertThat(cluster.tellAll(lost, Declaration.DRY_RUN))
+        .flatMap(DiskLoss::tails)
+        .anyMatch(tail -> tail.lane() == 5);
+  }
+
   private static Set<Integer> holdersOfFirstLane(BareCluster cluster) {
-    return IntStream.of(cluster.world.layout().holders(0)).boxed().collect(Collectors.toSet());
+    return holdersOf(cluster, 0);
+  }
+
+  private static Set<Integer> holdersOf(BareCluster cluster, int lane) {
+    return IntStream.of(cluster.world.layout().holders(lane)).boxed().collect(Collectors.toSet());
   }
 
   private static void acceptLoss(BareCluster cluster, Set<Integer> lost) {

@@ -2,6 +2,7 @@ package io.tidemark.cli.members;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.time.Micros;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
@@ -67,6 +68,8 @@ final class EventsAtRisk {
   private static String times(Span span) {
     if (span.untilMicros() == 0 || span.untilMicros() < span.fromMicros()) {
       return "some older entries that had no events";
+    } else if (span.fromMicros() >= Micros.NEVER) {
+      return "only entries after it was closed, which had no events";
     }
     return "from %s %s"
         .formatted(

@@ -2,6 +2,7 @@ package io.tidemark.cli.members;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,5 +25,17 @@ class EventsAtRiskTest {
             "the lane of a, some older entries that had no events",
             "the lane of b, some older entries that had no events",
             "the lane of c, from its beginning until 2027-01-15T08:00:01Z");
+  }
+
+  @Test
+  void aClosedLaneIsGivenNoTime() throws IOException {
+    String answer =
+        "{\"unheard\": [], \"at_risk\": [{\"lane\": \"a\", \"from\": " + Micros.NEVER + "}]}";
+
+    var risk = EventsAtRisk.of(List.of(MembersClient.JSON.readTree(answer)));
+
+    assertThat(risk.describe().strip())
+        .isEqualTo("the lane of a, only entries after it was closed, which had no events");
+    assertThat(risk.lanesWithoutMajority()).containsExactly("a");
   }
 }

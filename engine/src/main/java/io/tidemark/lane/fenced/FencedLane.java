@@ -2,6 +2,7 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.ReplacedException;
 import io.tidemark.host.Timing;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -51,6 +53,7 @@ final class FencedLane implements Lane {
       LaneDirectory directory,
       ForcingGate gate,
       LongSupplier finalBeforeMicros,
+      LongFunction<Ranges> unseenWindows,
       LongSupplier archivedBeforeMicros,
       long startedAtMicros) {
 

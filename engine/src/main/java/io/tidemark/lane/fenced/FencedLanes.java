@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,6 +57,7 @@ public final class FencedLanes {
   private ForcingGate gate = ForcingGate.OPEN;
   private LongSupplier archivedBeforeMicros = () -> Micros.BEGINNING;
   private LongSupplier finalBeforeMicros = () -> Micros.BEGINNING;
+  private LongFunction<Ranges> unseenWindows = passedMicros -> Ranges.NONE;
 
   /**
    * Reads the disk.
@@ -91,6 +94,7 @@ public final class FencedLanes {
             directory,
             (nodes, withinMicros) -> gate.awaited(nodes, withinMicros),
             () -> finalBeforeMicros.getAsLong(),
+            micros -> unseenWindows.apply(micros),
             () -> archivedBeforeMicros.getAsLong(),
             host.loop().nowMicros());
     home = open(host.self());
@@ -107,6 +111,11 @@ public final class FencedLanes {
   /** Says before which time windows are known to have been final, for a lane that is forced. */
   public void takeFinalBefore(LongSupplier micros) {
     finalBeforeMicros = micros;
+  }
+
+  /** Given a time that has passed, says which windows the lost nodes may have made final alone. */
+  public void takeUnseenWindows(LongFunction<Ranges> windows) {
+    unseenWindows = windows;
   }
 
   /** Gives the nodes that were declared gone, even before this start, and have not run since. */

@@ -1,0 +1,68 @@
+package io.tidemark.node;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Settings;
+import io.tidemark.history.Ranges;
+import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
+import io.tidemark.node.ReplicaStatus.HeldLane;
+import io.tidemark.time.Micros;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The windows of which no surviving disk has anything. If no lane has kept a majority, the lost
+ * nodes may have run the cluster alone until an operator named them. To a survivor that was cut off
+ * that looks like a stall, and it would give those windows as zeros.
+ */
+final class UnseenWindows {
+  private final Host host;
+  private long wordAtMicros;
+  private long fromMicros = Micros.NEVER;
+
+  UnseenWindows(Host host) {
+    this.host = host;
+  }
+
+  /** The named disks were lost before now, and the lanes that this word forces resume later. */
+  void beginWord() {
+    wordAtMicros = host.loop().nowMicros();
+    fromMicros = Micros.NEVER;
+  }
+
+  /** Takes a survey that has every member which was not named. */
+  void take(Collection<PeerStatus> survey) {
+    Layout layout = host.layout();
+    List<HeldLane> copies =
+        DiskLoss.votersCopies(survey)
+            .filter(copy -> copy.lane() < layout.cluster().size())
+            .filter(copy -> layout.countedFrom(copy.lane()) != Micros.NEVER)
+            .toList();
+    boolean someLaneMaySave =
+        IntStream.of(layout.nodes(MemberState.ACTIVE))
+            .mapToLong(lane -> copies.stream().filter(copy -> copy.lane() == lane).count())
+            .anyMatch(count -> 2 * count > layout.cluster().replicas());
+    fromMicros =
+        copies.stream()
+            .filter(copy -> !someLaneMaySave)
+            .flatMapToLong(copy -> LongStream.of(copy.frontierMicros(), copy.reachMicros()))
+            .filter(micros -> micros > Micros.BEGINNING && micros < Micros.NEVER)
+            // A follower's newest entries are saved before it hears so.
+            .map(micros -> micros + Timing.ROUND_TRIP_MICROS)
+            .max()
+            .orElse(Micros.NEVER);
+  }
+
+  /**
+   * @param passedMicros a time that has surely passed by now
+   */
+  Ranges windows(long passedMicros) {
+    Settings settings = host.layout().settings();
+    long first = settings.windowOf(fromMicros) + settings.windowMicros();
+    long until = settings.windowOf(passedMicros - (host.loop().nowMicros() - wordAtMicros));
+    return first < until ? Ranges.of(first, until) : Ranges.NONE;
+  }
+}
