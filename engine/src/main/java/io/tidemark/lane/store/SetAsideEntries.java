@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Reads single entries from the segments that were set aside. It blocks, and has one thread. */
+/** Reads single entries from the segments that were set aside, or else from the {@link UnconfirmedEntries}. It blocks, and has one thread. */
 final class SetAsideEntries {
   private record Key(int lane, long term, long number) {}
 
@@ -46,7 +46,7 @@ final class SetAsideEntries {
         return entries;
       }
     }
-    return List.of();
+    return UnconfirmedEntries.read(disk, lane, after, end, maxBytes);
   }
 
   private Map<Key, RecordHeader> scan(String path) throws IOException {

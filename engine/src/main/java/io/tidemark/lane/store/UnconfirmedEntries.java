@@ -107,6 +107,27 @@ final class UnconfirmedEntries {
     return found;
   }
 
+  /** As {@link SetAsideEntries#read}. A term and a number name only one entry. It blocks. */
+  static List<byte[]> read(Disk disk, int lane, long after, TermEnd end, int maxBytes)
+      throws IOException {
+    List<byte[]> entries = new ArrayList<>();
+    for (Piece piece : list(disk)) {
+      if (entries.isEmpty() && piece.lane() == lane && piece.range().contains(after)) {
+        long bytes = 0;
+        for (HistoryRecord record :
+            file(piece).read(disk).map(one -> one.between(after, end.number())).orElse(List.of())) {
+          StoredEntry stored = StoredEntry.of(record);
+          if (stored.term() != end.term() || bytes > maxBytes) {
+            break;
+          }
+          entries.add(stored.entry().bytes());
+          bytes += stored.sizeBytes();
+        }
+      }
+    }
+    return entries;
+  }
+
   void add(Piece piece) {
     if (!pieces.contains(piece)) {
       pieces.add(piece);

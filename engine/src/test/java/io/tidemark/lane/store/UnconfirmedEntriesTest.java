@@ -9,6 +9,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import java.io.IOException;
@@ -95,6 +96,45 @@ class UnconfirmedEntriesTest {
 
     assertHasAll(RETURNING);
     assertHasAll(LEADER);
+  }
+
+  @Test
+  void theyAndASetAsideJournalFillAGapTogether() throws IOException {
+    splitTheGap(true);
+
+    assertHasAll(RETURNING);
+    assertHasAll(LEADER);
+  }
+
+  @Test
+  void theyDoSoThoughNoHolderKnowsTheTerms() throws IOException {
+    splitTheGap(false);
+
+    KnownBug.expectFailure(
+        "gap-split-between-files",
+        () -> assertThat(log(LEADER).missing()).isEqualTo(Ranges.NONE));
+  }
+
+  /** The gap's first entry is sound only in an unconfirmed file, and its last in a damaged one. */
+  private void splitTheGap(boolean someHolderKnowsTheTerms) throws IOException {
+    missTheCommit();
+    commitOn(LOST, 2);
+    SkipPoint withTerms = log(LOST).skipPoint();
+    loseTheOtherCopyAndTheTerms();
+    skip();
+    String damaged = JournalSegment.path(1) + QuarantinedSegments.SUFFIX;
+    disk(LOST).rename(JournalSegment.path(1), damaged);
+    try (JournalSegment segment = QuarantinedSegments.open(disk(LOST), damaged)) {
+      List<JournalRecord> entries =
+          segment.readPastAllDamage(0).stream().filter(JournalRecord::isSoundEntry).toList();
+      assertThat(entries).hasSize(ENTRIES + 1);
+      disk(LOST).corrupt(damaged, entries.get(0).header().offset() + RecordHeader.BYTES);
+    }
+    disk(LOST).lose("lanes/synced");
+    disk(LOST).lose("history/");
+    world.machine(LOST).start();
+    log(LOST).skipTo(someHolderKnowsTheTerms ? withTerms : log(LEADER).skipPoint());
+    world.runFor(60 * SECOND);
   }
 
   @Test
