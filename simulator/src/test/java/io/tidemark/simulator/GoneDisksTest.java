@@ -706,8 +706,7 @@ class GoneDisksTest {
     KnownBug.expectFailure(
         "last-finals-change-after-loss",
         () ->
-            assertThat(
-                    answer instanceof Answer.OneResult one && one.result().totals().sum() != 13)
+            assertThat(answer instanceof Answer.OneResult one && one.result().totals().sum() != 13)
                 .isFalse());
   }
 

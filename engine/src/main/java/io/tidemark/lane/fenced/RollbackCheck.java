@@ -199,7 +199,8 @@ final class RollbackCheck {
   boolean lacksSomething() {
     long countedFromMicros = lane.shared.host().layout().countedFrom(lane.id());
     return lacking().isPresent()
-        || (finalBeforeMicros > Math.max(lane.promisedMicros(), countedFromMicros) && !mayHaveGivenUpItsEnd());
+        || (finalBeforeMicros > Math.max(lane.promisedMicros(), countedFromMicros)
+            && !mayHaveGivenUpItsEnd());
   }
 
   /** Finals pass a closed lane, so they prove nothing if a forced change has opened it again. */

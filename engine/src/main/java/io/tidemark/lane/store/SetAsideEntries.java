@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Reads single entries from the segments that were set aside, or else from the {@link UnconfirmedEntries}. It blocks, and has one thread. */
+/**
+ * Reads single entries from the segments that were set aside, or else from the {@link
+ * UnconfirmedEntries}. It blocks, and has one thread.
+ */
 final class SetAsideEntries {
   private record Key(int lane, long term, long number) {}
 

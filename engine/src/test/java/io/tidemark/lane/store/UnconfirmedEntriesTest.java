@@ -111,8 +111,7 @@ class UnconfirmedEntriesTest {
     splitTheGap(false);
 
     KnownBug.expectFailure(
-        "gap-split-between-files",
-        () -> assertThat(log(LEADER).missing()).isEqualTo(Ranges.NONE));
+        "gap-split-between-files", () -> assertThat(log(LEADER).missing()).isEqualTo(Ranges.NONE));
   }
 
   /** The gap's first entry is sound only in an unconfirmed file, and its last in a damaged one. */

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 
 /** One lane's committed entries, as the first holder to commit each of them had it. */
 final class LaneHistory {
+  final LossBounds lossBounds = new LossBounds();
   private final int lane;
   private final List<LaneEntry> entries = new ArrayList<>();
   private final LongArrayList committedAt = new LongArrayList();

@@ -3,6 +3,7 @@ package io.tidemark.simulator.check;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
@@ -301,6 +302,27 @@ public final class ReplicationChecker {
         IntList.of(holders));
   }
 
+  /** The most that the lanes which were forced may have given up. */
+  Ranges mayBeLost() {
+    Ranges windows = Ranges.NONE;
+    for (int number = 0; number < histories.size(); number++) {
+      int lane = number;
+      LaneHistory history = histories.get(lane);
+      windows =
+          windows.with(
+              history.lossBounds.windows(
+                  history.copies().values().stream()
+                      .mapToInt(copy -> copy.loss().count())
+                      .max()
+                      .orElse(0),
+                  node -> world.layout().isMember(node) && !allowances.wasDamaged(node, lane),
+                  world.layout().settings(),
+                  world.nowMicros(),
+                  clockErrorMicros()));
+    }
+    return windows;
+  }
+
   public List<Event> events(int lane) {
     return histories.get(lane).events();
   }
@@ -436,6 +458,7 @@ public final class ReplicationChecker {
       Promise.FORCED_ONLY_ON_REQUEST.require(
           lane.loss().count() == 0 || allowances.isLossAccepted(), "lane %d was forced", lane.id());
       noteHolders();
+      history.lossBounds.note(host.self(), lane, world.nowMicros());
       int committedBefore = history.lastCommitted();
       history.committed(lane, world.nowMicros());
       if (!reading && after < lane.committed()) {

@@ -369,24 +369,32 @@ public final class SimulatedCluster {
     return faults;
   }
 
-  /** Only windows that a forced lane has given up, on an operator's word, may be called lost. */
+  /** Only windows that a forced lane has given up, and had to, may be called lost. */
   public void requireAccepted(Answer.Lost lost) {
-    Ranges accepted = lostWindows();
+    Ranges accepted = lostWindows().within(replication.mayBeLost());
     Promise.RECOVERY.require(
         Ranges.of(lost.fromMicros(), lost.untilMicros()).without(accepted).isEmpty(),
-        "%s, but the accepted loss covers %s",
+        "%s, but the lanes have given up %s, and at most %s had to be",
         lost,
-        accepted);
+        lostWindows(),
+        replication.mayBeLost());
   }
 
   private Ranges lostWindows() {
-    return MissingEntries.tailWindows(
+    List<MissingEntries> lost =
         IntStream.range(0, world.layout().cluster().size())
             .filter(lane -> allowances.isLossAccepted())
             .boxed()
             .flatMap(this::runningCopies)
             .flatMap(copy -> copy.lost().stream())
-            .toList());
+            .toList();
+    long marginMicros = world.layout().settings().recomputeMicros();
+    return lost.stream()
+        .filter(older -> !older.isTail())
+        .map(
+            older ->
+                Ranges.of(older.fromMicros() - marginMicros, older.untilMicros() + marginMicros))
+        .reduce(MissingEntries.tailWindows(lost), Ranges::with);
   }
 
   /** A former holder that has missed a forced change keeps its files (docs/history.md). */
