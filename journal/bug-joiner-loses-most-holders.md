@@ -13,4 +13,8 @@
 - Force the lane without an operator's word. No event is at stake, but an `--accept-loss` that names the joining node picks another forcer, and two could force at once.
   It would also end the promise that only `--accept-loss` forces a lane.
 
+A fourth was built, and not kept. The joining node founds its lane again, but only while its own copy is blank, since a first leader needs every voter's report that it is not.
+The node then joins in the test below. But a blank copy proves too little: the node may have been declared gone meanwhile, or its disk may be old. The removed holders may then have had a leader,
+whose configuration outranks the new one whenever it turns up, even after events have been saved. Nor does it help a node that is no longer blank. That would risk saved events to spare an operator one command.
+
 **Test.** `RemovedBeforeBirthTest.theNodeJoinsWithoutBoth` is expected to fail. `aNodeThatHasLostBothCanBeRemoved` shows the way out, and `aNodeThatHasLostBothSaysSo` the status.

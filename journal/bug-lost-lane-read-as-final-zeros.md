@@ -13,9 +13,8 @@ If the lost nodes were a quorum of every lane, they may have run alone, so the w
 Every feed carries them too, so an owner has them before the frontier passes them, and leaves a gap. It is not the mark that `keep` uses, which would
 also cost the next two horizons, and with them events that are saved after the loss. The command says of entries without events that they had none.
 
-**What is left.** How far finals have come is known from gossip. A survivor that was cut off, while all who knew more were lost, can't tell that from
-a cluster that stopped at the cut. The only safe answer would be 503 for the whole of every such stall, and for the saved events of all other lanes in it.
-Those windows become final without the lost events, as do those of the last round of gossip, or of the last 20 s before a power cut of all. They are among the times that the command names.
+**What was left.** How far finals have come is known from gossip, which [a survivor that was cut off](bug-cut-off-survivor-gives-final-zeros.md) has not heard.
+[The last few finals](bug-last-finals-change-after-loss.md) can still change.
 
 **The tests.** `GoneDisksTest`: `aFormerStandInDoesNotVouchForWhatALaneSavedLater`, `aVoterThatWasDownDoesNotVouchForWhatWasSavedMeanwhile` and
 `aVoterThatLagsDoesNotVouchForWindowsThatWereFinal`. `EventsAtRiskTest`.

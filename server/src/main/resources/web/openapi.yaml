@@ -341,6 +341,7 @@ paths:
                     description: >-
                       The times of the saved events that may be on those disks alone. A lane without a majority has an item
                       with no `until`. Items with `until` are older history that no node which answered has. A `from` of 0 is the lane's beginning.
+                      A `from` of 2^60 is the end of a closed lane, after which it has no events.
                     items:
                       type: object
                       required: [lane, from]

@@ -22,6 +22,7 @@ final class UnseenWindows {
   private final Host host;
   private long wordAtMicros;
   private long fromMicros = Micros.NEVER;
+  private List<Integer> unheard = List.of();
 
   UnseenWindows(Host host) {
     this.host = host;
@@ -31,10 +32,13 @@ final class UnseenWindows {
   void beginWord() {
     wordAtMicros = host.loop().nowMicros();
     fromMicros = Micros.NEVER;
+    unheard = List.of();
   }
 
-  /** Takes a survey that has every member which was not named. */
-  void take(Collection<PeerStatus> survey) {
+  /**
+   * @param silent the members that were not named, and are not in the survey
+   */
+  void take(Collection<PeerStatus> survey, List<Integer> silent) {
     Layout layout = host.layout();
     List<HeldLane> copies =
         DiskLoss.votersCopies(survey)
@@ -45,15 +49,23 @@ final class UnseenWindows {
         IntStream.of(layout.nodes(MemberState.ACTIVE))
             .mapToLong(lane -> copies.stream().filter(copy -> copy.lane() == lane).count())
             .anyMatch(count -> 2 * count > layout.cluster().replicas());
-    fromMicros =
-        copies.stream()
-            .filter(copy -> !someLaneMaySave)
-            .flatMapToLong(copy -> LongStream.of(copy.frontierMicros(), copy.reachMicros()))
-            .filter(micros -> micros > Micros.BEGINNING && micros < Micros.NEVER)
-            // A follower's newest entries are saved before it hears so.
-            .map(micros -> micros + Timing.ROUND_TRIP_MICROS)
-            .max()
-            .orElse(Micros.NEVER);
+    unheard = someLaneMaySave ? List.of() : silent;
+    fromMicros = someLaneMaySave ? Micros.NEVER : endMicros(copies);
+  }
+
+  private static long endMicros(List<HeldLane> copies) {
+    return copies.stream()
+        .flatMapToLong(copy -> LongStream.of(copy.frontierMicros(), copy.reachMicros()))
+        .filter(micros -> micros > Micros.BEGINNING && micros < Micros.NEVER)
+        // A follower's newest entries are saved before it hears so.
+        .map(micros -> micros + Timing.ROUND_TRIP_MICROS)
+        .max()
+        .orElse(Micros.NEVER);
+  }
+
+  /** Those that may have later entries. No lane may be forced until a survey has them too. */
+  List<Integer> unheard() {
+    return unheard;
   }
 
   /**

@@ -648,20 +648,30 @@ class GoneDisksTest {
   }
 
   /** Stand-ins take their seats, which no node's directory shows. */
-  @Test
-  void norDoTwoThatWereCutOffInTurn() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoTwoThatWereCutOffInTurn(boolean oneAnswersLate) {
     boot(5);
     int[] lost = ownersOfKey();
-    for (int node = 0; node < 5; node++) {
-      if (!setOf(lost).contains(node)) {
-        world.network().isolate(node);
-        world.runFor(20 * SECOND);
-      }
+    int[] survivors = IntStream.range(0, 5).filter(node -> !setOf(lost).contains(node)).toArray();
+    for (int node : survivors) {
+      world.network().isolate(node);
+      world.runFor(20 * SECOND);
     }
     long window = save(lost[0], "lost", 7);
     assertThat(finalSum(window)).isEqualTo(7);
 
-    loseHealAndAccept(lost);
+    IntStream.of(lost).forEach(node -> world.machine(node).crash());
+    world.runFor(SECOND);
+    world.network().heal();
+    if (oneAnswersLate) {
+      world.network().isolate(survivors[1]);
+    }
+    loseAndTell(lost);
+    world.network().heal();
+    world.runFor(10 * SECOND);
+    tell(true, lost);
+    awaitWhole();
 
     assertNeverComputed(window);
   }
@@ -889,9 +899,13 @@ class GoneDisksTest {
     IntStream.of(lost).forEach(node -> world.machine(node).crash());
     IntStream.of(lost).forEach(this::empty);
     world.runFor(5 * SECOND);
+    tell(false, lost);
+  }
+
+  private void tell(boolean repeated, int... lost) {
     for (int turn = 0; turn < 3; turn++) {
       for (int node = 0; node < nodes.length; node++) {
-        consider(node, setOf(lost), Declaration.ACCEPT_LOSS, turn > 0);
+        consider(node, setOf(lost), Declaration.ACCEPT_LOSS, repeated || turn > 0);
       }
       world.runFor(SECOND);
     }
