@@ -40,6 +40,10 @@ final class PartitionGroup extends ShardGroup {
   /** A relay that is silent for a moment looks like a stalled lane too, but not for this long. */
   private static final int STALL_SECONDS = 5;
 
+  private static final Answer LEFT_IN_LANES =
+      new Answer.Unavailable(
+          "This owner has left newer events in the lanes, so it can't tell which copies in this window are resends. Ask another, or wait until the window is final.");
+
   /** What all of a node's groups share. */
   record Context(
       Host host,
@@ -222,7 +226,7 @@ final class PartitionGroup extends ShardGroup {
     noteWhatIsOwed();
     Frontier frontier = frontier();
     long dueMicros = clock.passedMicros() - settings.graceMicros();
-    boolean heldBack = !frontier.hasReached(dueMicros - leadMicros());
+    boolean heldBack = isBeyondLead();
     stoodStill = frontier.equals(frontierLastSecond);
     boolean stuck = stoodStill && frontier.isKnown();
     frontierLastSecond = frontier;
@@ -239,6 +243,12 @@ final class PartitionGroup extends ShardGroup {
     } else if (frontier.hasReached(dueMicros - Timing.FAILOVER_MICROS)) {
       closePreview();
     }
+  }
+
+  /** Whether the present is further from the frontier than the feeds may run. */
+  private boolean isBeyondLead() {
+    long leadMicros = Math.max(settings.paced(Timing.FAILOVER_MICROS), leadMicros());
+    return !frontier().hasReached(clock.passedMicros() - settings.graceMicros() - leadMicros);
   }
 
   private boolean isHeldBackByALane() {
@@ -269,10 +279,18 @@ final class PartitionGroup extends ShardGroup {
                         reply.accept(absent && !(other instanceof Answer.Found) ? answer : other);
                 asked[0] = preview.ask(query, token, 0, true, choose);
               } else {
-                reply.accept(answer);
+                reply.accept(mayCountResend(query, answer) ? LEFT_IN_LANES : answer);
               }
             });
     return () -> asked[0].cancel();
+  }
+
+  /**
+   * Feeds that are kept from the present stop at another time in each lane. So beyond the frontier
+   * the exact shards may have a resend, and not get its first copy for as long as that lasts.
+   */
+  private boolean mayCountResend(Query query, Answer answer) {
+    return ProvisionalPreview.isProvisional(query, answer) && (preview != null || isBeyondLead());
   }
 
   boolean caughtUp() {

@@ -10,13 +10,17 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.lane.Frontier;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Grade;
+import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +67,22 @@ class PreviewRepeatsTest {
     }
   }
 
+  private static void give(OwnerFixture.Feed feed, Event event) {
+    EventWriter run = new EventWriter(64);
+    run.add(event);
+    feed.sink.events(0, run.array(), 0, run.size());
+  }
+
+  private List<Answer> readsOf(long millis) {
+    return Stream.of(
+            new Query.KeyResult(0, KEY, ms(millis)),
+            new Query.Window(0, ms(millis)),
+            new Query.Events(0, KEY, ms(millis), 10),
+            new Query.Pairs(0, KEY, ms(millis), Grade.POSSIBLE, null, null, 10))
+        .map(query -> fixture.ask(query, 0))
+        .toList();
+  }
+
   private long count(long millis) {
     return fixture.result(KEY, ms(millis)).totals().count();
   }
@@ -95,7 +115,7 @@ class PreviewRepeatsTest {
   void aResendOfWhatWasGivenUpDoesNotCountForTwoHorizons() {
     stall();
     load(50, 110);
-    assertThat(count(50_000)).as("given up").isZero();
+    assertThat(readsOf(50_000)).as("given up").hasOnlyElementsOfType(Answer.Unavailable.class);
 
     feed(copies("50-", 1_007, 110_000));
     assertThat(count(110_000)).isEqualTo(7);
@@ -148,17 +168,39 @@ class PreviewRepeatsTest {
   void aResendThatTheExactShardHasWithoutItsFirstCopyDoesNotCountOnceItsWindowIsGivenUp() {
     stall();
     Event resend = authorization("resent", 1, 50_000, 50_000);
-    EventWriter run = new EventWriter(64);
-    run.add(resend);
-    fixture.feed().sink.events(0, run.array(), 0, run.size());
+    give(fixture.feed(), resend);
     feed(List.of(authorization("resent", 1, 49_000, 49_000), resend));
     assertThat(count(49_000)).isOne();
     assertThat(count(50_000)).isZero();
 
     load(51, 70);
 
-    long count = count(50_000);
-    KnownBug.expectFailure("stall-exact-shard-counts-resend", () -> assertThat(count).isZero());
+    assertThat(readsOf(50_000)).hasOnlyElementsOfType(Answer.Unavailable.class);
+
+    give(fixture.feed(), authorization("resent", 1, 49_000, 49_000));
+    fixture.settle(ms(52_000));
+    assertThat(count(49_000)).isOne();
+    assertThat(count(50_000)).isZero();
+  }
+
+  @Test
+  void aResendThatTheExactShardHasAloneDoesNotCountBeforeAPreviewAnswers() {
+    fixture =
+        new OwnerFixture(1, Settings.of(Map.of("partitions", "1")), 512 << 10, steady(30, 100));
+    fixture.settle(ms(5_000), ms(30_000));
+    give(fixture.feed(), authorization("resent", 1, 50_000, 50_000));
+    fixture.passed = ms(50_000);
+    Query changes = new Query.Changes(0, 0, KeyFilter.ALL, false);
+
+    assertThat(readsOf(50_000)).hasOnlyElementsOfType(Answer.Unavailable.class);
+    assertThat(fixture.ask(changes, 0)).isInstanceOf(Answer.Unavailable.class);
+    assertThat(fixture.feeds).as("no preview yet").hasSize(1);
+
+    fixture.world.runUntil(() -> fixture.feeds.size() == 2, 3 * Micros.SECOND);
+    fixture.feeds.get(1).lags = true;
+    assertThat(readsOf(50_000)).hasOnlyElementsOfType(Answer.Unavailable.class);
+    assertThat(fixture.ask(changes, 0)).isInstanceOf(Answer.Unavailable.class);
+    assertThat(fixture.result(KEY, ms(0)).stage()).isEqualTo(Stage.FINAL);
   }
 
   @Test

@@ -25,7 +25,7 @@ class ReadinessTest {
     fixture.progress.rowReached(0, ms(50_000));
     openAPreview();
 
-    assertThat(fixture.result(KEY, ms(0)).stage()).isEqualTo(Stage.PROVISIONAL);
+    fixture.ask(new Query.KeyResult(partition, KEY, ms(0)), Answer.Unavailable.class);
     assertThat(fixture.owner.isReady()).isFalse();
 
     fixture.settle(ms(50_000));
