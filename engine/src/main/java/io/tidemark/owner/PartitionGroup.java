@@ -350,9 +350,14 @@ final class PartitionGroup extends ShardGroup {
         || shards().stream().anyMatch(shard -> shard.report().postpones());
   }
 
+  /** The exact shards spill to make room for the previews, whose windows are never stored. */
   @Override
   ShardMemoryUsage budgetedUsage() {
-    return context.nodeUsage().get();
+    ShardMemoryUsage previews = context.previewUsage().get();
+    return context
+        .nodeUsage()
+        .get()
+        .plus(new ShardMemoryUsage(previews.idBytes(), previews.windowBytes(), 0));
   }
 
   /**

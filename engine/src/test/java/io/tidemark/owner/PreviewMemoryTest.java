@@ -50,6 +50,39 @@ class PreviewMemoryTest {
     assertThat(fixture.result(keyOf(0), ms(109_000)).totals().count()).isEqualTo(3_000);
   }
 
+  @Test
+  @Tag("slow")
+  void theExactShardsMakeRoomForThePreviews() {
+    fixture.feed();
+    List<ShardGroup> exact = groups(PartitionGroup.class);
+    int seconds = 0;
+    while (heldBytes() < BUDGET * 3 / 4) {
+      feed(exact, 6 + seconds++);
+    }
+    fixture.passed = ms(50_000);
+    fixture.world.runFor(3 * Micros.SECOND);
+    List<ShardGroup> previews = groups(ProvisionalPreview.class);
+    assertThat(previews).hasSize(1);
+
+    long mostBytes = 0;
+    for (int second = 50; second < 80; second++) {
+      fixture.passed = ms(second * 1_000L);
+      feed(previews, second);
+      mostBytes = Math.max(mostBytes, heldBytes());
+    }
+
+    assertThat(mostBytes).isLessThanOrEqualTo(BUDGET);
+    assertThat(fixture.result(keyOf(0), ms(79_000)).totals().count()).isEqualTo(3_000);
+    fixture.settle(ms(41_000));
+    assertThat(fixture.finals(ms(40_000)))
+        .hasSize(seconds * PARTITIONS)
+        .allMatch(result -> result.totals().count() == 3_000);
+  }
+
+  private long heldBytes() {
+    return groups(ShardGroup.class).stream().mapToLong(group -> group.usage().totalBytes()).sum();
+  }
+
   /** Archives that are read late get a group each, and those stay apart until they catch up. */
   private void restartWithAGroupForEachPartition() {
     fixture.machine.kill();
@@ -90,7 +123,7 @@ class PreviewMemoryTest {
       }
     }
     for (int step = 0; step < 4; step++) {
-      groups.forEach(group -> group.frontier(new Frontier(ms(5_000))));
+      groups(ShardGroup.class).forEach(group -> group.frontier(new Frontier(ms(5_000))));
       fixture.world.runFor(Micros.SECOND / 4);
     }
   }

@@ -29,6 +29,12 @@ import org.slf4j.LoggerFactory;
 final class ServerHost implements Host {
   private static final Logger LOG = LoggerFactory.getLogger(ServerHost.class);
 
+  /**
+   * What does not shrink with the heap: some 45 MB for the JVM, its collector and the relays'
+   * buffers, and what owners and previews may take beyond their budget while they spill.
+   */
+  private static final long RESERVED_HEAP_BYTES = 80 << 20;
+
   private final ProcessContext shared;
   private final int self;
   private final Loop loop;
@@ -59,7 +65,7 @@ final class ServerHost implements Host {
     memoryBudgetBytes = memoryBudget(settings, Runtime.getRuntime().maxMemory(), shared.nodes());
     if (settings.memoryBytes() > memoryBudgetBytes) {
       LOG.warn(
-          "memory_mb is over half of this node's heap, so it spills at {} MB. Raise -Xmx for more.",
+          "memory_mb is more than this node's heap can spare, so it spills at {} MB. Raise -Xmx for more.",
           memoryBudgetBytes >> 20);
     }
   }
@@ -146,10 +152,12 @@ final class ServerHost implements Host {
 
   /**
    * The owners of a process share half of its heap, or less if {@code memory_mb} says so. With more
-   * they would exhaust the heap before they spill, and again at each start.
+   * they would exhaust the heap before they spill, and again at each start. Of a very small heap
+   * they get less, down to a quarter.
    */
   static long memoryBudget(Settings settings, long heapBytes, int nodes) {
-    long mostBytes = heapBytes / 2 / nodes;
+    long spareBytes = Math.max(heapBytes / 4, heapBytes - RESERVED_HEAP_BYTES);
+    long mostBytes = Math.min(heapBytes / 2, spareBytes) / nodes;
     return settings.memoryBytes() > 0 ? Math.min(settings.memoryBytes(), mostBytes) : mostBytes;
   }
 

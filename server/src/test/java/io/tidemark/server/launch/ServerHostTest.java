@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ServerHostTest {
@@ -12,6 +13,13 @@ class ServerHostTest {
     assertThat(budgetMb("0")).isEqualTo(256);
     assertThat(budgetMb("1")).isEqualTo(1);
     assertThat(budgetMb("999999999")).isEqualTo(256);
+  }
+
+  @Test
+  void aVerySmallHeapKeepsMoreThanHalfForTheRestOfTheNode() {
+    assertThat(LongStream.of(64, 96, 128, 160, 384))
+        .map(heapMb -> ServerHost.memoryBudget(Settings.DEFAULTS, heapMb << 20, 1) >> 20)
+        .containsExactly(16L, 24L, 48L, 80L, 192L);
   }
 
   private static long budgetMb(String memoryMb) {
