@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 
 /**
@@ -37,6 +37,7 @@ final class LinearizableLookUps implements QueryTransport.Local {
   private final Host host;
   private final QueryTransport.Local owner;
   private final IntFunction<Optional<Feeds>> feedsOfPartition;
+  private final IntToLongFunction passedBarrier;
   private final LongSupplier raiseBarrier;
   private final Map<Integer, FeedMarks> awaitedByPartition = new TreeMap<>();
   private final Alarm alarm;
@@ -45,10 +46,12 @@ final class LinearizableLookUps implements QueryTransport.Local {
       Host host,
       QueryTransport.Local owner,
       IntFunction<Optional<Feeds>> feedsOfPartition,
+      IntToLongFunction passedBarrier,
       LongSupplier raiseBarrier) {
     this.host = host;
     this.owner = owner;
     this.feedsOfPartition = feedsOfPartition;
+    this.passedBarrier = passedBarrier;
     this.raiseBarrier = raiseBarrier;
     this.alarm = new Alarm(host.loop(), this::pollFeeds);
   }
@@ -67,12 +70,15 @@ final class LinearizableLookUps implements QueryTransport.Local {
 
   private FeedMarks marksOf(int partition) {
     return new FeedMarks(
-        new ThresholdWaiters(() -> reached(partition, Feeds::passedBarrier)),
-        new ThresholdWaiters(() -> reached(partition, feeds -> feeds.frontier().micros())));
+        new ThresholdWaiters(() -> passedBarrier.applyAsLong(partition)),
+        new ThresholdWaiters(() -> frontierMicros(partition)));
   }
 
-  private long reached(int partition, Function<Feeds, Long> mark) {
-    return feedsOfPartition.apply(partition).map(mark).orElse(Micros.BEGINNING);
+  private long frontierMicros(int partition) {
+    return feedsOfPartition
+        .apply(partition)
+        .map(feeds -> feeds.frontier().micros())
+        .orElse(Micros.BEGINNING);
   }
 
   @Override
@@ -171,10 +177,8 @@ final class LinearizableLookUps implements QueryTransport.Local {
     /** No copy is saved later than a horizon after {@code sent}, so old ones need no news. */
     private boolean isUpToDate() {
       long horizon = host.layout().settings().horizonMicros();
-      return (barrier > 0 && reached(query.partition(), Feeds::passedBarrier) >= barrier)
-          || (query.sent() != null
-              && query.sent()
-                  < reached(query.partition(), feeds -> feeds.frontier().micros()) - horizon);
+      return (barrier > 0 && passedBarrier.applyAsLong(query.partition()) >= barrier)
+          || (query.sent() != null && query.sent() < frontierMicros(query.partition()) - horizon);
     }
 
     @Override

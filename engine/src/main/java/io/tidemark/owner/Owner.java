@@ -213,6 +213,11 @@ public final class Owner {
     return groupOf(partition).flatMap(PartitionGroup::feeds);
   }
 
+  /** A look-up in the partition that begins now sees all that was saved before this barrier. */
+  public long passedBarrier(int partition) {
+    return groupOf(partition).map(PartitionGroup::passedBarrier).orElse(0L);
+  }
+
   /** Whether it answers. A partition that it has taken on since it started does not count. */
   public boolean caughtUp() {
     return groups.stream().noneMatch(PartitionGroup::isAwaited)

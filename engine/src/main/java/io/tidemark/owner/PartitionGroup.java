@@ -235,7 +235,7 @@ final class PartitionGroup extends ShardGroup {
       // Other owners may have got further, from holders that have failed since.
       owedBeforeMicros = Math.min(owedBeforeMicros, frontier.micros());
     }
-    if (preview == null && heldBack && stuck && isShortOfRoom()) {
+    if (preview == null && heldBack && (stuck || isHeldBackByALane()) && isShortOfRoom()) {
       LOG.warn(
           "Finals are stuck at {} and memory is short. Newer events wait in the lanes, and give provisional results only.",
           frontier.micros());
@@ -259,6 +259,8 @@ final class PartitionGroup extends ShardGroup {
     if (query instanceof Query.Changes && preview != null && preview.feedsCaughtUp()) {
       return preview.ask(query, token, waitMicros, true, reply);
     }
+    // Whoever asks may rely on the barrier that is passed now.
+    ProvisionalPreview ahead = passedBarrier() > super.passedBarrier() ? preview : null;
     Cancellable[] asked = new Cancellable[1];
     asked[0] =
         ask(
@@ -267,7 +269,9 @@ final class PartitionGroup extends ShardGroup {
             waitMicros,
             caughtUp(),
             answer -> {
-              if (preview != null
+              if (ahead != null && answer instanceof Answer.NotFound absent && !absent.isFinal()) {
+                asked[0] = ahead.confirm(query, token, absent, reply);
+              } else if (preview != null
                   && preview.feedsCaughtUp()
                   && preview.has(query.partition())
                   && preview.improvesOn(query, answer)) {
@@ -291,6 +295,12 @@ final class PartitionGroup extends ShardGroup {
    */
   private boolean mayCountResend(Query query, Answer answer) {
     return ProvisionalPreview.isProvisional(query, answer) && (preview != null || isBeyondLead());
+  }
+
+  /** Under a hold only the preview's feeds may reach the present. */
+  @Override
+  long passedBarrier() {
+    return Math.max(super.passedBarrier(), preview == null ? 0 : preview.passedBarrier());
   }
 
   boolean caughtUp() {

@@ -45,6 +45,7 @@ class WaitingLookUpsTest {
                   (query, token, wait, reply) ->
                       host.loop().schedule(0, () -> reply.accept(new Answer.NotFound(0, 0, false))),
                   partition -> Optional.of(feeds),
+                  partition -> feeds.passedBarrier(),
                   () -> ++raisedBarrier);
           return (from, message) -> {};
         });

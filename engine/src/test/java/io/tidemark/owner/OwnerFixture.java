@@ -218,6 +218,7 @@ final class OwnerFixture implements Clock {
     boolean lags;
 
     int[] stragglers = {};
+    long barrier;
 
     private final BitSet delivered = new BitSet();
     private long frontier = Micros.BEGINNING;
@@ -269,7 +270,7 @@ final class OwnerFixture implements Clock {
 
     @Override
     public long passedBarrier() {
-      return 0;
+      return barrier;
     }
 
     @Override

@@ -49,6 +49,10 @@ public final class PendingQueries {
       new Answer.Unavailable(
           "This owner has more open windows than fit in memory_mb, and counts the newest events only when the frontier is near. Ask again then, or raise memory_mb.");
 
+  public static final Answer.Unavailable MAY_BE_IN_LANES =
+      new Answer.Unavailable(
+          "This owner is short of memory, and the event may be among those that it has left in the lanes. Ask again when finals have come that far, or raise memory_mb.");
+
   private static final int MAX_QUESTIONS = 20_000;
   private static final int SMALL_ANSWER_BYTES = 4 << 10;
 

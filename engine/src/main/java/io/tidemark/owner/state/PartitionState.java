@@ -156,6 +156,8 @@ public final class PartitionState {
   /** In a preview: for a few times, a locator below which all copies precede that time. */
   private final TreeMap<Long, Long> givenUpLocators = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
+  private boolean givesUp;
+
   private Consumer<DamagedException> onDamage =
       damage -> {
         throw new IllegalStateException("Spilled ids were read with nobody to tell.", damage);
@@ -644,6 +646,7 @@ public final class PartitionState {
    * For a preview: forgets earlier windows, but their ids only two horizons later, or a bit more.
    */
   public void giveUpBefore(long timeMicros) {
+    givesUp = true;
     if (timeMicros <= expiredBeforeMicros) {
       return;
     }
@@ -653,6 +656,11 @@ public final class PartitionState {
     expireBefore(timeMicros);
     long stepMicros = Math.max(1, influence.repeatsMicros() / GIVE_UP_STEPS);
     givenUpLocators.put(timeMicros + Math.floorMod(-timeMicros, stepMicros), pages.firstLocator());
+  }
+
+  /** Whether this is a preview's state, and has only the id of a copy that may be this one. */
+  public boolean hasGivenUpCopyOf(long tableIdentity) {
+    return givesUp && ids.findAll(tableIdentity).longStream().anyMatch(this::hasGivenUp);
   }
 
   /** For a preview: whether only the id is left of the copy under this locator. */
