@@ -17,6 +17,7 @@ It has no bytes of those copies to compare, so it goes by 41 bits of a hash. Tha
 `sent` could not have done instead: it may be a horizon ahead of the first copy, and copies that differ in it count once too.
 
 **Test.** `PreviewRepeatsTest`. Two tests in `PreviewAnswersTest` had relied on the resend being counted.
+Its memory case, `theIdsOfWhatWasGivenUpSpill`, counts 10,007 for 7 without the fix, and goes over its budget if a preview's ids don't spill.
 
 **Cost.** A preview first reads the events since the frontier, up to two horizons of them, and answers that much later. When the exact shards start again, there is none until they are stuck and short of room again.
 It looks up each event in two tables. In a long stall its ids fill the half of the budget that it may use, and then go to the scratch file. It gives up windows when they alone take an eighth of the budget,

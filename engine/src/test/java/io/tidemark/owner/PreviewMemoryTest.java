@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.Frontier;
 import io.tidemark.route.FeedSink;
+import io.tidemark.testkit.KnownBug;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.List;
@@ -77,6 +80,36 @@ class PreviewMemoryTest {
     assertThat(fixture.finals(ms(40_000)))
         .hasSize(seconds * PARTITIONS)
         .allMatch(result -> result.totals().count() == 3_000);
+  }
+
+  /** A heap of 96 MB gives a budget of 24 MB, and the rest of a node under load takes 45 MB. */
+  @Test
+  @Tag("slow")
+  void aStallFitsInTheSmallestHeapThoughTheDiskFallsBehind() {
+    fixture.machine.setMemoryBudget(24 << 20);
+    restartWithAGroupForEachPartition();
+    List<ShardGroup> exact = groups(PartitionGroup.class);
+    for (int second = 6; heldBytes() < 18 << 20; second++) {
+      feed(exact, second);
+    }
+    fixture.passed = ms(100_000);
+    fixture.world.runFor(3 * Micros.SECOND);
+    List<ShardGroup> previews = groups(ProvisionalPreview.class);
+    assertThat(previews).hasSize(PARTITIONS);
+
+    fixture.machine.disk().hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    for (int second = 100; second < 250; second++) {
+      fixture.passed = ms(second * 1_000L);
+      feed(previews.stream().filter(PreviewMemoryTest::givesCredit).toList(), second);
+    }
+
+    long bytes = heldBytes();
+    KnownBug.expectFailure(
+        "stall-preview-runs-out-of-heap", () -> assertThat(bytes).isLessThan((96 - 45) << 20));
+  }
+
+  private static boolean givesCredit(ShardGroup group) {
+    return group.backlogBytes() < SizeLimit.OWNER_BACKLOG_BYTES.usual();
   }
 
   private long heldBytes() {
