@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.Frontier;
 import io.tidemark.route.FeedSink;
+import io.tidemark.testkit.KnownBug;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.List;
@@ -50,6 +53,69 @@ class PreviewMemoryTest {
     assertThat(fixture.result(keyOf(0), ms(109_000)).totals().count()).isEqualTo(3_000);
   }
 
+  @Test
+  @Tag("slow")
+  void theExactShardsMakeRoomForThePreviews() {
+    fixture.feed();
+    List<ShardGroup> exact = groups(PartitionGroup.class);
+    int seconds = 0;
+    while (heldBytes() < BUDGET * 3 / 4) {
+      feed(exact, 6 + seconds++);
+    }
+    fixture.passed = ms(50_000);
+    fixture.world.runFor(3 * Micros.SECOND);
+    List<ShardGroup> previews = groups(ProvisionalPreview.class);
+    assertThat(previews).hasSize(1);
+
+    long mostBytes = 0;
+    for (int second = 50; second < 80; second++) {
+      fixture.passed = ms(second * 1_000L);
+      feed(previews, second);
+      mostBytes = Math.max(mostBytes, heldBytes());
+    }
+
+    assertThat(mostBytes).isLessThanOrEqualTo(BUDGET);
+    assertThat(fixture.result(keyOf(0), ms(79_000)).totals().count()).isEqualTo(3_000);
+    fixture.settle(ms(41_000));
+    assertThat(fixture.finals(ms(40_000)))
+        .hasSize(seconds * PARTITIONS)
+        .allMatch(result -> result.totals().count() == 3_000);
+  }
+
+  /** A heap of 96 MB gives a budget of 24 MB, and the rest of a node under load takes 45 MB. */
+  @Test
+  @Tag("slow")
+  void aStallFitsInTheSmallestHeapThoughTheDiskFallsBehind() {
+    fixture.machine.setMemoryBudget(24 << 20);
+    restartWithAGroupForEachPartition();
+    List<ShardGroup> exact = groups(PartitionGroup.class);
+    for (int second = 6; heldBytes() < 18 << 20; second++) {
+      feed(exact, second);
+    }
+    fixture.passed = ms(100_000);
+    fixture.world.runFor(3 * Micros.SECOND);
+    List<ShardGroup> previews = groups(ProvisionalPreview.class);
+    assertThat(previews).hasSize(PARTITIONS);
+
+    fixture.machine.disk().hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    for (int second = 100; second < 250; second++) {
+      fixture.passed = ms(second * 1_000L);
+      feed(previews.stream().filter(PreviewMemoryTest::givesCredit).toList(), second);
+    }
+
+    long bytes = heldBytes();
+    KnownBug.expectFailure(
+        "stall-preview-runs-out-of-heap", () -> assertThat(bytes).isLessThan((96 - 45) << 20));
+  }
+
+  private static boolean givesCredit(ShardGroup group) {
+    return group.backlogBytes() < SizeLimit.OWNER_BACKLOG_BYTES.usual();
+  }
+
+  private long heldBytes() {
+    return groups(ShardGroup.class).stream().mapToLong(group -> group.usage().totalBytes()).sum();
+  }
+
   /** Archives that are read late get a group each, and those stay apart until they catch up. */
   private void restartWithAGroupForEachPartition() {
     fixture.machine.kill();
@@ -90,7 +156,7 @@ class PreviewMemoryTest {
       }
     }
     for (int step = 0; step < 4; step++) {
-      groups.forEach(group -> group.frontier(new Frontier(ms(5_000))));
+      groups(ShardGroup.class).forEach(group -> group.frontier(new Frontier(ms(5_000))));
       fixture.world.runFor(Micros.SECOND / 4);
     }
   }
