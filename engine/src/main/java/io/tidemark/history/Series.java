@@ -147,6 +147,9 @@ final class Series {
       return "and its disk is too full to copy them";
     }
     if (wanted.isEmpty() && catalog.damaged().isEmpty()) {
+      if (policy.replacedNodes().findAny().isEmpty()) {
+        return "and does not copy them, since the node that it stood in for is back";
+      }
       return policy.awaitsOperator()
           ? "and stands in for a region that is away; 'members remove --gone' has them copied"
           : "and copies them if the node that it stands in for is away for copy_delay";

@@ -86,10 +86,13 @@ final class SeriesPolicy {
   }
 
   boolean awaitsOperator() {
+    return replacedNodes().allMatch(this::isAwayWithItsRegion);
+  }
+
+  /** The proper nodes that others stand in for. A stand-in stays a moment after they are back. */
+  IntStream replacedNodes() {
     int[] current = rules.currentNodes(number);
-    return IntStream.of(rules.properNodes(number))
-        .filter(node -> !contains(current, node))
-        .allMatch(this::isAwayWithItsRegion);
+    return IntStream.of(rules.properNodes(number)).filter(node -> !contains(current, node));
   }
 
   private boolean isAwayWithItsRegion(int node) {

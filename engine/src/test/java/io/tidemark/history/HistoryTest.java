@@ -367,6 +367,17 @@ class HistoryTest {
   }
 
   @Test
+  void aStandInThatStaysAfterItsNodeIsBackBlamesNoRegion() throws IOException {
+    TestNode standIn = standInForNode2();
+    cluster.runSeconds(5);
+    cluster.current = new int[] {0, 1, 2, 5};
+    cluster.away.clear();
+    cluster.runSeconds(1);
+
+    assertThat(standIn.history.prospect(LANE)).contains("is back").doesNotContain("--gone");
+  }
+
+  @Test
   void oldHistoryIsThrottledRecentIsFasterAndALastCopyIsFastest() throws IOException {
     long old = bytesCopiedInFiveSeconds(Micros.NEVER, 2);
     long recent = bytesCopiedInFiveSeconds(0, 2);

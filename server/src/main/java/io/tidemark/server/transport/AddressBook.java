@@ -51,6 +51,10 @@ public final class AddressBook {
       List<String> lines = Files.exists(path) ? Files.readAllLines(path) : List.of(HEADER);
       if (lines.indexOf(HEADER) == 0) {
         lines.stream().skip(1).forEach(this::recall);
+        // A move that is only ignored would count again if the file went back to that address.
+        if (moves.size() < lines.size() - 1) {
+          blocking.execute(this::save);
+        }
       }
     } catch (IOException | IllegalArgumentException e) {
       LOG.warn("Ignoring {}, which is damaged: {}", path, e.toString());

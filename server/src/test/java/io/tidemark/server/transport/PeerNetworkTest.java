@@ -190,6 +190,9 @@ class PeerNetworkTest {
     NodeEntry edited = fixture.entry("third-disk");
     assertThat(new AddressBook(with(2, edited), a.layout, 0, Runnable::run).peer(2))
         .isEqualTo(edited.peer());
+    assertThat(new AddressBook(file, a.layout, 0, Runnable::run).peer(2))
+        .as("once the file has gone back")
+        .isEqualTo(file.node(2).peer());
   }
 
   @Test
