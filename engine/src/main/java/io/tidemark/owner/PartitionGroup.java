@@ -40,6 +40,10 @@ final class PartitionGroup extends ShardGroup {
   /** A relay that is silent for a moment looks like a stalled lane too, but not for this long. */
   private static final int STALL_SECONDS = 5;
 
+  private static final Answer LEFT_IN_LANES =
+      new Answer.Unavailable(
+          "This owner has left newer events in the lanes, so it can't tell which copies in this window are resends. Ask another, or wait until the window is final.");
+
   /** What all of a node's groups share. */
   record Context(
       Host host,
@@ -222,7 +226,7 @@ final class PartitionGroup extends ShardGroup {
     noteWhatIsOwed();
     Frontier frontier = frontier();
     long dueMicros = clock.passedMicros() - settings.graceMicros();
-    boolean heldBack = !frontier.hasReached(dueMicros - leadMicros());
+    boolean heldBack = isBeyondLead();
     stoodStill = frontier.equals(frontierLastSecond);
     boolean stuck = stoodStill && frontier.isKnown();
     frontierLastSecond = frontier;
@@ -231,7 +235,7 @@ final class PartitionGroup extends ShardGroup {
       // Other owners may have got further, from holders that have failed since.
       owedBeforeMicros = Math.min(owedBeforeMicros, frontier.micros());
     }
-    if (preview == null && heldBack && stuck && isShortOfRoom()) {
+    if (preview == null && heldBack && (stuck || isHeldBackByALane()) && isShortOfRoom()) {
       LOG.warn(
           "Finals are stuck at {} and memory is short. Newer events wait in the lanes, and give provisional results only.",
           frontier.micros());
@@ -239,6 +243,12 @@ final class PartitionGroup extends ShardGroup {
     } else if (frontier.hasReached(dueMicros - Timing.FAILOVER_MICROS)) {
       closePreview();
     }
+  }
+
+  /** Whether the present is further from the frontier than the feeds may run. */
+  private boolean isBeyondLead() {
+    long leadMicros = Math.max(settings.paced(Timing.FAILOVER_MICROS), leadMicros());
+    return !frontier().hasReached(clock.passedMicros() - settings.graceMicros() - leadMicros);
   }
 
   private boolean isHeldBackByALane() {
@@ -249,6 +259,8 @@ final class PartitionGroup extends ShardGroup {
     if (query instanceof Query.Changes && preview != null && preview.feedsCaughtUp()) {
       return preview.ask(query, token, waitMicros, true, reply);
     }
+    // Whoever asks may rely on the barrier that is passed now.
+    ProvisionalPreview ahead = passedBarrier() > super.passedBarrier() ? preview : null;
     Cancellable[] asked = new Cancellable[1];
     asked[0] =
         ask(
@@ -257,7 +269,9 @@ final class PartitionGroup extends ShardGroup {
             waitMicros,
             caughtUp(),
             answer -> {
-              if (preview != null
+              if (ahead != null && answer instanceof Answer.NotFound absent && !absent.isFinal()) {
+                asked[0] = ahead.confirm(query, token, absent, reply);
+              } else if (preview != null
                   && preview.feedsCaughtUp()
                   && preview.has(query.partition())
                   && preview.improvesOn(query, answer)) {
@@ -269,10 +283,24 @@ final class PartitionGroup extends ShardGroup {
                         reply.accept(absent && !(other instanceof Answer.Found) ? answer : other);
                 asked[0] = preview.ask(query, token, 0, true, choose);
               } else {
-                reply.accept(answer);
+                reply.accept(mayCountResend(query, answer) ? LEFT_IN_LANES : answer);
               }
             });
     return () -> asked[0].cancel();
+  }
+
+  /**
+   * Feeds that are kept from the present stop at another time in each lane. So beyond the frontier
+   * the exact shards may have a resend, and not get its first copy for as long as that lasts.
+   */
+  private boolean mayCountResend(Query query, Answer answer) {
+    return ProvisionalPreview.isProvisional(query, answer) && (preview != null || isBeyondLead());
+  }
+
+  /** Under a hold only the preview's feeds may reach the present. */
+  @Override
+  long passedBarrier() {
+    return Math.max(super.passedBarrier(), preview == null ? 0 : preview.passedBarrier());
   }
 
   boolean caughtUp() {
@@ -332,9 +360,14 @@ final class PartitionGroup extends ShardGroup {
         || shards().stream().anyMatch(shard -> shard.report().postpones());
   }
 
+  /** The exact shards spill to make room for the previews, whose windows are never stored. */
   @Override
   ShardMemoryUsage budgetedUsage() {
-    return context.nodeUsage().get();
+    ShardMemoryUsage previews = context.previewUsage().get();
+    return context
+        .nodeUsage()
+        .get()
+        .plus(new ShardMemoryUsage(previews.idBytes(), previews.windowBytes(), 0));
   }
 
   /**
