@@ -74,7 +74,7 @@ public sealed interface Query {
      * a barrier's way, and this allows twice as much.
      */
     public static long extraMicros(Settings settings) {
-      return (settings.pace() - 1) * 400 * Micros.MILLI;
+      return (settings.pace() - 1) * 400L * Micros.MILLI;
     }
   }
 
