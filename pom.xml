@@ -133,7 +133,8 @@
         <version>3.5.4</version>
         <configuration>
           <environmentVariables>
-            <TIDEMARK_JAVA_OPTS>-XX:TieredStopAtLevel=1</TIDEMARK_JAVA_OPTS>
+            <!-- On a virtual machine, the first touch of one huge page can stop a node for a second. See journal/tests-and-luck.md. -->
+            <TIDEMARK_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages</TIDEMARK_JAVA_OPTS>
           </environmentVariables>
           <properties>
             <configurationParameters>

@@ -369,3 +369,9 @@ after they were sent, with a `grace` of 5 s. None was `unknown`, so no node had 
 
 So a pause of the machine fits, and the refusals would then be right. But no such pause was seen: the longest of the test's collector was 126 ms, though one page fault on a virtual machine took 1 s.
 The test requires what it did before, so it does need a machine that never stands still for about 5 s. Its failure now names each event's attempts, and the longest pause of the test's own process.
+
+**Huge pages are now off in the nodes that tests start.** On a virtual machine that gives free memory back to its host, touching 1 GB of huge pages for the first time took 5 to 10 s, with single faults of
+50 ms to 1 s. Ordinary pages took 0.6 s, and at most 6 ms. After an idle spell, six nodes were ready in 3.5 s, against 5.3 and 6.7 s. This removes one source of pauses; whether it was that of CI is not known.
+
+**A huge batch on two busy cores.** `IngestTest.receiptsOfAHugeBatchKeepItsOrder` once got `unavailable`. With two to six busy loops on the same two cores, 1 of 47 new clusters did the same:
+the node saved the batch's first run, and no longer led its lane for the rest. Later batches were often `overloaded`. Both are right for a starved node. The test still requires `saved`, and now prints the receipt.

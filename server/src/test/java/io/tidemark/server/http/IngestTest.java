@@ -116,6 +116,7 @@ class IngestTest {
     for (int i = 0; i < events.size(); i++) {
       assertThat(receipts.get(i).get("id").asText()).isEqualTo("s" + i);
       assertThat(receipts.get(i).path("code").asText("saved"))
+          .as("%s", receipts.get(i))
           .isEqualTo(i % 1_000 == 0 ? "malformed" : i % 1_000 == 1 ? "past-horizon" : "saved");
     }
   }
