@@ -374,4 +374,5 @@ The test requires what it did before, so it does need a machine that never stand
 50 ms to 1 s. Ordinary pages took 0.6 s, and at most 6 ms. After an idle spell, six nodes were ready in 3.5 s, against 5.3 and 6.7 s. This removes one source of pauses; whether it was that of CI is not known.
 
 **A huge batch on two busy cores.** `IngestTest.receiptsOfAHugeBatchKeepItsOrder` once got `unavailable`. With two to six busy loops on the same two cores, 1 of 47 new clusters did the same:
-the node saved the batch's first run, and no longer led its lane for the rest. Later batches were often `overloaded`. Both are right for a starved node. The test still requires `saved`, and now prints the receipt.
+the node saved the batch's first run, and no longer led its lane for the rest. Later batches were often `overloaded`. Both are right for a starved node. So the test was wrong to require `saved` of the first try.
+It now sends such a batch again, as a producer would. Every try must have its receipts in order and none wrong, and the last must have all that was required before.

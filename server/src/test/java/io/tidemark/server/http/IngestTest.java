@@ -111,14 +111,24 @@ class IngestTest {
       event.put("sent", i % 1_000 == 1 ? 0 : sent);
     }
 
-    JsonNode receipts = node.post("/v1/events", events).json();
+    SharedClusters.await(() -> judgesAllInOrder(node.post("/v1/events", events).json(), events));
+  }
 
+  /** False if a starved node turned some away. Every other receipt must be right even then. */
+  private static boolean judgesAllInOrder(JsonNode receipts, ArrayNode events) {
+    boolean all = true;
     for (int i = 0; i < events.size(); i++) {
       assertThat(receipts.get(i).get("id").asText()).isEqualTo("s" + i);
-      assertThat(receipts.get(i).path("code").asText("saved"))
-          .as("%s", receipts.get(i))
-          .isEqualTo(i % 1_000 == 0 ? "malformed" : i % 1_000 == 1 ? "past-horizon" : "saved");
+      String code = receipts.get(i).path("code").asText(receipts.get(i).get("status").asText());
+      if (List.of("unavailable", "overloaded", "unknown").contains(code)) {
+        all = false;
+      } else {
+        assertThat(code)
+            .as("%s", receipts.get(i))
+            .isEqualTo(i % 1_000 == 0 ? "malformed" : i % 1_000 == 1 ? "past-horizon" : "saved");
+      }
     }
+    return all;
   }
 
   @Test
