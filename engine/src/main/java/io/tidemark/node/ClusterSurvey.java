@@ -136,6 +136,7 @@ final class ClusterSurvey {
   private static PeerStatus read(WireReader in) {
     return new PeerStatus(
         in.natural(),
+        in.varint(),
         ClockReadingCodec.read(in),
         ClockReadingCodec.read(in),
         in.varint(),
@@ -171,7 +172,7 @@ final class ClusterSurvey {
   }
 
   private static void write(PeerStatus one, WireWriter out) {
-    ClockReadingCodec.write(out.varint(one.node()), one.clock());
+    ClockReadingCodec.write(out.varint(one.node()).varint(one.uptimeMicros()), one.clock());
     ClockReadingCodec.write(out, one.narrowed()).varint(one.saved()).varint(one.refused());
     one.copies().writeTo(out).list(one.gone(), (list, node) -> list.varint(node));
   }
@@ -183,6 +184,7 @@ final class ClusterSurvey {
   private static PeerStatus shifted(PeerStatus one, long byMicros) {
     return new PeerStatus(
         one.node(),
+        one.uptimeMicros(),
         shifted(one.clock(), byMicros),
         shifted(one.narrowed(), byMicros),
         one.saved(),

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How another node looked when it was last asked, for the web page and for operators.
  *
+ * @param uptimeMicros how long its process had run
  * @param clock its clock's claim, in microseconds relative to the asker's best idea of the true
  *     time; null if it knows no bound
  * @param narrowed what it stamps with, on the same scale; null if its clock is not trusted
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record PeerStatus(
     int node,
+    long uptimeMicros,
     @Nullable Stamp clock,
     @Nullable Stamp narrowed,
     long saved,

@@ -10,17 +10,21 @@ import io.tidemark.node.ReplicaStatus.HeldLane;
 import io.tidemark.time.Micros;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * The windows of which no surviving disk has anything. If no lane has kept a majority, the lost
- * nodes may have run the cluster alone until an operator named them. To a survivor that was cut off
- * that looks like a stall, and it would give those windows as zeros.
+ * nodes may have run the cluster alone until an operator named them, or all had been started anew.
+ * To a survivor that was cut off that looks like a stall, and it would give those windows as zeros.
  */
 final class UnseenWindows {
   private final Host host;
-  private long wordAtMicros;
+
+  /** The loop's time by which the named disks had been lost. */
+  private long lostByMicros;
+
   private long fromMicros = Micros.NEVER;
   private List<Integer> unheard = List.of();
 
@@ -30,7 +34,7 @@ final class UnseenWindows {
 
   /** The named disks were lost before now, and the lanes that this word forces resume later. */
   void beginWord() {
-    wordAtMicros = host.loop().nowMicros();
+    lostByMicros = host.loop().nowMicros();
     fromMicros = Micros.NEVER;
     unheard = List.of();
   }
@@ -38,7 +42,7 @@ final class UnseenWindows {
   /**
    * @param silent the members that were not named, and are not in the survey
    */
-  void take(Collection<PeerStatus> survey, List<Integer> silent) {
+  void take(Collection<PeerStatus> survey, Set<Integer> named, List<Integer> silent) {
     Layout layout = host.layout();
     List<HeldLane> copies =
         DiskLoss.votersCopies(survey)
@@ -51,6 +55,11 @@ final class UnseenWindows {
             .anyMatch(count -> 2 * count > layout.cluster().replicas());
     unheard = someLaneMaySave ? List.of() : silent;
     fromMicros = someLaneMaySave ? Micros.NEVER : endMicros(copies);
+    List<PeerStatus> back = survey.stream().filter(one -> named.contains(one.node())).toList();
+    if (back.size() == named.size()) {
+      long allUpMicros = back.stream().mapToLong(PeerStatus::uptimeMicros).min().orElse(0);
+      lostByMicros = Math.min(lostByMicros, host.loop().nowMicros() - allUpMicros);
+    }
   }
 
   private static long endMicros(List<HeldLane> copies) {
@@ -74,7 +83,7 @@ final class UnseenWindows {
   Ranges windows(long passedMicros) {
     Settings settings = host.layout().settings();
     long first = settings.windowOf(fromMicros) + settings.windowMicros();
-    long until = settings.windowOf(passedMicros - (host.loop().nowMicros() - wordAtMicros));
+    long until = settings.windowOf(passedMicros - (host.loop().nowMicros() - lostByMicros));
     return first < until ? Ranges.of(first, until) : Ranges.NONE;
   }
 }

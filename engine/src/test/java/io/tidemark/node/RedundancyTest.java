@@ -98,7 +98,7 @@ class RedundancyTest {
             List.of(new StoredLane(0, 0, 9, 0, List.of())));
     var seen =
         IntStream.of(holders[0], holders[1])
-            .mapToObj(node -> new PeerStatus(node, null, null, 0, 0, waiting, List.of()))
+            .mapToObj(node -> new PeerStatus(node, 0, null, null, 0, 0, waiting, List.of()))
             .toList();
 
     assertThat(new Redundancy(layout, seen).missingCopies().get(0))
@@ -114,6 +114,7 @@ class RedundancyTest {
                 node ->
                     new PeerStatus(
                         node,
+                        0,
                         null,
                         null,
                         0,
@@ -154,6 +155,7 @@ class RedundancyTest {
             .toList();
     return new PeerStatus(
         node,
+        0,
         null,
         new Stamp(0, 0),
         0,

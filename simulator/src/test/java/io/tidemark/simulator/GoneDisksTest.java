@@ -637,9 +637,11 @@ class GoneDisksTest {
     world.runFor(5 * SECOND);
     assertThat(finalSum(recent, 0)).isEqualTo(8);
 
+    long emptiedAtMicros = world.nowMicros() + SECOND;
     loseHealAndAccept(0, 1);
 
     assertThat(finalSum(before)).isEqualTo(6);
+    assertThat(finalSum(world.layout().settings().windowOf(emptiedAtMicros + SECOND))).isZero();
     assertThat(result(old)).isInstanceOf(Answer.Missing.class);
     assertThat(result(recent)).isInstanceOf(Answer.Missing.class);
     long after = save(0, "after", 9);
