@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
+import io.tidemark.history.Ranges;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.time.Cancellable;
@@ -72,6 +73,35 @@ class LookUpsTest {
 
     assertThat(find(fixture, ms(56_000))).isInstanceOf(Answer.Removed.class);
     assertThat(find(fixture, null)).isInstanceOf(Answer.Removed.class);
+  }
+
+  @Test
+  void aRepeatLeadsAcrossLostWindowsToTheCopyThatCounts() {
+    OwnerFixture fixture = withLostWindows(30_000, 40_000, 1000, 56_000);
+
+    assertFinal(find(fixture, ms(56_000)), FIRST);
+    assertFinal(find(fixture, ms(27_000)), FIRST);
+    fixture.settle(ms(400_000));
+    assertFinal(find(fixture, ms(56_000)), FIRST);
+  }
+
+  /** The first two are just over two horizons apart, so the second counts. */
+  @Test
+  void aCopyThatCountsInLostWindowsIsNotTakenForAnEarlierOne() {
+    OwnerFixture fixture = withLostWindows(55_000, 62_000, 1100, 61_200, 61_900, 100_000);
+
+    assertThat(find(fixture, ms(61_900))).isInstanceOf(Answer.Missing.class);
+    assertThat(find(fixture, ms(100_000))).isInstanceOf(Answer.Missing.class);
+  }
+
+  private static OwnerFixture withLostWindows(long from, long until, long... copiesAt) {
+    OwnerFixture fixture =
+        new OwnerFixture(
+            LongStream.of(copiesAt).mapToObj(at -> authorization("a", 100, at, at)).toList());
+    fixture.settle(ms(from - 5000));
+    fixture.feed().sink.lost(Ranges.of(ms(from), ms(until)));
+    fixture.settle(ms(copiesAt[copiesAt.length - 1] + 4000));
+    return fixture;
   }
 
   @Test

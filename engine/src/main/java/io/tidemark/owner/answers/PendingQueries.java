@@ -536,7 +536,7 @@ public final class PendingQueries {
     return pending.hasEnded();
   }
 
-  private static Answer missing(Ranges gaps, long window) {
+  static Answer missing(Ranges gaps, long window) {
     return new Answer.Missing(
         "This owner does not have window " + window + " yet. Ask another, or again soon.",
         window,
