@@ -40,7 +40,7 @@ final class PartitionGroup extends ShardGroup {
   /** A relay that is silent for a moment looks like a stalled lane too, but not for this long. */
   private static final int STALL_SECONDS = 5;
 
-  private static final Answer LEFT_IN_LANES =
+  static final Answer LEFT_IN_LANES =
       new Answer.Unavailable(
           "This owner has left newer events in the lanes, so it can't tell which copies in this window are resends. Ask another, or wait until the window is final.");
 

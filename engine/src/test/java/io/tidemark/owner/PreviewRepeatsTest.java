@@ -112,6 +112,30 @@ class PreviewRepeatsTest {
   }
 
   @Test
+  void aWindowThatIsGivenUpAsItIsReadIsNotZeros() {
+    stall();
+    long oldest = 50;
+    for (int second = 50; second < 80; second++) {
+      fixture.passed = ms(second * 1_000L);
+      for (Event event : copies(second + "-", 1_000, second * 1_000L)) {
+        give(preview, event);
+      }
+      for (int step = 0; step < 4; step++) {
+        fixture.world.runFor(Micros.SECOND / 4);
+        // The read passes this on, and with it the word to give a window up.
+        give(preview, authorization("50-0", 1, second * 1_000L, second * 1_000L));
+        Answer answer = fixture.ask(new Query.KeyResult(0, KEY, ms(oldest * 1_000)), 0);
+        if (answer instanceof Answer.OneResult one) {
+          assertThat(one.result().totals().count()).isEqualTo(1_000);
+        } else {
+          oldest++;
+        }
+      }
+    }
+    assertThat(oldest).as("some were given up").isGreaterThan(60);
+  }
+
+  @Test
   void aResendOfWhatWasGivenUpDoesNotCountForTwoHorizons() {
     stall();
     load(50, 110);

@@ -26,6 +26,7 @@ class ReadinessTest {
     openAPreview();
 
     fixture.ask(new Query.KeyResult(partition, KEY, ms(0)), Answer.Unavailable.class);
+    assertThat(fixture.owner.caughtUp()).isTrue();
     assertThat(fixture.owner.isReady()).isFalse();
 
     fixture.settle(ms(50_000));
