@@ -28,7 +28,7 @@ final class EventRecords {
   static Event toEvent(SinkRecord record, Settings settings, List<String> ignored) {
     Map<Object, Object> whole = members(record.value());
     Map<Object, Object> value = without(ignored, whole);
-    requireUncutNumbers(record, value);
+    requireUncutNumbers(OversizedNumbers.lowBitsIn(record, ignored), value);
     Kind kind = kind(text(value, "kind"), settings);
     Long amount = number(value, "amount");
     if ((amount == null) != (kind == Kind.SIGNAL)) {
@@ -72,8 +72,7 @@ final class EventRecords {
     return members;
   }
 
-  private static void requireUncutNumbers(SinkRecord record, Map<Object, Object> value) {
-    Set<Long> cut = OversizedNumbers.lowBitsIn(record);
+  private static void requireUncutNumbers(Set<Long> cut, Map<Object, Object> value) {
     value.forEach(
         (name, field) -> {
           if (field instanceof Long number && cut.contains(number)) {

@@ -2,6 +2,7 @@ package io.tidemark.connect;
 
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -23,29 +24,52 @@ final class OversizedNumbers {
 
   private OversizedNumbers() {}
 
-  /** What that converter makes of each number in the record's value that does not fit. */
-  static Set<Long> lowBitsIn(SinkRecord record) {
+  /**
+   * What that converter makes of each number in the record's value that does not fit, unless it
+   * follows the name of an ignored field.
+   */
+  static Set<Long> lowBitsIn(SinkRecord record, List<String> ignored) {
     byte[] text = originalValue(record);
     Set<Long> found = new HashSet<>();
+    int nameStart = 0;
+    int nameEnd = 0;
     int start = 0;
     while (text != null && start < text.length) {
       int end = start;
+      if (text[start] == '"') {
+        nameStart = start + 1;
+        nameEnd = closingQuote(text, nameStart);
+        start = nameEnd + 1;
+        continue;
+      }
       long low = 0;
       while (end < text.length && text[end] >= '0' && text[end] <= '9') {
         low = 10 * low + (text[end++] - '0');
       }
-      // No number in JSON begins with a zero, but an id may.
-      if (end - start >= FEWEST_DIGITS && text[start] != '0') {
+      if (end - start >= FEWEST_DIGITS && !ignored.contains(between(text, nameStart, nameEnd))) {
         boolean negative = start > 0 && text[start - 1] == '-';
         long kept = negative ? -low : low;
-        String digits = new String(text, start, end - start, StandardCharsets.US_ASCII);
-        if (!Long.toString(kept).equals(negative ? "-" + digits : digits)) {
+        // The converter allows leading zeros.
+        String digits = between(text, start, end).replaceFirst("^0+(?=.)", "");
+        if (!Long.toString(kept).equals(negative && !digits.equals("0") ? "-" + digits : digits)) {
           found.add(kept);
         }
       }
-      start = end + 1;
+      start = Math.max(end, start + 1);
     }
     return found;
+  }
+
+  private static int closingQuote(byte[] text, int from) {
+    int at = from;
+    while (at < text.length && text[at] != '"') {
+      at += text[at] == '\\' ? 2 : 1;
+    }
+    return Math.min(at, text.length);
+  }
+
+  private static String between(byte[] text, int from, int until) {
+    return new String(text, from, until - from, StandardCharsets.UTF_8);
   }
 
   private static byte @Nullable [] originalValue(SinkRecord record) {

@@ -93,6 +93,8 @@ class EventRecordsTest {
   @CsvSource({
     "18446744073709551621, 9, amount",
     "-18446744073709551611, 9, amount",
+    "018446744073709551621, 9, amount",
+    "-018446744073709551621, 9, amount",
     "5, 9223372036854775808, sent"
   })
   void aNumberThatTheConverterHasCutTo64BitsIsMalformed(String amount, String sent, String field) {
@@ -106,6 +108,18 @@ class EventRecordsTest {
     assertThat(fromJson("5", "9223372036854775807", "89441000300012345678"))
         .isEqualTo(Event.authorization("a1", "shop", 5).withSent(Long.MAX_VALUE));
     assertThat(fromJson("5", "9", "\"00000000000000000005\"").amount()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "18446744073709551621",
+        "[1, 18446744073709551621]",
+        "\"18446744073709551621\"",
+        "{\"a\": \"\\\" 18446744073709551621\"}"
+      })
+  void digitsInAStringOrAnIgnoredFieldDoNotSpoilAnAmountWithTheirLowBits(String sim) {
+    assertThat(fromJson("00000000000000000005", "9", sim).amount()).isEqualTo(5);
   }
 
   /** As a worker delivers it. */

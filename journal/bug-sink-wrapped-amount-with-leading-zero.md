@@ -1,0 +1,13 @@
+# The Kafka sink still counted 2^64 + 5 as 5 if it had a leading zero
+
+**How it showed.** `"amount": 018446744073709551621` counted as 5 cents.
+
+**Found by.** A tester who attacked the fix of [sink-counts-wrapped-amount](bug-sink-counts-wrapped-amount.md), on real processes.
+
+**Cause.** Digits that began with a zero were taken for part of a string, but Kafka's converter allows them in a number.
+
+**Fix.** `OversizedNumbers` passes over strings by their quotes, and checks every number.
+
+**Test.** `EventRecordsTest.aNumberThatTheConverterHasCutTo64BitsIsMalformed`.
+
+**Cost.** None.
