@@ -11,3 +11,4 @@
 **Test.** `LateRecordsTest.noMoreThanSoManyAreKeptThoughAllWaitOnlyForTheFrontier` and `TasksTest.aTaskThatKeepsTooManyLateRecordsDoesNotWaitForItsOwnHold`.
 
 **Cost.** A hold that gives way may make stamped records of the backlog late, and they become dead letters. A full task may also wait for another's hold, for up to a horizon. The limit counts records, so large ones take more than 150 MB.
+It was [too low to catch up behind a deep hold](bug-sink-never-catches-up-at-its-bound.md), and now grows with the heap.

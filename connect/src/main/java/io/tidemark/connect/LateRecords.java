@@ -35,7 +35,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A record that waits only for the frontier may be waiting for this task's own hold, which moves
  * only if the task reads on. So it takes up no room, until it has waited longer than a hold lasts.
- * Only if there are too many to keep does the task stop for them, and its hold then gives way.
+ * Only if there are too many to keep does the task stop for them, and its hold then gives way. That
+ * must be a last resort: a task that can't keep what arrives while the frontier lags never catches
+ * up.
  */
 final class LateRecords {
   private static final Logger LOG = LoggerFactory.getLogger(LateRecords.class);
@@ -43,12 +45,15 @@ final class LateRecords {
   static final int MAX_ROUND = 4_000;
   static final int MAX_WAITING = 20_000;
 
-  /** Of all kinds together. A small record takes about 1.5 KB. */
-  static final int MAX_KEPT = 100_000;
+  /** Of all kinds together, however small the heap. A small record takes about 1.5 KB. */
+  static final int ALWAYS_KEPT = 100_000;
+
+  /** Of a record's text. It is kept as bytes and as objects, and so is its event. */
+  private static final int BYTES_PER_CHARACTER = 7;
 
   record Late(SinkRecord record, Event event, Receipt.Refused why) {}
 
-  private record Kept(Late late, long overdueAtMicros) {}
+  private record Kept(Late late, long overdueAtMicros, long sizeBytes) {}
 
   private record LookUp(Kept kept, CompletableFuture<Answer> answer) {}
 
@@ -56,6 +61,7 @@ final class LateRecords {
   private final BiConsumer<SinkRecord, DataException> deadLetters;
   private final LongSupplier monotonicMicros;
   private final LongSupplier horizonMicros;
+  private final LongSupplier roomBytes;
   private final Deque<Kept> waiting = new ArrayDeque<>();
 
   /** Not found so far, and not ruled out. They get the places in a round that are left over. */
@@ -67,23 +73,33 @@ final class LateRecords {
       Function<Event, CompletableFuture<Answer>> find,
       BiConsumer<SinkRecord, DataException> deadLetters,
       LongSupplier monotonicMicros,
-      LongSupplier horizonMicros) {
+      LongSupplier horizonMicros,
+      LongSupplier roomBytes) {
     this.find = find;
     this.deadLetters = deadLetters;
     this.monotonicMicros = monotonicMicros;
     this.horizonMicros = horizonMicros;
+    this.roomBytes = roomBytes;
   }
 
   void add(Late late) {
-    waiting.add(new Kept(late, monotonicMicros.getAsLong() + 2 * horizonMicros.getAsLong()));
+    long overdueAtMicros = monotonicMicros.getAsLong() + 2 * horizonMicros.getAsLong();
+    long sizeBytes = (long) BYTES_PER_CHARACTER * late.record().toString().length();
+    waiting.add(new Kept(late, overdueAtMicros, sizeBytes));
   }
 
   boolean isFull() {
     return waiting.size() >= MAX_WAITING || keepsTooMany();
   }
 
-  private boolean keepsTooMany() {
-    return waiting.size() + undecided.size() + round.size() >= MAX_KEPT;
+  boolean keepsTooMany() {
+    return waiting.size() + undecided.size() + round.size() >= ALWAYS_KEPT
+        && all().mapToLong(Kept::sizeBytes).sum() >= roomBytes.getAsLong();
+  }
+
+  private Stream<Kept> all() {
+    return Stream.of(waiting.stream(), undecided.stream(), round.stream().map(LookUp::kept))
+        .flatMap(Function.identity());
   }
 
   /**
@@ -174,8 +190,7 @@ final class LateRecords {
   /** The same offsets, but none beyond a record that is still here. */
   Map<TopicPartition, OffsetAndMetadata> limit(Map<TopicPartition, OffsetAndMetadata> offsets) {
     Map<TopicPartition, OffsetAndMetadata> limited = new HashMap<>(offsets);
-    Stream.of(waiting.stream(), undecided.stream(), round.stream().map(LookUp::kept))
-        .flatMap(Function.identity())
+    all()
         .map(kept -> kept.late().record())
         .forEach(
             record ->

@@ -7,6 +7,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.query.Answer;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class LateRecordsTest {
@@ -31,6 +33,7 @@ class LateRecordsTest {
   private final List<String> reasons = new ArrayList<>();
   private boolean hasDeadLetterTopic = true;
   private long nowMicros;
+  private long roomBytes;
   private final LateRecords late =
       new LateRecords(
           event -> {
@@ -45,7 +48,8 @@ class LateRecordsTest {
             reasons.add(why.getMessage());
           },
           () -> this.nowMicros,
-          () -> HORIZON);
+          () -> HORIZON,
+          () -> this.roomBytes);
 
   @Test
   void onlyUnansweredLookUpsAreRepeatedAndTheirOffsetsWait() {
@@ -176,7 +180,7 @@ class LateRecordsTest {
 
   @Test
   void noMoreThanSoManyAreKeptThoughAllWaitOnlyForTheFrontier() {
-    add(LateRecords.MAX_KEPT);
+    add(LateRecords.ALWAYS_KEPT);
     // Nothing says yet that they wait for the frontier.
     assertThat(late.neededFrontierMicros()).isEqualTo(Micros.BEGINNING);
 
@@ -189,6 +193,69 @@ class LateRecordsTest {
     answerRounds(NEVER_SAVED);
     assertThat(late.isFull()).isFalse();
     assertThat(late.neededFrontierMicros()).isEqualTo(Micros.BEGINNING);
+  }
+
+  @Test
+  void aTaskCatchesUpIfItsHeapHasRoomForWhatArrivesWhileTheFrontierLags() {
+    assertThat(catchesUpWithRoomFor(512 << 20)).isTrue();
+  }
+
+  @Test
+  @Tag("slow")
+  void aTaskCatchesUpHoweverSmallItsHeap() {
+    boolean caughtUp = catchesUpWithRoomFor(64 << 20);
+
+    KnownBug.expectFailure("sink-heap-too-small-to-catch-up", () -> assertThat(caughtUp).isTrue());
+  }
+
+  /**
+   * 2,500 records arrive each second. The horizon is 60 s, the frontier lags by 50 s, and the task
+   * begins 105 s behind. Returns whether it reads a record within the horizon in the next 3
+   * minutes.
+   */
+  private boolean catchesUpWithRoomFor(long bytes) {
+    long horizon = 60 * Micros.SECOND;
+    var why = new Receipt.Refused(Refusal.PAST_HORIZON, "Too old.");
+    var kept =
+        new LateRecords(
+            event -> {
+              long frontier = nowMicros - 50 * Micros.SECOND;
+              return CompletableFuture.completedFuture(
+                  new Answer.NotFound(0, frontier, frontier > event.sent() + horizon));
+            },
+            (record, reason) -> {},
+            () -> nowMicros,
+            () -> horizon,
+            () -> bytes);
+    var record = new SinkRecord("events", 0, null, "m42", null, Map.of("kind", "signal"), 0);
+    long sent = -105 * Micros.SECOND;
+    for (; nowMicros < 180 * Micros.SECOND; nowMicros += Micros.SECOND) {
+      for (int poll = 0; poll < 10; poll++) {
+        kept.advance();
+      }
+      for (int poll = 0; poll < 4 && !kept.isFull(); poll++, sent += Micros.SECOND) {
+        if (sent > nowMicros - horizon) {
+          return true;
+        }
+        for (int i = 0; i < 2_500; i++) {
+          kept.add(new LateRecords.Late(record, EVENT.withSent(sent), why));
+        }
+      }
+    }
+    return false;
+  }
+
+  @Test
+  void largeRecordsFillTheRoomSooner() {
+    roomBytes = 512 << 20;
+    add(LateRecords.ALWAYS_KEPT);
+    assertThat(late.keepsTooMany()).isFalse();
+
+    var large = new SinkRecord("events", 0, null, null, null, "x".repeat(1 << 20), 0);
+    for (int i = 0; i < 512; i++) {
+      late.add(new LateRecords.Late(large, EVENT, FutureRecords.FAR_AHEAD));
+    }
+    assertThat(late.keepsTooMany()).isTrue();
   }
 
   private void answerRounds(Answer answer) {

@@ -100,7 +100,7 @@ class LostWindowsTest {
           deadLetters.add(why.getMessage());
           return CompletableFuture.completedFuture(null);
         };
-    EventsTask sink = new EventsTask((context, options) -> null);
+    EventsTask sink = new EventsTask((context, options) -> null, 0);
     sink.initialize(stub(SinkTaskContext.class, reporter));
     sink.start(
         settings(

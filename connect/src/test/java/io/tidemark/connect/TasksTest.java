@@ -530,7 +530,7 @@ class TasksTest {
     // They are past the horizon, but can't be ruled out while the frontier stands.
     Thread.sleep(1_000);
 
-    for (int count = 0; count <= LateRecords.MAX_KEPT; count += 2_000) {
+    for (int count = 0; count <= LateRecords.ALWAYS_KEPT; count += 2_000) {
       put(sink, Stream.generate(() -> plain(0, sent)).limit(2_000).toArray(SinkRecord[]::new));
     }
 
@@ -741,7 +741,7 @@ class TasksTest {
         };
     var connector = new TidemarkSinkConnector();
     connector.start(settings(more));
-    EventsTask task = new EventsTask((context, options) -> offsets);
+    EventsTask task = new EventsTask((context, options) -> offsets, 0);
     task.initialize(stub(SinkTaskContext.class, "errantRecordReporter", reporter));
     stops.add(task::stop);
     task.start(connector.taskConfigs(number + 1).get(number));
