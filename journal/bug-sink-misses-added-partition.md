@@ -10,4 +10,4 @@
 
 **Test.** `AddedPartitionTest`, with a real worker.
 
-**Cost.** One request for metadata each second and task, which with `topics.regex` is for all topics. It uses another private field of Kafka's. The holds don't wait for a new topic, so its first records count only if `tidemark.hold.ms` covers that second and the rebalance.
+**Cost.** One request for metadata each second and task, which with `topics.regex` is for all topics. It uses another private field of Kafka's. The holds [did not wait long enough, nor for a new topic](bug-sink-hold-passes-added-partition.md).

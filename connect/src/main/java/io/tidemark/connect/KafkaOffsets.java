@@ -17,7 +17,7 @@ interface KafkaOffsets {
 
   /**
    * Asks the partitions' leaders. It fails unless all of them answer, take records, and get those
-   * replicated, and the consumer knows of every partition of their topics.
+   * replicated, and every partition of the sink's topics has been given to a task.
    */
   CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions);
 

@@ -19,7 +19,6 @@ import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -49,32 +48,16 @@ final class PartitionEnds {
     this.calls = calls;
   }
 
-  /**
-   * The high watermarks, once they have passed all that the leaders had when they were asked.
-   *
-   * @param known the topics as the consumer now knows them
-   */
-  CompletableFuture<Map<TopicPartition, End>> find(
-      Admin admin, Set<TopicPartition> partitions, Cluster known) {
+  /** The high watermarks, once they have passed all that the leaders had when they were asked. */
+  CompletableFuture<Map<TopicPartition, End>> find(Admin admin, Set<TopicPartition> partitions) {
     List<String> topics = partitions.stream().map(TopicPartition::topic).distinct().toList();
     return admin
         .describeTopics(topics, new DescribeTopicsOptions().timeoutMs(BrokerCalls.TIMEOUT_MS))
         .allTopicNames()
         .toCompletionStage()
         .toCompletableFuture()
-        .thenCompose(described -> logEnds(admin, partitions, requireKnown(described, known)))
+        .thenCompose(described -> logEnds(admin, partitions, described))
         .thenCompose(logEnds -> awaitReplicated(admin, logEnds, MovingHold.monotonicMicros()));
-  }
-
-  /** A new partition has no hold yet, so those of the others must cover it. */
-  private static Map<String, TopicDescription> requireKnown(
-      Map<String, TopicDescription> topics, Cluster known) {
-    for (TopicDescription topic : topics.values()) {
-      if (topic.partitions().size() > known.partitionsForTopic(topic.name()).size()) {
-        throw new KafkaException(topic.name() + " has a partition that no task reads yet.");
-      }
-    }
-    return topics;
   }
 
   private CompletableFuture<Map<TopicPartition, End>> logEnds(

@@ -44,19 +44,21 @@ final class WorkerOffsets implements KafkaOffsets {
   private final Map<String, Object> settings;
   private final LeaderEpochs epochs;
   private final PartitionEnds ends;
+  private final GroupAssignment assignment;
 
   /** Null until it is needed, which without a hold it never is. */
   private @Nullable Admin admin;
 
   private long lookedAtMicros = Micros.BEGINNING;
 
-  private WorkerOffsets(Consumer<?, ?> consumer, Map<String, Object> settings)
+  WorkerOffsets(Consumer<?, ?> consumer, Map<String, Object> settings, Map<String, ?> connector)
       throws ReflectiveOperationException {
     this.consumer = consumer;
     this.metadata = (Metadata) field(field(consumer, "delegate"), "metadata");
     var calls = new BrokerCalls();
     this.epochs = new LeaderEpochs(calls);
     this.ends = new PartitionEnds(calls);
+    this.assignment = new GroupAssignment(connector);
     this.settings = settings;
   }
 
@@ -71,7 +73,8 @@ final class WorkerOffsets implements KafkaOffsets {
   static @Nullable KafkaOffsets of(SinkTaskContext context, AbstractConfig connector) {
     try {
       var consumer = (Consumer<?, ?>) field(context, "consumer");
-      return new WorkerOffsets(consumer, consumerSettings(workerConfig(context), connector));
+      return new WorkerOffsets(
+          consumer, consumerSettings(workerConfig(context), connector), connector.originals());
     } catch (ReflectiveOperationException | ClassCastException | LinkageError e) {
       LOG.warn(
           "This worker does not show how far a task has read, so its holds keep finals a whole horizon back, and a dead letter from the future may count after a crash. Use the version of Kafka that docs/kafka.md names. {}",
@@ -132,7 +135,10 @@ final class WorkerOffsets implements KafkaOffsets {
 
   @Override
   public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions) {
-    return ends.find(admin(), partitions, metadata.fetch());
+    Admin asked = admin();
+    return assignment
+        .requireComplete(asked, consumer.groupMetadata().groupId())
+        .thenCompose(complete -> ends.find(asked, partitions));
   }
 
   @Override
