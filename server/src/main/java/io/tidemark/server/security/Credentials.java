@@ -1,10 +1,13 @@
 package io.tidemark.server.security;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.tidemark.cluster.Cluster;
 import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.runtime.SetupException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -21,11 +24,16 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /** A cluster's secrets in a folder: certificates in {@code tls/}, and tokens in {@code tokens/}. */
 public final class Credentials {
+  private static final Pattern CERTIFICATE =
+      Pattern.compile("-----BEGIN (X509 )?CERTIFICATE-----[^-]*-----END[^-]*-----");
+
   private final Path folder;
 
   public Credentials(Path folder) {
@@ -83,7 +91,7 @@ public final class Credentials {
   }
 
   static KeyStore authoritiesIn(Path file) throws IOException, GeneralSecurityException {
-    try (InputStream pem = Files.newInputStream(file)) {
+    try (InputStream pem = new ByteArrayInputStream(certificatesIn(file))) {
       KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
       trusted.load(null, null);
       for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
@@ -94,6 +102,13 @@ public final class Credentials {
       }
       return trusted;
     }
+  }
+
+  /** Java refuses a PEM file that has anything else, such as a key. Other formats stay whole. */
+  private static byte[] certificatesIn(Path file) throws IOException {
+    String whole = Files.readString(file, ISO_8859_1);
+    List<String> blocks = CERTIFICATE.matcher(whole).results().map(MatchResult::group).toList();
+    return (blocks.isEmpty() ? whole : String.join("\n", blocks)).getBytes(ISO_8859_1);
   }
 
   /** The file is its owner's alone from the moment that it exists. */

@@ -64,6 +64,22 @@ class CredentialsTest {
     assertThatThrownBy(() -> Credentials.trusting(bundle)).hasMessageContaining("Can't read");
   }
 
+  @Test
+  void aPrivateKeyBesideTheAuthoritiesIsPassedOver() throws Exception {
+    var security = new SecurityConfig(folder.resolve("tls"), List.of());
+    CertificateAuthority.create(security);
+    String certificate = Files.readString(security.authority());
+    String key = Files.readString(security.key("ca"));
+    Path bundle = folder.resolve("bundle.pem");
+
+    Files.writeString(bundle, certificate + key);
+    assertThat(Credentials.authoritiesIn(bundle).size()).isEqualTo(1);
+    Files.writeString(bundle, key + certificate + key + certificate);
+    assertThat(Credentials.authoritiesIn(bundle).size()).isEqualTo(2);
+    Files.writeString(bundle, key);
+    assertThatThrownBy(() -> Credentials.trusting(bundle)).hasMessageContaining("Can't read");
+  }
+
   private static boolean names(String subject) {
     return Tls.names(new X500Principal(subject), "london-0");
   }
