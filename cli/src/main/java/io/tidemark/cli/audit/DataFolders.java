@@ -42,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 /** One cluster's data folders. Each says whose it is, so copies need no cluster file. */
 public final class DataFolders {
   private static final int SEARCH_DEPTH = 3;
+
+  /** The usual lag of finals, less the 10 s by which a node's saved progress may be behind. */
+  private static final long SAVED_LAG_MICROS = MissingFinals.USUAL_LAG_MICROS - 10 * Micros.SECOND;
+
   private static final String NO_CLUSTER_FILE = "lanes/cluster is missing or damaged";
 
   private final List<Path> roots;
@@ -265,7 +269,10 @@ public final class DataFolders {
     }
   }
 
-  /** Whether its own log ends too soon after it became an owner for it to have stored anything. */
+  /**
+   * Whether it stopped too soon after it became an owner to have stored anything. Its own log alone
+   * does not show that, since a hold keeps the time of a change back, and all finals with it.
+   */
   private boolean isNewOwner(int node, AuditFindings findings) throws IOException {
     long ownerSinceMicros = Micros.BEGINNING;
     Layout then = new Layout(layout().founding());
@@ -277,9 +284,11 @@ public final class DataFolders {
     }
     long dueMicros = ownerSinceMicros + layout().settings().paced(MissingFinals.USUAL_LAG_MICROS);
     Optional<JournalReader> journal = journal(node, findings);
+    long storedMicros = ClusterProgress.storedBeforeMicrosOn(disk(node).orElseThrow());
     return ownerSinceMicros != Micros.BEGINNING
         && journal.isPresent()
-        && journal.get().lane(node).lastFrontier() < dueMicros;
+        && (journal.get().lane(node).lastFrontier() < dueMicros
+            || storedMicros < ownerSinceMicros + layout().settings().paced(SAVED_LAG_MICROS));
   }
 
   private static List<Integer> archivedPartitions(Disk disk) throws IOException {

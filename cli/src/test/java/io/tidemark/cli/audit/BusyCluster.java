@@ -109,6 +109,19 @@ final class BusyCluster {
     world.machine(node).host().loop().execute(() -> nodes.get(node).propose(change, outcome -> {}));
   }
 
+  /** Has the first node keep a hold that far back, once so much time has passed. */
+  void keepHold(long behindMicros) {
+    Node node = nodes.get(0);
+    long firstMicros = world.nowMicros() + 500 * MILLI;
+    world
+        .machine(0)
+        .host()
+        .loop()
+        .every(
+            200 * MILLI,
+            () -> node.hold("h", Math.max(firstMicros, world.nowMicros() - behindMicros), "token"));
+  }
+
   /** As the command does, which tells every node again and again. */
   void acceptLoss(Set<Integer> named) {
     for (int turn = 0; turn < 3; turn++) {

@@ -17,6 +17,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node has just been added, and has become an owner. */
 @Tag("slow")
@@ -28,7 +30,7 @@ class NewOwnerAuditTest {
 
   @TempDir Path folder;
 
-  NewOwnerAuditTest() {
+  private void addNode() {
     world.runFor(3 * SECOND);
     cluster.propose(
         0, new MemberChange.Join(List.of(new MemberChange.Joiner("added", 3, Map.of()))));
@@ -40,6 +42,7 @@ class NewOwnerAuditTest {
 
   @Test
   void itIsNoFaultIfItStoppedBeforeItCouldStoreAnything() throws IOException {
+    addNode();
     world.machine(ADDED).kill();
     world.runFor(40 * SECOND);
 
@@ -48,12 +51,43 @@ class NewOwnerAuditTest {
 
   @Test
   void itIsDamagedIfItHasRunForAWhileAndItsFinalsWereAllDeleted() throws IOException {
+    addNode();
     world.runFor(20 * SECOND);
 
     assertThat(auditWithoutItsArchives().findings())
         .singleElement()
         .asString()
         .contains("added", "no stored finals");
+  }
+
+  /** The hold dates the change back, and delays the moment from which the node can store. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void norIsItAFaultIfItStoppedThatSoonUnderAHold(int seconds) throws IOException {
+    addNodeUnderAHold();
+    world.runFor(seconds * SECOND);
+    world.machine(ADDED).kill();
+    world.runFor(40 * SECOND);
+
+    assertThat(auditWithoutItsArchives().findings()).isEmpty();
+  }
+
+  @Test
+  void underAHoldItIsDamagedJustAsSoon() throws IOException {
+    addNodeUnderAHold();
+    world.runFor(20 * SECOND);
+
+    assertThat(auditWithoutItsArchives().findings())
+        .singleElement()
+        .asString()
+        .contains("added", "no stored finals");
+  }
+
+  private void addNodeUnderAHold() {
+    world.runFor(3 * SECOND);
+    cluster.keepHold(20 * SECOND);
+    world.runFor(20 * SECOND);
+    addNode();
   }
 
   private AuditReport auditWithoutItsArchives() throws IOException {
