@@ -6,10 +6,10 @@
 
 **Cause.** Any run of digits in the record's bytes was held against a field that had its low 64 bits.
 
-**Fix.** Strings are left out, and so are numbers that follow the name of an ignored field.
+**Fix.** Jackson's parser reads the bytes, as it does for the converter, so in UTF-16 too. Only numbers count, and none from within an ignored field.
 
-**What is left.** Fields are still matched by value, since a transform may rename them. So an oversized number in an object within an ignored field, with just the low bits of the amount or a time, still makes a dead letter.
+**What is left.** Fields are still matched by value, since a transform may rename them. So an oversized number in a field that a transform drops, with just the low bits of the amount or a time, makes a dead letter unless `tidemark.ignore` lists that field too.
 
-**Test.** `EventRecordsTest.digitsInAStringOrAnIgnoredFieldDoNotSpoilAnAmountWithTheirLowBits`.
+**Tests.** In `EventRecordsTest`: `digitsInAStringOrAnIgnoredFieldDoNotSpoilAnAmountWithTheirLowBits`, `aCutNumberIsFoundUnderASchemaInUtf16AndAfterATransform` and `bytesThatAreNoJsonAreLeftToTheirConverter`.
 
-**Cost.** None.
+**Cost.** The plugin's folder has one more jar, `jackson-core`. Each record is parsed a second time, and one that is no JSON costs an exception. Neither was measured.

@@ -1,6 +1,10 @@
 package io.tidemark.connect;
 
-import java.nio.charset.StandardCharsets;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,57 +23,45 @@ final class OversizedNumbers {
   private static final Logger LOG = LoggerFactory.getLogger(OversizedNumbers.class);
   private static final AtomicBoolean WARNED = new AtomicBoolean();
 
-  /** Every number with fewer digits fits. */
-  private static final int FEWEST_DIGITS = 19;
+  /** It takes what the converter takes. */
+  private static final JsonFactory JSON =
+      JsonFactory.builder().enable(JsonReadFeature.ALLOW_LEADING_ZEROS_FOR_NUMBERS).build();
 
   private OversizedNumbers() {}
 
   /**
-   * What that converter makes of each number in the record's value that does not fit, unless it
-   * follows the name of an ignored field.
+   * What that converter makes of each number in the record's value that does not fit, but for those
+   * in ignored fields. It gives no names, since a transform may have changed them.
    */
   static Set<Long> lowBitsIn(SinkRecord record, List<String> ignored) {
     byte[] text = originalValue(record);
     Set<Long> found = new HashSet<>();
-    int nameStart = 0;
-    int nameEnd = 0;
-    int start = 0;
-    while (text != null && start < text.length) {
-      int end = start;
-      if (text[start] == '"') {
-        nameStart = start + 1;
-        nameEnd = closingQuote(text, nameStart);
-        start = nameEnd + 1;
-        continue;
-      }
-      long low = 0;
-      while (end < text.length && text[end] >= '0' && text[end] <= '9') {
-        low = 10 * low + (text[end++] - '0');
-      }
-      if (end - start >= FEWEST_DIGITS && !ignored.contains(between(text, nameStart, nameEnd))) {
-        boolean negative = start > 0 && text[start - 1] == '-';
-        long kept = negative ? -low : low;
-        // The converter allows leading zeros.
-        String digits = between(text, start, end).replaceFirst("^0+(?=.)", "");
-        if (!Long.toString(kept).equals(negative && !digits.equals("0") ? "-" + digits : digits)) {
-          found.add(kept);
+    if (text == null) {
+      return found;
+    }
+    try (JsonParser parser = JSON.createParser(text)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token == JsonToken.FIELD_NAME
+            && ignored.contains(parser.currentName())
+            && !isAtPayloadOfSchema(parser, record)) {
+          parser.nextToken();
+          parser.skipChildren();
+        } else if (token == JsonToken.VALUE_NUMBER_INT
+            && parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+          found.add(parser.getBigIntegerValue().longValue());
         }
       }
-      start = Math.max(end, start + 1);
+    } catch (IOException noJson) {
+      // Another converter has read it, or this one stopped before this point.
     }
     return found;
   }
 
-  private static int closingQuote(byte[] text, int from) {
-    int at = from;
-    while (at < text.length && text[at] != '"') {
-      at += text[at] == '\\' ? 2 : 1;
-    }
-    return Math.min(at, text.length);
-  }
-
-  private static String between(byte[] text, int from, int until) {
-    return new String(text, from, until - from, StandardCharsets.UTF_8);
+  private static boolean isAtPayloadOfSchema(JsonParser parser, SinkRecord record)
+      throws IOException {
+    return record.valueSchema() != null
+        && parser.getParsingContext().getParent().inRoot()
+        && parser.currentName().equals("payload");
   }
 
   private static byte @Nullable [] originalValue(SinkRecord record) {

@@ -1,16 +1,18 @@
 package io.tidemark.connect;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
@@ -115,6 +117,7 @@ class EventRecordsTest {
       strings = {
         "18446744073709551621",
         "[1, 18446744073709551621]",
+        "{\"amount\": 18446744073709551621}",
         "\"18446744073709551621\"",
         "{\"a\": \"\\\" 18446744073709551621\"}"
       })
@@ -122,22 +125,59 @@ class EventRecordsTest {
     assertThat(fromJson("00000000000000000005", "9", sim).amount()).isEqualTo(5);
   }
 
-  /** As a worker delivers it. */
+  @Test
+  void aCutNumberIsFoundUnderASchemaInUtf16AndAfterATransform() {
+    String withSchema =
+        """
+        {"schema": {"type": "struct", "fields": [{"field": "kind", "type": "string"},
+          {"field": "amount", "type": "int64"}, {"field": "sent", "type": "int64"},
+          {"field": "sim", "type": "int64"}]},
+         "payload": {"kind": "authorization", "amount": %s, "sent": 9, "sim": %s}}""";
+    String cut = "18446744073709551621";
+    var value = new SchemaAndValue(null, Map.of("kind", "authorization", "amount", 5L, "sent", 9L));
+
+    assertThat(converted(withSchema.formatted(5, cut), true).amount()).isEqualTo(5);
+    assertThatThrownBy(() -> converted(withSchema.formatted(cut, 5), true))
+        .hasMessageContaining("64 bits");
+    assertThatThrownBy(() -> delivered(("{\"amount\": " + cut + "}").getBytes(UTF_16), value))
+        .hasMessageContaining("64 bits");
+    assertThatThrownBy(() -> delivered(("{\"cents\": " + cut + "}").getBytes(UTF_8), value))
+        .hasMessageContaining("64 bits");
+    assertThatThrownBy(() -> fromJson(cut, "9", "1, \"payload\": {\"amount\": 5}"))
+        .hasMessageContaining("64 bits");
+  }
+
+  @Test
+  void bytesThatAreNoJsonAreLeftToTheirConverter() {
+    var value = new SchemaAndValue(null, Map.of("kind", "authorization", "amount", 5L, "sent", 9L));
+
+    assertThat(delivered(new byte[] {0, 0, 0, 0, 7, 10, -1, 18}, value).amount()).isEqualTo(5);
+    assertThat(delivered("a,18446744073709551621".getBytes(UTF_8), value).amount()).isEqualTo(5);
+  }
+
   private static Event fromJson(String amount, String sent, String sim) {
-    byte[] json =
+    return converted(
         """
         {"id": "a1", "kind": "authorization", "amount": %s, "sent": %s, "sim": %s}"""
-            .formatted(amount, sent, sim)
-            .getBytes(StandardCharsets.UTF_8);
+            .formatted(amount, sent, sim),
+        false);
+  }
+
+  private static Event converted(String json, boolean hasSchema) {
+    byte[] bytes = json.getBytes(UTF_8);
     try (var converter = new JsonConverter()) {
-      converter.configure(Map.of("schemas.enable", "false"), false);
-      Object value = converter.toConnectData("events", json).value();
-      var record =
-          new InternalSinkRecord(
-              new ProcessingContext<>(new ConsumerRecord<>("events", 0, 0, new byte[0], json)),
-              new SinkRecord("events", 0, null, "shop", null, value, 0));
-      return EventRecords.toEvent(record, Settings.DEFAULTS, List.of("sim"));
+      converter.configure(Map.of("schemas.enable", hasSchema), false);
+      return delivered(bytes, converter.toConnectData("events", bytes));
     }
+  }
+
+  /** As a worker delivers it. */
+  private static Event delivered(byte[] bytes, SchemaAndValue value) {
+    var record =
+        new InternalSinkRecord(
+            new ProcessingContext<>(new ConsumerRecord<>("events", 0, 0, new byte[0], bytes)),
+            new SinkRecord("events", 0, null, "shop", value.schema(), value.value(), 0));
+    return EventRecords.toEvent(record, Settings.DEFAULTS, List.of("sim", "payload"));
   }
 
   private static String idOf(long timestampMillis, long amount) {
