@@ -1,7 +1,11 @@
 package io.tidemark.connect;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.cluster.KeyHash;
+import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,10 +13,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,29 +27,67 @@ import org.jspecify.annotations.Nullable;
  * the partition's committed offset. No task sends a record that the note covers.
  */
 final class RefusalNotes {
-  private static final Pattern FORMAT = Pattern.compile("tidemark judged (\\d+) (-?\\d+)");
+  private static final Pattern FORMAT =
+      Pattern.compile("tidemark judged (\\d+) (-?\\d+)(?: (-?[0-9a-z]+))?");
+
+  /** Written out, they stay below the 4,096 bytes of metadata that Kafka allows by default. */
+  private static final int FILTER_BITS = 16_384;
+
+  private static final int BITS_PER_RECORD = 8;
 
   /**
    * Each record before that offset has been saved or refused. It covers those of them whose time is
-   * {@code fromMicros} or later, which all that were in the future are.
+   * {@code fromMicros} or later and that pass the filter, as all do that were in the future.
+   *
+   * @param filter a Bloom filter of their offsets and Kafka timestamps. Offsets are committed by
+   *     the topic's name, so a note may land on a topic that was made again, with other records
    */
-  record Note(long untilOffset, long fromMicros) {
-    static final Note NONE = new Note(0, Long.MAX_VALUE);
+  record Note(long untilOffset, long fromMicros, BigInteger filter) {
+    static final Note NONE = new Note(0, Long.MAX_VALUE, BigInteger.ZERO);
 
+    static Note of(SinkRecord refused, long timeMicros) {
+      BigInteger filter = BigInteger.ZERO;
+      for (int bit : bitsOf(refused)) {
+        filter = filter.setBit(bit);
+      }
+      return new Note(refused.originalKafkaOffset() + 1, timeMicros, filter);
+    }
+
+    /** A note of an earlier version has no filter, which is as if all bits were set. */
     static Note of(@Nullable OffsetAndMetadata committed) {
       Matcher text = FORMAT.matcher(committed == null ? "" : committed.metadata());
       return text.matches()
-          ? new Note(Long.parseLong(text.group(1)), Long.parseLong(text.group(2)))
+          ? new Note(
+              Long.parseLong(text.group(1)),
+              Long.parseLong(text.group(2)),
+              new BigInteger(requireNonNullElse(text.group(3), "-1"), Character.MAX_RADIX))
           : NONE;
     }
 
     Note and(Note other) {
       return new Note(
-          Math.max(untilOffset, other.untilOffset), Math.min(fromMicros, other.fromMicros));
+          Math.max(untilOffset, other.untilOffset),
+          Math.min(fromMicros, other.fromMicros),
+          filter.or(other.filter));
+    }
+
+    boolean covers(SinkRecord record, long timeMicros) {
+      return record.originalKafkaOffset() < untilOffset
+          && timeMicros >= fromMicros
+          && Arrays.stream(bitsOf(record)).allMatch(filter::testBit);
     }
 
     OffsetAndMetadata at(long offset) {
-      return new OffsetAndMetadata(offset, "tidemark judged " + untilOffset + " " + fromMicros);
+      String bits = filter.toString(Character.MAX_RADIX);
+      return new OffsetAndMetadata(
+          offset, "tidemark judged " + untilOffset + " " + fromMicros + " " + bits);
+    }
+
+    private static int[] bitsOf(SinkRecord record) {
+      String mark = record.originalKafkaOffset() + " " + record.timestamp() + " ";
+      return IntStream.range(0, BITS_PER_RECORD)
+          .map(turn -> Math.floorMod(KeyHash.hash(mark + turn), FILTER_BITS))
+          .toArray();
     }
   }
 
@@ -83,9 +127,8 @@ final class RefusalNotes {
     }
   }
 
-  boolean covers(TopicPartition partition, long offset, long timeMicros) {
-    Note note = notes.getOrDefault(partition, Note.NONE);
-    return offset < note.untilOffset() && timeMicros >= note.fromMicros();
+  boolean covers(TopicPartition partition, SinkRecord record, long timeMicros) {
+    return notes.getOrDefault(partition, Note.NONE).covers(record, timeMicros);
   }
 
   /** Returns once Kafka has these too. It moves no offset. */

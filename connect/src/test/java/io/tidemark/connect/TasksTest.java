@@ -471,6 +471,30 @@ class TasksTest {
   }
 
   @Test
+  void aNoteThatIsWrittenOntoANewTopicCoversNoneOfItsRecords() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0);
+    long ahead = now() + 240 * SECOND;
+    // These were fetched before the topic was made again.
+    put(sink, plain(0, now()), stamped(0, ahead), stamped(0, ahead + 3_600 * SECOND));
+    awaitDeadLetters(sink, 2);
+    assertThat(committed.get(partition(0)).metadata()).isNotEmpty();
+
+    offset = 0;
+    SinkRecord[] poll = {plain(0, ahead), plain(0, ahead + MILLI), plain(0, ahead + SECOND)};
+    put(sink, poll);
+
+    for (SinkRecord record : poll) {
+      Event event = EventRecords.toEvent(record, client().layout().settings(), List.of());
+      Answer answer;
+      do {
+        answer = lookUp(event);
+      } while (answer instanceof Answer.Unavailable);
+      assertThat(answer).isInstanceOf(Answer.Found.class);
+    }
+  }
+
+  @Test
   void aDeadLetterFromTheFutureDoesNotCountWhenATaskThatLostItsPartitionWakes() throws Exception {
     startCluster(1);
     EventsTask paused = sink(0, HOLD, 0);
