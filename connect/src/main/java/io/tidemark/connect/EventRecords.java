@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -45,6 +46,20 @@ final class EventRecords {
         device,
         sent(record, number(value, "sent"), stamp),
         stamp);
+  }
+
+  /** The event that a longer list of ignored fields would make of the record, or null. */
+  static @Nullable Event withoutUnknownFields(
+      SinkRecord record, Settings settings, List<String> ignored) {
+    try {
+      Stream<String> unknown =
+          members(record.value()).keySet().stream()
+              .map(String::valueOf)
+              .filter(name -> !Event.MEMBERS.contains(name));
+      return toEvent(record, settings, Stream.concat(ignored.stream(), unknown).toList());
+    } catch (DataException stillMalformed) {
+      return null;
+    }
   }
 
   private static Map<Object, Object> members(Object value) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
 import io.tidemark.query.Answer;
 import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
@@ -29,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * and count already, or have an earlier copy on its way. So each is looked up, until no copy can be
  * saved any more, before it is a dead letter. Meanwhile later records go on, but no offset is
  * committed beyond it. So it is with those that {@link RefusalNotes} cover, and those that are only
- * just in the future. One that is far ahead has no copy on its way, so one answer settles it.
+ * just in the future. One that is far ahead has no copy on its way, so one answer settles it. One
+ * answer also settles a record with an unknown field, which may have been ignored before.
  *
  * <p>They are looked up in rounds, many at once, since an owner then searches once for them all.
  *
@@ -141,7 +143,7 @@ final class LateRecords {
       Late late = kept.late();
       Answer answer = round.element().answer().join();
       if (answer instanceof Answer.NotFound absent) {
-        if (absent.rulesOut(late.event()) || late.why().equals(FutureRecords.FAR_AHEAD)) {
+        if (absent.rulesOut(late.event()) || needsOneAnswer(late.why())) {
           deadLetters.accept(late.record(), EventsTask.reason(late.why(), ""));
         } else {
           (isOverdue(kept) ? waiting : undecided).add(kept);
@@ -165,6 +167,10 @@ final class LateRecords {
     }
     fillRoundFrom(waiting);
     fillRoundFrom(undecided);
+  }
+
+  private static boolean needsOneAnswer(Receipt.Refused why) {
+    return why.equals(FutureRecords.FAR_AHEAD) || why.refusal() == Refusal.MALFORMED;
   }
 
   private boolean isOverdue(Kept kept) {

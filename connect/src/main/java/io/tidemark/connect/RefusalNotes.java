@@ -22,9 +22,9 @@ import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a record that is a dead letter for being in the future from counting when it is delivered
- * again, and its time has come. Before such a letter is written, a note goes into the metadata of
- * the partition's committed offset. No task sends a record that the note covers.
+ * Keeps a dead letter from counting when it is delivered again, and its time has come or the
+ * settings have changed. Before the letter is written, a note goes into the metadata of the
+ * partition's committed offset. No task sends a record that the note covers.
  */
 final class RefusalNotes {
   private static final Pattern FORMAT =
@@ -36,24 +36,27 @@ final class RefusalNotes {
   private static final int BITS_PER_RECORD = 8;
 
   /**
-   * Each record before that offset has been saved or refused. It covers those of them whose time is
-   * {@code fromMicros} or later and that pass the filter, as all do that were in the future.
+   * Each record before that offset has been saved or refused. It covers those of them whose Kafka
+   * timestamp is at most {@code latestMillis} and that pass the filter, as all do that were
+   * refused.
    *
    * @param filter a Bloom filter of their offsets and Kafka timestamps. Offsets are committed by
    *     the topic's name, so a note may land on a topic that was made again, with other records
    */
-  record Note(long untilOffset, long fromMicros, BigInteger filter) {
-    static final Note NONE = new Note(0, Long.MAX_VALUE, BigInteger.ZERO);
+  record Note(long untilOffset, long latestMillis, BigInteger filter) {
+    static final Note NONE = new Note(0, Long.MIN_VALUE, BigInteger.ZERO);
 
-    static Note of(SinkRecord refused, long timeMicros) {
+    static Note of(SinkRecord refused) {
       BigInteger filter = BigInteger.ZERO;
       for (int bit : bitsOf(refused)) {
         filter = filter.setBit(bit);
       }
-      return new Note(refused.originalKafkaOffset() + 1, timeMicros, filter);
+      return new Note(refused.originalKafkaOffset() + 1, timestampOf(refused), filter);
     }
 
-    /** A note of an earlier version has no filter, which is as if all bits were set. */
+    /**
+     * A note of an earlier version covers all: it has no filter, and its time is in microseconds.
+     */
     static Note of(@Nullable OffsetAndMetadata committed) {
       Matcher text = FORMAT.matcher(committed == null ? "" : committed.metadata());
       return text.matches()
@@ -67,20 +70,24 @@ final class RefusalNotes {
     Note and(Note other) {
       return new Note(
           Math.max(untilOffset, other.untilOffset),
-          Math.min(fromMicros, other.fromMicros),
+          Math.max(latestMillis, other.latestMillis),
           filter.or(other.filter));
     }
 
-    boolean covers(SinkRecord record, long timeMicros) {
+    boolean covers(SinkRecord record) {
       return record.originalKafkaOffset() < untilOffset
-          && timeMicros >= fromMicros
+          && timestampOf(record) <= latestMillis
           && Arrays.stream(bitsOf(record)).allMatch(filter::testBit);
     }
 
     OffsetAndMetadata at(long offset) {
       String bits = filter.toString(Character.MAX_RADIX);
       return new OffsetAndMetadata(
-          offset, "tidemark judged " + untilOffset + " " + fromMicros + " " + bits);
+          offset, "tidemark judged " + untilOffset + " " + latestMillis + " " + bits);
+    }
+
+    private static long timestampOf(SinkRecord record) {
+      return requireNonNullElse(record.timestamp(), Long.MIN_VALUE);
     }
 
     private static int[] bitsOf(SinkRecord record) {
@@ -127,8 +134,8 @@ final class RefusalNotes {
     }
   }
 
-  boolean covers(TopicPartition partition, SinkRecord record, long timeMicros) {
-    return notes.getOrDefault(partition, Note.NONE).covers(record, timeMicros);
+  boolean covers(TopicPartition partition, SinkRecord record) {
+    return notes.getOrDefault(partition, Note.NONE).covers(record);
   }
 
   /** Returns once Kafka has these too. It moves no offset. */

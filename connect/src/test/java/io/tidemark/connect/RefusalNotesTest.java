@@ -17,8 +17,8 @@ class RefusalNotesTest {
 
     Note note = Note.of(noteOf(refused).at(0));
 
-    assertThat(refused).allMatch(record -> note.covers(record, 7));
-    assertThat(records(500, 1_001)).noneMatch(record -> note.covers(record, 7));
+    assertThat(refused).allMatch(note::covers);
+    assertThat(records(500, 1_001)).noneMatch(note::covers);
   }
 
   @Test
@@ -28,15 +28,15 @@ class RefusalNotesTest {
 
   @Test
   void aNoteWithoutAFilterCoversAllBeforeItsOffset() {
-    Note earlier = Note.of(new OffsetAndMetadata(0, "tidemark judged 50 7"));
+    Note earlier = Note.of(new OffsetAndMetadata(0, "tidemark judged 50 1799070000000000"));
 
     Note note = Note.of(earlier.and(noteOf(records(1, 1))).at(0));
 
-    assertThat(records(50, 1_000)).allMatch(record -> note.covers(record, 7));
+    assertThat(records(50, 1_000)).allMatch(note::covers);
   }
 
   private static Note noteOf(List<SinkRecord> refused) {
-    return refused.stream().map(record -> Note.of(record, 7)).reduce(Note.NONE, Note::and);
+    return refused.stream().map(Note::of).reduce(Note.NONE, Note::and);
   }
 
   private static List<SinkRecord> records(int count, long timestampMillis) {

@@ -16,6 +16,7 @@ import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
+import io.tidemark.testkit.KnownBug;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -449,6 +450,82 @@ class TasksTest {
   }
 
   @Test
+  void deadLettersDoNotCountWhenTheyAreDeliveredAgainWithMoreFieldsIgnored() throws Exception {
+    startCluster(1);
+    EventsTask before = sink(0, Map.of(), 0);
+    SinkRecord[] poll = {
+      withTill(), stamped(0, now() - 60 * SECOND), stamped(0, now() + 240 * SECOND)
+    };
+    put(before, poll);
+    awaitDeadLetters(before, poll.length);
+
+    List<String> ignored = List.of("till", "earliest", "latest");
+    put(sink(0, Map.of("tidemark.ignore", String.join(",", ignored)), 0), poll);
+
+    for (SinkRecord record : poll) {
+      assertThat(isSaved(EventRecords.toEvent(record, client().layout().settings(), ignored)))
+          .isFalse();
+    }
+  }
+
+  @Test
+  void aRecordThatCountsIsNoDeadLetterWhenItsUnknownFieldIsNoLongerIgnored() throws Exception {
+    startCluster(1);
+    SinkRecord record = withTill();
+    put(sink(0, Map.of("tidemark.ignore", "till"), 0), record);
+
+    EventsTask after = sink(0, Map.of(), 0);
+    put(after, record, withTill());
+
+    assertThat(deadLettersOnceCommitted(after))
+        .singleElement()
+        .asString()
+        .startsWith("malformed: An event has no member 'till'.");
+  }
+
+  @Test
+  void aRecordThatCountsIsNoDeadLetterWhenItsStampIsNoLongerIgnored() throws Exception {
+    startCluster(1);
+    SinkRecord record = record(0, now(), Map.of("kind", "signal", "earliest", "noon"));
+    put(sink(0, Map.of("tidemark.ignore", "earliest"), 0), record);
+
+    EventsTask after = sink(0, Map.of(), 0);
+    put(after, record);
+
+    List<String> letters = deadLettersOnceCommitted(after);
+    KnownBug.expectFailure(
+        "sink-dead-letter-counts-after-field-is-read-again", () -> assertThat(letters).isEmpty());
+  }
+
+  @Test
+  void aRecordThatStoppedTheTaskCountsOnceItsFieldIsIgnored() throws Exception {
+    startCluster(1);
+    String topic = "errors.deadletterqueue.topic.name";
+    EventsTask stopped = sink(0, Map.of(topic, ""), 0);
+    SinkRecord record = withTill();
+    put(stopped, record);
+    assertThatThrownBy(() -> deadLettersOnceCommitted(stopped)).hasMessageContaining(topic);
+
+    put(sink(0, Map.of(topic, "", "tidemark.ignore", "till"), 0), record);
+
+    assertThat(isSaved(EventRecords.toEvent(record, client().layout().settings(), List.of("till"))))
+        .isTrue();
+  }
+
+  private SinkRecord withTill() {
+    return record(0, now(), Map.of("kind", "signal", "till", 7));
+  }
+
+  private boolean isSaved(Event event) {
+    Answer answer;
+    do {
+      answer = lookUp(event);
+    } while (answer instanceof Answer.Unavailable);
+    assertThat(answer).isInstanceOfAny(Answer.Found.class, Answer.NotFound.class);
+    return answer instanceof Answer.Found;
+  }
+
+  @Test
   void aNoteOfARefusalDoesNotOutliveItsTopic() throws Exception {
     startCluster(1);
     EventsTask sink = sink(0, Map.of(), 0);
@@ -638,6 +715,28 @@ class TasksTest {
     put(sink, record);
 
     assertThat(deadLettersOnceCommitted(sink)).isEmpty();
+  }
+
+  /** As above, but the earlier attempt's copy is held up until the clock is right again. */
+  @Test
+  void aDeadLetterDoesNotCountWhenACopyFromBeforeTheClockSteppedBackFollowsIt() throws Exception {
+    startCluster(1);
+    TidemarkClient client = client();
+    long time = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from();
+    SinkRecord record = stamped(0, time);
+    Event copy = EventRecords.toEvent(record, client.layout().settings(), List.of());
+    stepTheClockBackFrom(client, time);
+    EventsTask sink = sink(0, Map.of(), 0);
+    put(sink, record);
+    List<String> letters = deadLettersOnceCommitted(sink);
+
+    cluster.faults().jumpClock(0, 200_000);
+    while (!(client.send(0, copy).get() instanceof Receipt.Saved)) {
+      Thread.sleep(100);
+    }
+
+    KnownBug.expectFailure(
+        "sink-copy-follows-dead-letter-after-clock-step", () -> assertThat(letters).isEmpty());
   }
 
   /** A copy that was sent by the earlier reading may still be on its way. */
