@@ -453,9 +453,7 @@ class TasksTest {
   void deadLettersDoNotCountWhenTheyAreDeliveredAgainWithMoreFieldsIgnored() throws Exception {
     startCluster(1);
     EventsTask before = sink(0, Map.of(), 0);
-    SinkRecord[] poll = {
-      withTill(), stamped(0, now() - 60 * SECOND), stamped(0, now() + 240 * SECOND)
-    };
+    SinkRecord[] poll = {withTill(), stampedOffBy(-600 * SECOND), stampedOffBy(600 * SECOND)};
     put(before, poll);
     awaitDeadLetters(before, poll.length);
 
@@ -510,6 +508,25 @@ class TasksTest {
 
     assertThat(isSaved(EventRecords.toEvent(record, client().layout().settings(), List.of("till"))))
         .isTrue();
+  }
+
+  @Test
+  void theCommitThatFencesATaskKeepsTheNote() throws Exception {
+    startCluster(1);
+    put(sink(0, Map.of(), 0), withTill());
+    OffsetAndMetadata noted = committed.get(partition(0));
+    assertThat(noted.metadata()).isNotEmpty();
+    List<OffsetAndMetadata> fences = new ArrayList<>();
+    afterNextCommit = () -> fences.add(committed.get(partition(0)));
+
+    put(sink(0, Map.of(), 0), plain(0, now()));
+
+    assertThat(fences).containsExactly(noted);
+  }
+
+  private SinkRecord stampedOffBy(long micros) {
+    long time = now() + micros;
+    return record(0, now(), Map.of("kind", "signal", "earliest", time, "latest", time));
   }
 
   private SinkRecord withTill() {
