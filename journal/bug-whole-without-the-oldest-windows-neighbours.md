@@ -13,4 +13,6 @@ They are not computed again for their own sake, so it would otherwise wait for a
 **Test.** `OwnerStorageTest.theWindowsJustBeforeTheOldestKeptOneAreMissedUntilNobodyTurnsOutToHaveThem`.
 
 **Cost.** With `keep`, a node may be `whole` later, by the time that it takes to copy or look for two more windows at the default settings.
-If no node offers them, a query that needs them still gets a 503 from a `whole` node, until `keep` moves on.
+
+**Still open.** If no node offers them, a query that needs them gets a 503 from a `whole` node, until `keep` moves on. `OwnerStorageTest.aWholeNodeAnswersForThePairsOfItsOldestWindow` is expected to fail.
+A 410 would not be true: the window that is asked for is kept, and a member that is away may have its neighbours. Nor can they usually be computed again, since `keep` has removed the two horizons of events before them.

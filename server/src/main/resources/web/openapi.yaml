@@ -186,7 +186,7 @@ paths:
     get:
       operationId: listBusiest
       x-right: read
-      summary: The keys with the most events in the newest final window.
+      summary: The keys with the most events in the newest window that is final for all keys.
       parameters: [{name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}]
       responses:
         "200": {$ref: "#/components/responses/Results"}

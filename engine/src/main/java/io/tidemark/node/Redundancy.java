@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.clock.ClockVoters;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -45,7 +46,7 @@ public final class Redundancy {
         }
       }
     }
-    IntStream.of(layout.nodes(MemberState.ACTIVE)).forEach(this::judgeLane);
+    IntStream.of(layout.members()).filter(this::isAwaited).forEach(this::judgeLane);
     judgePartitions();
     judgeClocks();
     for (PeerStatus one : seen.values()) {
@@ -77,6 +78,13 @@ public final class Redundancy {
   /** The nodes whose failure alone would stall finals, each with the reasons. */
   public SortedMap<Integer, List<String>> singlePointsOfFailure() {
     return singlePoints;
+  }
+
+  /** Finals wait for a lane from its activation until it is closed, also while its home leaves. */
+  private boolean isAwaited(int lane) {
+    return layout.countedFrom(lane) != Micros.NEVER
+        && copiesByLane.getOrDefault(lane, Map.of()).values().stream()
+            .noneMatch(copy -> copy.frontierMicros() == Micros.NEVER);
   }
 
   private void judgeLane(int lane) {

@@ -377,8 +377,9 @@ final class RowMerge {
       position = mark.position();
       LaneFeed.entryOf(mark).ifPresent(entry -> context.progress().noteRead(lane, entry));
       frontier = frontier.max(sound);
-      boolean passesBarrier = mark.barrier() > barrier;
-      barrier = Math.max(barrier, mark.barrier());
+      // A lane in doubt may lack saved events, and may hide that a new lane has been activated.
+      boolean passesBarrier = mark.barrier() > barrier && mark.soundUntilMicros() == Micros.NEVER;
+      barrier = passesBarrier ? mark.barrier() : barrier;
       current = mark.current();
       restMicros = mark.restMicros();
       reachMicros = Math.max(reachMicros, mark.reachMicros());

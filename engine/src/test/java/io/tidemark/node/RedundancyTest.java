@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
+import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -104,6 +107,22 @@ class RedundancyTest {
     assertThat(new Redundancy(layout, seen).missingCopies().get(0))
         .contains("has 2 of 3 copies, and none on " + layout.cluster().name(holders[2]) + ".")
         .contains("not vote yet");
+  }
+
+  @Test
+  void finalsWaitForALeavingNodesLaneUntilItIsClosed() {
+    Layout leaving = layout.after(new Proposal(1, 1, new MemberChange.Leave(List.of(0))));
+    List<Integer> holders = IntStream.of(layout.holders(0)).boxed().toList();
+    String stall = "The lane of " + layout.cluster().name(0) + " has no majority.";
+    for (long frontier : List.of(9L, Micros.NEVER)) {
+      var copy = new ReplicaStatus.HeldLane(0, true, false, holders, 9, frontier, 0);
+      var copies =
+          new ReplicaStatus(1, List.of(copy), List.of(), List.of(), List.of(), true, List.of());
+      var last = new PeerStatus(holders.get(1), 0, null, null, 0, 0, copies, List.of());
+
+      assertThat(new Redundancy(leaving, List.of(last)).stalls().contains(stall))
+          .isEqualTo(frontier != Micros.NEVER);
+    }
   }
 
   private Redundancy firstThreeKnowingGone(List<List<Integer>> gone) {

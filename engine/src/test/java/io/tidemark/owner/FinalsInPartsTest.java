@@ -285,6 +285,23 @@ class FinalsInPartsTest {
         .containsExactlyInAnyOrder(30L, 29L, 28L);
   }
 
+  @Test
+  void theBusiestKeysOfAnEarlierWindowCanBeAskedFor() {
+    OwnerFixture fixture = new OwnerFixture(EventFixtures.steady(10, 4));
+    fixture.settle(ms(8_500));
+    fixture.owner.removeBefore(ms(2_000));
+    int partition = fixture.partitionOf(EventFixtures.KEY);
+
+    for (long until : List.of(ms(5_000), ms(5_999), ms(20_000))) {
+      var answer = fixture.ask(new Query.Busiest(partition, 3, until), Answer.Blocks.class);
+      assertThat(answer.blocks().get(0).toList())
+          .extracting(Result::window)
+          .containsExactly(until < ms(8_000) ? ms(4_000) : ms(7_000));
+    }
+    fixture.ask(new Query.Busiest(partition, 3, ms(2_000)), Answer.Removed.class);
+    fixture.ask(new Query.Busiest(partition, 3, Long.MIN_VALUE), Answer.Removed.class);
+  }
+
   private static int storedParts(OwnerFixture fixture) throws IOException {
     SimulatedDisk disk = fixture.machine.disk().snapshot();
     try (Archive archive =

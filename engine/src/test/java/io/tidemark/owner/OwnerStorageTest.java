@@ -37,6 +37,7 @@ import io.tidemark.result.Grade;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -682,6 +683,26 @@ class OwnerStorageTest {
                 .formatted(partition, Ranges.of(ms(70_000), ms(72_000))));
 
     fixture.fillGaps(ms(100_000));
+  }
+
+  @Test
+  void aWholeNodeAnswersForThePairsOfItsOldestWindow() {
+    OwnerFixture fixture = new OwnerFixture(steady(200, 4));
+    fixture.removedBefore = ms(10_000);
+    fixture.settle(ms(200_000));
+    fixture.owner.removeBefore(ms(72_000));
+    fixture.fillGaps(ms(200_000));
+    assertThat(fixture.result(KEY, ms(72_000)).totals()).isEqualTo(FOUR);
+
+    Query pairs =
+        new Query.Pairs(fixture.partitionOf(KEY), KEY, ms(72_000), Grade.POSSIBLE, null, null, 10);
+    Answer answer = fixture.ask(pairs, 0);
+    KnownBug.expectFailure(
+        "whole-without-the-oldest-windows-neighbours",
+        () -> assertThat(answer).isNotInstanceOf(Answer.Missing.class));
+
+    fixture.owner.removeBefore(ms(74_000));
+    assertThat(fixture.ask(pairs, 0)).isEqualTo(new Answer.Removed(ms(74_000)));
   }
 
   @Test

@@ -72,8 +72,15 @@ public sealed interface Query {
   /** A key's first counted events that are filed in a window. Answered by {@link Answer.Events}. */
   record Events(int partition, String key, long window, int limit) implements OfWindow, OfKey {}
 
-  /** The keys with the most events in the newest final window, as {@link Answer.Blocks}. */
-  record Busiest(int partition, int limit) implements Query {}
+  /**
+   * The keys with the most events in the newest final window that ends by {@code untilMicros}, as
+   * {@link Answer.Blocks}. It has no block if no final window is kept.
+   */
+  record Busiest(int partition, int limit, long untilMicros) implements Query {
+    public Busiest(int partition, int limit) {
+      this(partition, limit, Micros.NEVER);
+    }
+  }
 
   /**
    * A checksum of the final results from window {@code fromMicros} up to {@code untilMicros}, by

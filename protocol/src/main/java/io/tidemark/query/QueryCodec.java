@@ -4,6 +4,7 @@ import io.tidemark.event.Kind;
 import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -30,6 +31,7 @@ public final class QueryCodec {
   private static final int DIGEST = 8;
   private static final int LOCATE = 9;
   private static final int PAGE = 10;
+  private static final int BUSIEST_UNTIL = 11;
 
   private QueryCodec() {}
 
@@ -64,6 +66,8 @@ public final class QueryCodec {
       out.int8(DIGEST).int64(digest.fromMicros()).int64(digest.untilMicros());
     } else if (query instanceof Query.Locate) {
       out.int8(LOCATE);
+    } else if (query instanceof Query.Busiest busiest && busiest.untilMicros() != Micros.NEVER) {
+      out.int8(BUSIEST_UNTIL).varint(busiest.limit()).int64(busiest.untilMicros());
     } else {
       out.int8(BUSIEST).varint(((Query.Busiest) query).limit());
     }
@@ -99,6 +103,7 @@ public final class QueryCodec {
       case EVENTS -> new Query.Events(partition, in.string(), in.int64(), in.natural());
       case LOCATE -> new Query.Locate(partition);
       case BUSIEST -> new Query.Busiest(partition, in.natural());
+      case BUSIEST_UNTIL -> new Query.Busiest(partition, in.natural(), in.int64());
       case DIGEST -> new Query.Digest(partition, in.int64(), in.int64());
       default -> throw new MalformedException("There is no query of type " + type + ".");
     };

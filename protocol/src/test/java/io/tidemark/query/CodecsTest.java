@@ -54,6 +54,7 @@ class CodecsTest {
           new Query.FindEvent(6, "m42", Kind.SIGNAL, "s1", null),
           new Query.Events(7, "m42", WINDOW, 10),
           new Query.Digest(8, WINDOW, WINDOW + 1),
+          new Query.Busiest(300, 20, WINDOW),
           new Query.Busiest(300, 20));
 
   private static final List<Answer> ANSWERS =

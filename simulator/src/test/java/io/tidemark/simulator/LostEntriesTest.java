@@ -7,6 +7,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
 import io.tidemark.host.Disk;
 import io.tidemark.host.MessageTopic;
@@ -414,6 +415,38 @@ class LostEntriesTest {
     awaitWhole();
     assertThat(finalSums(meanwhile)).containsOnly(1_200L);
     assertThat(finalSums("shop", window)).isSubsetOf(-1L, 1_200L);
+  }
+
+  /** The lane commits entries all the while, so its holders pass every barrier. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noEventIsDeniedWhileALaneIsInDoubt(boolean wentBack) {
+    bootWithPatience();
+    saveWhatOnlyNodeFiveHearsOf(wentBack);
+    world.runFor(10 * SECOND);
+    save(2, "meanwhile");
+
+    assertThat(lookUps("shop", "paid")).noneMatch(Answer.NotFound.class::isInstance);
+    assertThat(lookUps("shop", "never")).noneMatch(Answer.NotFound.class::isInstance);
+
+    if (!wentBack) {
+      witnessCut.cancel();
+      awaitWhole();
+      assertThat(lookUps("shop", "never")).allMatch(Answer.NotFound.class::isInstance);
+    }
+  }
+
+  /** Each owner's answer. */
+  private List<Answer> lookUps(String key, String id) {
+    int partition = world.layout().partitionOf(key);
+    var query = new Query.FindEvent(partition, key, Kind.AUTHORIZATION, id, null);
+    int[] owners = world.layout().owners(partition);
+    List<Answer> answers = new ArrayList<>();
+    for (int owner : owners) {
+      nodes[owner].querySender().ask(owner, query, 0, answers::add);
+    }
+    assertThat(world.runUntil(() -> answers.size() == owners.length, 30 * SECOND)).isTrue();
+    return answers;
   }
 
   /**

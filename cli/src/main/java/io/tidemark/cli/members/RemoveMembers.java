@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.server.runtime.SetupException;
 import java.io.PrintWriter;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -78,8 +79,12 @@ public final class RemoveMembers {
               members.nodes().stream()
                   .filter(row -> row.get("state").asText().equals("active"))
                   .toList();
+          // Those that answer come first: the removal waits for them, and not for one that is away.
           List<JsonNode> pending =
-              staying.stream().filter(row -> !row.path("whole").asBoolean()).toList();
+              staying.stream()
+                  .filter(row -> !row.path("whole").asBoolean())
+                  .sorted(Comparator.comparing(row -> !row.get("answered").asBoolean()))
+                  .toList();
           return Optional.of(
               "%d of the %d nodes that stay are whole.%s"
                   .formatted(

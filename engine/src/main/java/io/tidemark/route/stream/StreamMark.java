@@ -12,7 +12,8 @@ import java.util.Arrays;
  * Where a stream stands, once a message's events have been taken.
  *
  * @param frontier all events before this have been sent
- * @param soundUntilMicros as {@link Lane#soundUntilMicros}. It limits what {@code frontier} proves
+ * @param soundUntilMicros as {@link Lane#soundUntilMicros}. It limits what {@code frontier} proves,
+ *     and {@code barrier} proves nothing unless it is {@code NEVER}
  * @param barrier all events that had been saved when the consumer raised this barrier have been
  *     sent. 0 if none has been passed
  * @param position from a lane: the last entry covered. From a relay whose row is held back: the

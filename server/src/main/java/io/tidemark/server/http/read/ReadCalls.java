@@ -35,8 +35,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that read one window, one key or one event. */
@@ -114,7 +112,14 @@ public final class ReadCalls {
 
   public CompletableFuture<HttpReply> busiest(HttpCall call) {
     int limit = call.limit(USUAL_BUSIEST, MAX_BUSIEST);
-    return askAll(call, partition -> new Query.Busiest(partition, limit))
+    BusiestCollector.Source source =
+        (partition, untilMicros) ->
+            engine
+                .ask(call, new Query.Busiest(partition, limit, untilMicros))
+                .thenApply(Answer.Blocks.class::cast);
+    return new BusiestCollector(source)
+        .read(layout.partitions())
+        .thenApply(this::blocksOf)
         .thenApplyAsync(
             blocks ->
                 HttpReply.of(200, NDJSON, Json.write(4096, out -> writeTop(out, blocks, limit))),
@@ -185,21 +190,10 @@ public final class ReadCalls {
             JsonExecutor.of(call));
   }
 
-  private CompletableFuture<List<ComputedBlock>> askAll(HttpCall call, IntFunction<Query> query) {
-    List<CompletableFuture<Answer>> answers =
-        IntStream.range(0, layout.partitions())
-            .mapToObj(partition -> engine.ask(call, query.apply(partition)))
-            .toList();
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            all ->
-                answers.stream()
-                    .map(answer -> (Answer.Blocks) answer.join())
-                    .flatMap(
-                        answer ->
-                            ComputedBlock.all(answer.blocks(), engine.name(answer.owner()))
-                                .stream())
-                    .toList());
+  private List<ComputedBlock> blocksOf(List<Answer.Blocks> answers) {
+    return answers.stream()
+        .flatMap(one -> ComputedBlock.all(one.blocks(), engine.name(one.owner())).stream())
+        .toList();
   }
 
   private static void writeTop(JsonGenerator out, List<ComputedBlock> blocks, int limit)
