@@ -39,7 +39,8 @@ class RemoveMembersTest {
 
       new RemoveMembers(client, List.of("d"), new PrintWriter(progress)).remove();
 
-      assertThat(progress.toString()).contains("1 of the 3 nodes that stay are whole. c: " + REASON);
+      assertThat(progress.toString())
+          .contains("1 of the 3 nodes that stay are whole. c: " + REASON);
     } finally {
       server.stop(0);
     }

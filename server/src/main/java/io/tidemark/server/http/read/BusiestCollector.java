@@ -38,7 +38,10 @@ record BusiestCollector(Source source) {
               return align(
                   IntStream.range(0, asked.size())
                       .mapToObj(
-                          i -> answers.get(i).nextMicros() == end ? asked.get(i) : source.ask(i, end))
+                          i ->
+                              answers.get(i).nextMicros() == end
+                                  ? asked.get(i)
+                                  : source.ask(i, end))
                       .toList());
             });
   }

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class BusiestCollectorTest {
   @Test
   void partitionsThatAreAheadGiveTheWindowOfTheSlowest() {
-    assertThat(windows(Stream.of(9, 9), Stream.of(8), Stream.of(10, 11))).containsExactly(7L, 7L, 7L);
+    assertThat(windows(Stream.of(9, 9), Stream.of(8), Stream.of(10, 11)))
+        .containsExactly(7L, 7L, 7L);
   }
 
   @Test
