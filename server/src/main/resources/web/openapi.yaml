@@ -168,7 +168,7 @@ paths:
         the owner has of the last two horizons. If that is a repeat, the answer is the copy that counts in its place,
         however old. 404 means that no such copy had been saved when the call began, and its
         `looked_from` says how far back the search went. A copy may still be on its way, unless the 404 is `final`. 503 if no owner can know, and 410 if `keep`
-        has removed the time around `sent`, or the copy that counts.
+        has removed the time around `sent`, or the copy that counts. Also 410, as `lost`, if it needs windows whose loss was accepted.
       parameters:
         - $ref: "#/components/parameters/key"
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}

@@ -85,6 +85,15 @@ class LookUpsTest {
     assertFinal(find(fixture, ms(56_000)), FIRST);
   }
 
+  /** The first is just over two horizons before the last, and only the second links them. */
+  @Test
+  void aCopyThatARepeatBeyondLostWindowsLinksIsFound() {
+    OwnerFixture fixture = withLostWindows(10_000, 30_000, 1000, 4000, 61_600);
+    fixture.settle(ms(400_000));
+
+    assertFinal(find(fixture, ms(61_600)), FIRST);
+  }
+
   /** The first two are just over two horizons apart, so the second counts. */
   @Test
   void aCopyThatCountsInLostWindowsIsNotTakenForAnEarlierOne() {

@@ -86,7 +86,7 @@ public record ClusterFile(
     Path folder = requireNonNull(path.toAbsolutePath().getParent());
     String before = Files.isRegularFile(path) ? Files.readString(path) : "";
     try {
-      String text = ClusterFileWriter.format(this, new PathSpellings(folder, before));
+      String text = ClusterFileWriter.format(this, new PathSpellings(folder, before, simulated));
       ClusterFileReader.parse(text, folder);
       return text;
     } catch (IllegalArgumentException e) {

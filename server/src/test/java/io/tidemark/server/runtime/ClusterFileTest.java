@@ -59,6 +59,16 @@ class ClusterFileTest {
     assertThat(ClusterFile.read(folder.resolve("c.toml"))).isEqualTo(file);
   }
 
+  @Test
+  void aNewFileKeepsAnAbsoluteDataFolderThatLiesBesideIt() throws IOException {
+    Path data = folder.resolve("data");
+    var node = new NodeEntry(HostPort.parse("a:1"), HostPort.parse("a:2"), null, data, null);
+    Cluster cluster = Cluster.standard(1, Settings.of(Map.of()));
+    var file = new ClusterFile("id", cluster, List.of(node), false, false, 0, null);
+
+    assertThat(file.loadableText(folder.resolve("c.toml"))).contains("data = \"" + data + "\"");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"../data", "data", "/var/data", "FOLDER/data"})
   void aChangeOfMembersKeepsRelativePathsRelativeAndAbsoluteOnesAbsolute(String spelt)
