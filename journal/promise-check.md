@@ -5,7 +5,7 @@ No saved event was lost, and no final was wrong. "Kept" means only that the evid
 The checker wrote none of the code. Fixes were still coming in, so most of this ran at 95de744a and some at 13d03029. **Neither is the final code.**
 **A [later, partial check](#a-later-check) found P14 and P115 broken too.** P38's fault has since been [fixed](bug-pause-loses-hold.md), and its reproduction passes.
 So have [P42's](bug-ready-before-finals-are-counted.md) and [P115's](bug-rolled-back-lane-commits-before-it-stops.md). Clauses 124 and 110 then held with their seeds, once each, run by the fixes' authors.
-[The latest check](#the-latest-check) found more, mostly through testers who read the code first.
+[A third](#a-third-check) and [a fourth](#a-fourth-check) found more, mostly through testers who read the code first.
 
 ## What ran
 
@@ -71,7 +71,7 @@ No check was changed, and no failure was run again.
 
 These did not run: clause 124, so P42's verdict is not renewed; `machines` 1; and `failures`, `members`, `fleet`, `no-spare`, `files`, `moves`, `warming`, `stale`, `replay` and `keep`. Nor did the other outside scenarios, or anything with Kafka.
 
-## The latest check
+## A third check
 
 Fixes were coming in all the while, so **none of this ran on the final code.** The cores were busy, and `--timed` was not used.
 
@@ -98,6 +98,24 @@ The other testers broke P80 and P89 after an accepted loss, P38, P97 and P100 in
 | The 92 reproductions of b356b388's bugs, at the same commits | All passed. Five could not judge at first, mostly for want of processors |
 
 Clause 47 was changed, since the audit now [rightly fails after an accepted loss](bug-audit-passes-after-lane-is-lost.md). It requires that finding, for the time without power alone, and no other.
+
+## A fourth check
+
+Three new testers who wrote none of the code attacked 447f946e on real processes, and others then attacked each fix. So **this was not the final code.**
+The first held its records against every promise, with seeds from 31001, on four busy cores and without `--timed`: 47 clauses and six trials of `check/run`, with fewer faults or a lighter load that were chosen beforehand
+(615,241 saved copies), four outside scenarios (290,743 copies and 411 faults, 114 of them power cuts), four runs with a checker of their own, and each known issue.
+110 promises were kept and 9 were broken, all by known issues. P109 was not judged, and the evidence for P28, P83, P102 and P106 was thin.
+
+| Broken | By | Since |
+|---|---|---|
+| P1, P2, P3, P26 | Two disks that were harmed at once, which is beyond assumption 1 | The README's first three known issues |
+| P40 | A resend in a stall counted in provisional results | [Fixed](bug-stall-exact-shard-counts-resend.md) |
+| P62, P95 | A stall ran owners with 96 MB out of memory | [Fixed, but for a disk that falls behind](bug-stall-preview-runs-out-of-heap.md) |
+| P74 | A joining node whose holders were removed | [Open](bug-joiner-loses-most-holders.md) |
+| P101 | The Kafka sink, [at lost windows](bug-sink-stuck-at-lost-windows.md) and [after a pause](bug-sink-paused-worker-counts-dead-letters.md) | Fixed |
+
+One of its own runs broke that checker's rule of no 503 in a calm cluster, with reads of parked windows under `memory_mb=1`. guarantees.md allows that, so P42 was ruled kept, and the rule was not changed.
+The other testers broke P2 and P101 in the Kafka sink, and P57, P74, P81 and P88 with the operator's tools. The attacks on the fixes broke P41, P80, P88, P101 and P110. Each has [its file](bugs.md#one-file-for-each-later-bug).
 
 ## Each promise
 

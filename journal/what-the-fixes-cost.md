@@ -46,6 +46,9 @@ So only the messages differ beyond the noise, by 12%. That disk syncs in under 2
   It [reads two private fields of the worker](bug-sink-takes-unreachable-broker-for-silence.md), and without them keeps finals a horizon back.
 - The sink [refuses to start without `read_committed`](bug-sink-counts-aborted-records.md). With a hold it [needs the right `DescribeConfigs`](bug-sink-takes-stuck-watermark-for-silence.md), and uses [a private method of Kafka's admin client](bug-sink-trusts-deposed-leader.md).
 - Java's `findEvent` is empty only [once the event can no longer be saved](bug-unknown-then-not-found-then-counts.md), and fails until then. A signal [with an amount](bug-java-client-drops-signals-amount.md) is refused there too.
+- The sink [refuses `id` and `key` in `tidemark.ignore`](bug-sink-counts-twice-after-ignore-changes.md), reads [a third private field](bug-sink-misses-added-partition.md) and [each record's bytes](bug-sink-counts-wrapped-amount.md), and needs `jackson-core`.
+  Its notes in committed offsets [take up to 3,300 bytes](bug-sink-note-written-to-new-topic.md).
+- A look-up that needs lost windows [gives 410 `lost`](bug-sink-stuck-at-lost-windows.md), where it gave 503. A Java subscriber goes on after them [with `Position.skipTo`](bug-subscriber-gets-finals-twice-after-lost.md).
 
 ## Availability
 
@@ -57,12 +60,17 @@ So only the messages differ beyond the noise, by 12%. That disk syncs in under 2
 - A hung node with holds [delays finals by up to 5 s](bug-pause-loses-hold.md), or by up to a horizon if only its disk hangs. Holds that [outlive a restart](bug-sink-loses-backlog-with-its-holds-node.md) delay them by up to a horizon too.
 - After an accepted loss, a lost window that no surviving owner had computed [gives 503 for good](bug-lost-lane-read-as-final-zeros.md), for every key, and [the audit fails](bug-audit-passes-after-lane-is-lost.md).
 - With a hold, the Kafka sink keeps finals back while [a replica lags](bug-sink-takes-stuck-watermark-for-silence.md), and [for 4 s after any trouble](bug-sink-gives-producers-no-4s.md). Its dead letters [come up to a horizon later](bug-sink-dead-letter-has-a-copy-on-its-way.md).
-- The sink's late records [are bounded by time, and not by number](bug-sink-never-catches-up-behind-its-hold.md), so after an outage a worker holds about a horizon's worth.
+- After an outage a worker holds [about a horizon's worth of late records](bug-sink-never-catches-up-behind-its-hold.md), [up to a limit](bug-sink-keeps-late-records-without-limit.md).
+  Its records [wait while Kafka's coordinator is away](bug-sink-paused-worker-counts-dead-letters.md).
 - If two holders of a lane restart together while any other member is silent, [finals wait 3 s, or up to `away_after`](bug-restart-with-dead-member-stalls.md).
 - A subscription [ends at lost windows](bug-stream-stuck-at-lost-windows.md), with the new code `lost`, and must be started again after them.
 - A `within` of more windows than fit in `memory_mb` [is finalized very slowly](bug-long-reach-exhausts-heap.md). Before, the node ran out of memory.
 - A 404 [takes a round trip to every lane](bug-wrong-clocks-deny-saved-event.md). With 300 ms each way on every link that was 1.95 s, against 1.46 s before, and beyond 2 s the answer is 503.
 - A failure of the engine during an HTTP call [stops the node](bug-http-swallows-engine-failure.md).
+- If no lane keeps a majority, the windows between a loss and its acceptance [give 503 for good](bug-cut-off-survivor-gives-final-zeros.md), even if they were empty.
+- An owner that is short of memory in a stall or a hold [gives 503 for its older open windows](bug-stall-exact-shard-counts-resend.md), where it gave provisional results that might be wrong.
+  With a heap of 256 MB and 25,000 events a second, a hold of about 17 s was enough. A heap under 160 MB [spills sooner](bug-stall-preview-runs-out-of-heap.md).
+- While a lane is in doubt, [an absent event gives 503](bug-404-while-a-lane-is-in-doubt.md).
 
 ## Where the documents now promise less
 
@@ -73,3 +81,4 @@ So only the messages differ beyond the noise, by 12%. That disk syncs in under 2
 - A stopping node answers `unknown` if its lane has just lost its majority. It always did, and no other answer is true then, but members.md did not say so ([the check](promise-check.md)).
 - OpenAPI now has an exception that the contract always had: ids that were chosen to collide in a digest ([the disagreements](suspects/disagreements.md)).
 - With windows of under a second, the audit [takes the loss of the last second of one node's stored finals for lag](bug-audit-fails-after-power-cut.md).
+- What an owner called final just before it parked windows [may be called provisional again](suspects/owners.md), with the same values.
