@@ -147,7 +147,8 @@ final class Sources {
   }
 
   long roundTripMicros(Offer offer) {
-    return host.layout().cluster().roundTripMicros(host.self(), offer.node());
+    return host.layout().cluster().roundTripMicros(host.self(), offer.node())
+        + host.network().detourMicros(offer.node());
   }
 
   /** Whether no other node, though asked, has said since that time that it has the offer's end. */

@@ -60,6 +60,25 @@ class HistoryTest {
   }
 
   @Test
+  void aSourceBehindABrokenLinkIsAsFarAwayAsItsDetour() throws IOException {
+    HistoryCluster unthrottled = new HistoryCluster("0", 8000);
+    TestNode empty = unthrottled.node(0);
+    appendEntries(unthrottled.node(1).lane(), 1000);
+    appendEntries(unthrottled.node(2).lane(), 1000);
+    // Node 1 is 76 ms away and node 2 is 80. But only node 2 reaches node 1, which makes that 224.
+    unthrottled
+        .world
+        .network()
+        .drop((from, to, message) -> (from == 1 || to == 1) && from != 2 && to != 2);
+    empty.lane().skipTo(boundary(1000));
+    unthrottled.runSeconds(6);
+
+    assertThat(empty.host.network().detourMicros(1)).isPositive();
+    assertThat(empty.history.lacking(LANE)).isEqualTo(Ranges.NONE);
+    assertEntriesAreRight(empty.lane());
+  }
+
+  @Test
   void damageInDifferentPlacesOnEveryNodeIsFoundAndMended() throws IOException {
     for (int number = 0; number < 3; number++) {
       TestNode each = cluster.node(number);
