@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogTest {
   private static final int PAGE_BYTES = 20;
@@ -415,6 +417,26 @@ class CatalogTest {
     lane.tidy();
     lane.restoreRemoved(Micros.BEGINNING);
     assertThat(lane.coverage().gapSpans()).containsExactly(new Span(boundary(0), boundary(20)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aListOfSuspectsThatWasNeverFinishedIsDeleted(boolean restarts) throws IOException {
+    appendEntries(lane, 20);
+    lane.tidy();
+    lane.noteUnreadable(new Range(0, 20));
+    disk.fill(0);
+    assertThatThrownBy(lane::tidy).hasMessageContaining("No space");
+    assertThat(disk.paths()).contains(LANE.folder() + "/suspect.new");
+
+    disk.repair();
+    Catalog later = restarts ? Catalog.open(disk, LANE) : lane;
+    later.noteRead(new Range(0, 20));
+    assertThat(later.needsTidying()).isTrue();
+    later.tidy();
+
+    assertThat(disk.paths()).noneMatch(path -> path.contains("suspect"));
+    assertThat(later.needsTidying()).isFalse();
   }
 
   @Test
