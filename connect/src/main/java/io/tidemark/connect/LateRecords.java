@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
 import io.tidemark.query.Answer;
 import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
@@ -29,13 +30,16 @@ import org.slf4j.LoggerFactory;
  * and count already, or have an earlier copy on its way. So each is looked up, until no copy can be
  * saved any more, before it is a dead letter. Meanwhile later records go on, but no offset is
  * committed beyond it. So it is with those that {@link RefusalNotes} cover, and those that are only
- * just in the future. One that is far ahead has no copy on its way, so one answer settles it.
+ * just in the future. One that is far ahead has no copy on its way, so one answer settles it. One
+ * answer also settles a record with an unknown field, which may have been ignored before.
  *
  * <p>They are looked up in rounds, many at once, since an owner then searches once for them all.
  *
  * <p>A record that waits only for the frontier may be waiting for this task's own hold, which moves
  * only if the task reads on. So it takes up no room, until it has waited longer than a hold lasts.
- * Only if there are too many to keep does the task stop for them, and its hold then gives way.
+ * Only if there are too many to keep does the task stop for them, and its hold then gives way. That
+ * must be a last resort: a task that can't keep what arrives while the frontier lags never catches
+ * up.
  */
 final class LateRecords {
   private static final Logger LOG = LoggerFactory.getLogger(LateRecords.class);
@@ -43,12 +47,15 @@ final class LateRecords {
   static final int MAX_ROUND = 4_000;
   static final int MAX_WAITING = 20_000;
 
-  /** Of all kinds together. A small record takes about 1.5 KB. */
-  static final int MAX_KEPT = 100_000;
+  /** Of all kinds together, however small the heap. A small record takes about 1.5 KB. */
+  static final int ALWAYS_KEPT = 100_000;
+
+  /** Of a record's text. It is kept as bytes and as objects, and so is its event. */
+  private static final int BYTES_PER_CHARACTER = 7;
 
   record Late(SinkRecord record, Event event, Receipt.Refused why) {}
 
-  private record Kept(Late late, long overdueAtMicros) {}
+  private record Kept(Late late, long overdueAtMicros, long sizeBytes) {}
 
   private record LookUp(Kept kept, CompletableFuture<Answer> answer) {}
 
@@ -56,6 +63,7 @@ final class LateRecords {
   private final BiConsumer<SinkRecord, DataException> deadLetters;
   private final LongSupplier monotonicMicros;
   private final LongSupplier horizonMicros;
+  private final LongSupplier roomBytes;
   private final Deque<Kept> waiting = new ArrayDeque<>();
 
   /** Not found so far, and not ruled out. They get the places in a round that are left over. */
@@ -67,23 +75,33 @@ final class LateRecords {
       Function<Event, CompletableFuture<Answer>> find,
       BiConsumer<SinkRecord, DataException> deadLetters,
       LongSupplier monotonicMicros,
-      LongSupplier horizonMicros) {
+      LongSupplier horizonMicros,
+      LongSupplier roomBytes) {
     this.find = find;
     this.deadLetters = deadLetters;
     this.monotonicMicros = monotonicMicros;
     this.horizonMicros = horizonMicros;
+    this.roomBytes = roomBytes;
   }
 
   void add(Late late) {
-    waiting.add(new Kept(late, monotonicMicros.getAsLong() + 2 * horizonMicros.getAsLong()));
+    long overdueAtMicros = monotonicMicros.getAsLong() + 2 * horizonMicros.getAsLong();
+    long sizeBytes = (long) BYTES_PER_CHARACTER * late.record().toString().length();
+    waiting.add(new Kept(late, overdueAtMicros, sizeBytes));
   }
 
   boolean isFull() {
     return waiting.size() >= MAX_WAITING || keepsTooMany();
   }
 
-  private boolean keepsTooMany() {
-    return waiting.size() + undecided.size() + round.size() >= MAX_KEPT;
+  boolean keepsTooMany() {
+    return waiting.size() + undecided.size() + round.size() >= ALWAYS_KEPT
+        && all().mapToLong(Kept::sizeBytes).sum() >= roomBytes.getAsLong();
+  }
+
+  private Stream<Kept> all() {
+    return Stream.of(waiting.stream(), undecided.stream(), round.stream().map(LookUp::kept))
+        .flatMap(Function.identity());
   }
 
   /**
@@ -125,7 +143,7 @@ final class LateRecords {
       Late late = kept.late();
       Answer answer = round.element().answer().join();
       if (answer instanceof Answer.NotFound absent) {
-        if (absent.rulesOut(late.event()) || late.why().equals(FutureRecords.FAR_AHEAD)) {
+        if (absent.rulesOut(late.event()) || needsOneAnswer(late.why())) {
           deadLetters.accept(late.record(), EventsTask.reason(late.why(), ""));
         } else {
           (isOverdue(kept) ? waiting : undecided).add(kept);
@@ -151,6 +169,10 @@ final class LateRecords {
     fillRoundFrom(undecided);
   }
 
+  private static boolean needsOneAnswer(Receipt.Refused why) {
+    return why.equals(FutureRecords.FAR_AHEAD) || why.refusal() == Refusal.MALFORMED;
+  }
+
   private boolean isOverdue(Kept kept) {
     return monotonicMicros.getAsLong() >= kept.overdueAtMicros();
   }
@@ -174,8 +196,7 @@ final class LateRecords {
   /** The same offsets, but none beyond a record that is still here. */
   Map<TopicPartition, OffsetAndMetadata> limit(Map<TopicPartition, OffsetAndMetadata> offsets) {
     Map<TopicPartition, OffsetAndMetadata> limited = new HashMap<>(offsets);
-    Stream.of(waiting.stream(), undecided.stream(), round.stream().map(LookUp::kept))
-        .flatMap(Function.identity())
+    all()
         .map(kept -> kept.late().record())
         .forEach(
             record ->
