@@ -32,7 +32,7 @@ import javax.net.ssl.TrustManagerFactory;
 /** A cluster's secrets in a folder: certificates in {@code tls/}, and tokens in {@code tokens/}. */
 public final class Credentials {
   private static final Pattern CERTIFICATE =
-      Pattern.compile("-----BEGIN (X509 )?CERTIFICATE-----[^-]*-----END[^-]*-----");
+      Pattern.compile("(?m)^-----BEGIN (X509 )?CERTIFICATE-----[^-]*-----END[^-]*-----");
 
   private final Path folder;
 

@@ -80,6 +80,19 @@ class CredentialsTest {
     assertThatThrownBy(() -> Credentials.trusting(bundle)).hasMessageContaining("Can't read");
   }
 
+  @Test
+  void anAuthorityThatIsCommentedOutIsNotTrusted() throws Exception {
+    var security = new SecurityConfig(folder.resolve("tls"), List.of());
+    CertificateAuthority.create(security);
+    String certificate = Files.readString(security.authority());
+    Path bundle = folder.resolve("bundle.pem");
+
+    for (String retired : List.of("# " + certificate, certificate.replaceAll("(?m)^", "# "))) {
+      Files.writeString(bundle, retired + certificate);
+      assertThat(Credentials.authoritiesIn(bundle).size()).isEqualTo(1);
+    }
+  }
+
   private static boolean names(String subject) {
     return Tls.names(new X500Principal(subject), "london-0");
   }
