@@ -8,7 +8,7 @@ The command had named those times, so Agreement no longer held for them. But P80
 **Cause.** The lost windows ended where the forcer had heard that finals had come, or where it had started. To a node that is cut off, a cluster that runs on looks like one that has stopped.
 
 **Fix.** Finals can go on unheard only if the lost nodes are a majority of every lane. Then no lane saves anything while the survivors wait, so those windows can be withheld without giving up a surviving event.
-If a survey shows no lane with a majority, a forced lane also names all windows from the survivors' last entries until the operator's word, or until all named nodes had been started anew (`UnseenWindows`).
+If a survey shows no lane with a majority, a forced lane also names all windows from [the survivors' last events](bug-window-of-the-cut-is-final-zero.md) until the operator's word, or until all named nodes had been started anew (`UnseenWindows`).
 The survey decides that, and not the directory, which misses the stand-ins that have been seated since the node started. Until a survey has every member that was not named, or shows a majority, no lane is forced.
 A first try lacked that wait, and gave zeros if a second survivor answered late. It also withheld the windows after the new starts, and so broke clause 47 of the promise check.
 

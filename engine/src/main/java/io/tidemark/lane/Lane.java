@@ -81,7 +81,7 @@ public interface Lane {
   /** While leading: the frontier of the log's last entry, committed or not. */
   long promisedMicros();
 
-  /** While leading: the reach of the log's last entry, committed or not. */
+  /** The reach of the log's last entry, committed or not. */
   long reachMicros();
 
   /**

@@ -33,7 +33,8 @@ public record ReplicaStatus(
    * @param votes whether it has caught up, and votes
    * @param holders the nodes that it takes to vote in the lane; during a change, the old and the
    *     new
-   * @param frontierMicros that of the entry {@code committed}; {@code reachMicros} likewise
+   * @param frontierMicros that of the entry {@code committed}
+   * @param reachMicros that of its last entry, which may have been saved without its knowing
    */
   public record HeldLane(
       int lane,
@@ -44,15 +45,14 @@ public record ReplicaStatus(
       long frontierMicros,
       long reachMicros) {
     static HeldLane of(Lane lane) {
-      Lane.Start newest = lane.newest();
       return new HeldLane(
           lane.id(),
           lane.caughtUp(),
           lane.leads(),
           IntList.of(lane.holders()),
           lane.committed(),
-          newest.frontier(),
-          newest.reachMicros());
+          lane.newest().frontier(),
+          lane.reachMicros());
     }
 
     static HeldLane read(WireReader in) {

@@ -5,19 +5,19 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
-import io.tidemark.host.Timing;
 import io.tidemark.node.ReplicaStatus.HeldLane;
 import io.tidemark.time.Micros;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
- * The windows of which no surviving disk has anything. If no lane has kept a majority, the lost
- * nodes may have run the cluster alone until an operator named them, or all had been started anew.
- * To a survivor that was cut off that looks like a stall, and it would give those windows as zeros.
+ * The windows that may have lost events, and lie after all surviving ones. If no lane has kept a
+ * majority, the lost nodes may have run the cluster alone until an operator named them, or all had
+ * been started anew. To a survivor that was cut off that looks like a stall, and it would give
+ * those windows as zeros.
  */
 final class UnseenWindows {
   private final Host host;
@@ -25,7 +25,7 @@ final class UnseenWindows {
   /** The loop's time by which the named disks had been lost. */
   private long lostByMicros;
 
-  private long fromMicros = Micros.NEVER;
+  private long firstWindow = Micros.NEVER;
   private List<Integer> unheard = List.of();
 
   UnseenWindows(Host host) {
@@ -35,7 +35,7 @@ final class UnseenWindows {
   /** The named disks were lost before now, and the lanes that this word forces resume later. */
   void beginWord() {
     lostByMicros = host.loop().nowMicros();
-    fromMicros = Micros.NEVER;
+    firstWindow = Micros.NEVER;
     unheard = List.of();
   }
 
@@ -54,7 +54,8 @@ final class UnseenWindows {
             .mapToLong(lane -> copies.stream().filter(copy -> copy.lane() == lane).count())
             .anyMatch(count -> 2 * count > layout.cluster().replicas());
     unheard = someLaneMaySave ? List.of() : silent;
-    fromMicros = someLaneMaySave ? Micros.NEVER : endMicros(copies);
+    firstWindow =
+        someLaneMaySave ? Micros.NEVER : Math.max(firstAtRisk(copies), firstWithoutEvents(survey));
     List<PeerStatus> back = survey.stream().filter(one -> named.contains(one.node())).toList();
     if (back.size() == named.size()) {
       long allUpMicros = back.stream().mapToLong(PeerStatus::uptimeMicros).min().orElse(0);
@@ -62,14 +63,28 @@ final class UnseenWindows {
     }
   }
 
-  private static long endMicros(List<HeldLane> copies) {
+  /** The window of the earliest time at which a lane may have lost events. */
+  private long firstAtRisk(List<HeldLane> copies) {
     return copies.stream()
-        .flatMapToLong(copy -> LongStream.of(copy.frontierMicros(), copy.reachMicros()))
-        .filter(micros -> micros > Micros.BEGINNING && micros < Micros.NEVER)
-        // A follower's newest entries are saved before it hears so.
-        .map(micros -> micros + Timing.ROUND_TRIP_MICROS)
-        .max()
+        .filter(copy -> copy.frontierMicros() > Micros.BEGINNING)
+        .collect(Collectors.toMap(HeldLane::lane, HeldLane::frontierMicros, Math::max))
+        .values()
+        .stream()
+        .min(Long::compare)
+        .map(host.layout().settings()::windowOf)
         .orElse(Micros.NEVER);
+  }
+
+  /** A reach bounds each event's {@code earliest}, but its midpoint decides its window. */
+  private long firstWithoutEvents(Collection<PeerStatus> survey) {
+    Settings settings = host.layout().settings();
+    long reachMicros =
+        survey.stream()
+            .flatMap(one -> one.copies().lanes().stream())
+            .mapToLong(HeldLane::reachMicros)
+            .reduce(Micros.BEGINNING, Math::max);
+    return settings.windowOf(reachMicros + (settings.maxUncertaintyMicros() + 1) / 2)
+        + settings.windowMicros();
   }
 
   /** Those that may have later entries. No lane may be forced until a survey has them too. */
@@ -82,8 +97,7 @@ final class UnseenWindows {
    */
   Ranges windows(long passedMicros) {
     Settings settings = host.layout().settings();
-    long first = settings.windowOf(fromMicros) + settings.windowMicros();
     long until = settings.windowOf(passedMicros - (host.loop().nowMicros() - lostByMicros));
-    return first < until ? Ranges.of(first, until) : Ranges.NONE;
+    return firstWindow < until ? Ranges.of(firstWindow, until) : Ranges.NONE;
   }
 }

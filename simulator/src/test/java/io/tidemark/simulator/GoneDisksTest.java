@@ -34,6 +34,8 @@ import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -698,6 +700,67 @@ class GoneDisksTest {
     assertThat(finalSum(window)).isEqualTo(7);
   }
 
+  @Test
+  void theWindowOfTheCutIsWithheldIfNoSurvivingEventLiesInIt() {
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("window", "10s"));
+    world.runFor(18 * SECOND - world.nowMicros() % (10 * SECOND));
+    long before = save(0, "kept", 6);
+    world.runFor(4 * SECOND);
+    world.network().isolate(2);
+    world.runFor(3 * SECOND);
+    long window = save(0, "lost", 7);
+    world.runFor(5 * SECOND);
+    assertThat(finalSum(window, 0)).isEqualTo(7);
+
+    loseHealAndAccept(0, 1);
+
+    assertThat(finalSum(before)).isEqualTo(6);
+    assertThat(result(window)).isInstanceOf(Answer.Missing.class);
+  }
+
+  /** Its midpoint, and so its window, lies 5 s after its {@code earliest}. */
+  @Test
+  void aSurvivingEventWithAWideStampStillCounts() {
+    boot(
+        3,
+        Journal.SEGMENT_BYTES,
+        SizeLimit::usual,
+        Map.of("max_uncertainty", "10s", "grace", "1s"));
+    long now = world.nowMicros();
+    long window =
+        save(2, Event.authorization("wide", KEY, 6).withStamp(new Stamp(now, now + 10 * SECOND)));
+    world.runFor(2 * SECOND);
+    List.of(0, 1).forEach(node -> world.machine(node).crash());
+    world.runFor(10 * SECOND);
+
+    loseAndAccept(0, 1);
+
+    assertThatAllOwnersCount(window, 6);
+  }
+
+  /** Node 2 has the entry, which lies a grace ahead of every frontier that it knows. */
+  @Test
+  void soDoesOneThatTheSurvivorDidNotKnowToBeSaved() {
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("grace", "5s"));
+    world.runFor(10 * SECOND);
+    var copy = nodes[2].lanes().get(0);
+    Cancellable deaf =
+        world
+            .network()
+            .drop((from, to, message) -> to == 2 && copy.reachMicros() > Micros.BEGINNING);
+    long window = save(0, "last", 6);
+    assertThat(world.runUntil(() -> copy.reachMicros() > Micros.BEGINNING, SECOND)).isTrue();
+    world.network().isolate(2);
+    List.of(0, 1).forEach(node -> world.machine(node).crash());
+    world.runFor(10 * SECOND);
+    assertThat(copy.newest().reachMicros()).isLessThan(copy.reachMicros());
+    deaf.cancel();
+
+    loseHealAndAccept(0, 1);
+
+    assertThatAllOwnersCount(window, 6);
+  }
+
   /** Had the others stopped at the cut, the survivor would have to give this very answer. */
   @Test
   void theWindowOfTheCutKeepsItsFinalOrIsWithheld() {
@@ -997,8 +1060,12 @@ class GoneDisksTest {
 
   /** Returns the window of the event. */
   private long save(int node, String id, long amount) {
+    return save(node, Event.authorization(id, KEY, amount).withSent(world.nowMicros()));
+  }
+
+  private long save(int node, Event event) {
     var events = new EventWriter(64);
-    events.add(Event.authorization(id, KEY, amount).withSent(world.nowMicros()));
+    events.add(event);
     List<Receipts> receipts = new ArrayList<>();
     nodes[node].submit(events.toBytes(), 0, events.size(), receipts::add);
     world.runUntil(() -> !receipts.isEmpty(), 10 * SECOND);
