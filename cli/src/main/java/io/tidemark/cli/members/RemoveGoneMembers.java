@@ -151,6 +151,9 @@ public final class RemoveGoneMembers {
       return Optional.of(
           "Waiting for finals to resume. "
               + stall.orElse("The lanes are going on without their lost disks.")
+              + (risk.isEmpty()
+                  ? " If this lasts, and status says that journals have lost entries, see 'A disk is damaged' in docs/operations.md."
+                  : "")
               + (silent(members).isEmpty()
                   ? ""
                   : " If a named node has run since this command began, and is lost again, run it again."));

@@ -55,6 +55,35 @@ class RemoveGoneMembersTest {
     }
   }
 
+  @Test
+  void aStallThatNoForcedChangeEndsNamesTheRemedyForDamagedJournals() throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    String url = "http://127.0.0.1:" + server.getAddress().getPort();
+    var said = new StringWriter();
+    server.createContext(
+        "/",
+        call -> {
+          String stalls = said.toString().isEmpty() ? "[\"The lane of a has no majority.\"]" : "[]";
+          byte[] body =
+              answer(call.getRequestURI().getPath(), url)
+                  .replace("\"stalls\": []", "\"stalls\": " + stalls)
+                  .getBytes(UTF_8);
+          call.sendResponseHeaders(200, body.length);
+          call.getResponseBody().write(body);
+          call.close();
+        });
+    server.start();
+    try {
+      var client = new MembersClient(List.of(url), null, null);
+
+      new RemoveGoneMembers(client, List.of("c"), true, new PrintWriter(said)).declare();
+
+      assertThat(said.toString()).contains("has no majority", "A disk is damaged");
+    } finally {
+      server.stop(0);
+    }
+  }
+
   /** Node c answers until the command has seen the frontier move. */
   private String answer(String path, String url) {
     String row = "{\"name\": \"%s\", \"http\": \"%s\", \"state\": \"active\", \"answered\": %b}";
