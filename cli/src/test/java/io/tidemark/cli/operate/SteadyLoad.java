@@ -11,6 +11,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -35,15 +36,27 @@ final class SteadyLoad implements AutoCloseable {
 
   private static final int KEYS = 40;
 
+  /** A pause this long leaves an event less than a second of its {@code grace}. */
+  private static final long FATAL_PAUSE_MILLIS = 4_000;
+
+  /** By the wall clock, which alone goes on while a virtual machine is suspended. */
+  private record Span(long fromMillis, long untilMillis) {
+    long millisWithin(Span other) {
+      return Math.min(untilMillis, other.untilMillis) - Math.max(fromMillis, other.fromMillis);
+    }
+  }
+
+  private record Unsaved(String story, boolean refusedAsLate, Span flight) {}
+
   private final TidemarkClient client;
   private final Thread thread = new Thread(this::send);
   private final Thread watcher = new Thread(this::watchForPauses);
   private final Map<Long, Map<String, Long>> sumsByWindow = new ConcurrentHashMap<>();
   private final Map<Integer, Long> savedByNode = new ConcurrentHashMap<>();
-  private final List<String> unsaved = new CopyOnWriteArrayList<>();
+  private final List<Unsaved> unsaved = new CopyOnWriteArrayList<>();
+  private final List<Span> pauses = new CopyOnWriteArrayList<>();
   private volatile boolean stopped;
   private volatile boolean closed;
-  private volatile long longestPauseMillis;
 
   /** It is given one address, and must find the others by itself. */
   SteadyLoad(LocalCluster local) throws IOException {
@@ -64,7 +77,8 @@ final class SteadyLoad implements AutoCloseable {
 
   void assertEveryNodeCountsWhatWasSaved(LocalCluster local) throws Exception {
     assertThat(unsaved)
-        .as("unsaved events; the test's own process paused for up to %d ms", longestPauseMillis)
+        .filteredOn(event -> !wasAgedByAPause(event))
+        .as("unsaved events; the test's own process paused at %s", pauses)
         .isEmpty();
     OperatorCalls calls = new OperatorCalls(local.sslContext(), local.token());
     for (String node : local.addresses()) {
@@ -88,15 +102,16 @@ final class SteadyLoad implements AutoCloseable {
   private void send() {
     for (int serial = 1; !stopped; serial++) {
       int[] active = client.layout().nodes(MemberState.ACTIVE);
-      long now = (System.currentTimeMillis() - 300) * Micros.MILLI;
+      long madeMillis = System.currentTimeMillis();
+      long now = (madeMillis - 300) * Micros.MILLI;
       Event event =
           Event.authorization("a" + serial, "m" + serial % KEYS, serial)
               .withStamp(new Stamp(now, now));
       EventWriter run = new EventWriter(64);
       run.add(event.withSent(now));
       int chosen = active[serial % active.length];
-      if (!client.trySend(chosen, run.toBytes(), 1, listenerFor(event, chosen))) {
-        unsaved.add("The client had no room.");
+      if (!client.trySend(chosen, run.toBytes(), 1, listenerFor(event, chosen, madeMillis))) {
+        unsaved.add(new Unsaved("The client had no room.", false, new Span(0, 0)));
       }
       LockSupport.parkNanos(3_000_000);
     }
@@ -104,18 +119,28 @@ final class SteadyLoad implements AutoCloseable {
 
   /** A pause of this process, or of the machine, ages events through no fault of the cluster. */
   private void watchForPauses() {
+    long seenMillis = System.currentTimeMillis();
     while (!closed) {
-      long beforeNanos = System.nanoTime();
       LockSupport.parkNanos(10_000_000);
-      longestPauseMillis = Math.max(longestPauseMillis, millisSince(beforeNanos));
+      long nowMillis = System.currentTimeMillis();
+      if (nowMillis - seenMillis > 500) {
+        pauses.add(new Span(seenMillis, nowMillis));
+      }
+      seenMillis = nowMillis;
     }
+  }
+
+  /** Its refusal is then right. It must still be missing from every final. */
+  private boolean wasAgedByAPause(Unsaved event) {
+    return event.refusedAsLate()
+        && pauses.stream().anyMatch(one -> one.millisWithin(event.flight()) >= FATAL_PAUSE_MILLIS);
   }
 
   private static long millisSince(long nanos) {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
   }
 
-  private BatchListener listenerFor(Event event, int chosen) {
+  private BatchListener listenerFor(Event event, int chosen, long madeMillis) {
     long sentNanos = System.nanoTime();
     List<String> attempts = new ArrayList<>();
     return new BatchListener() {
@@ -143,8 +168,12 @@ final class SteadyLoad implements AutoCloseable {
               .merge(event.key(), event.amount(), Long::sum);
         } else {
           unsaved.add(
-              "%s for node %d: %s, from %s"
-                  .formatted(event.id(), chosen, outcome.get(0), attempts));
+              new Unsaved(
+                  "%s for node %d: %s, from %s"
+                      .formatted(event.id(), chosen, outcome.get(0), attempts),
+                  outcome.get(0) instanceof Receipt.Refused refused
+                      && refused.refusal() == Refusal.FRONTIER_PASSED,
+                  new Span(madeMillis, System.currentTimeMillis())));
         }
       }
     };
