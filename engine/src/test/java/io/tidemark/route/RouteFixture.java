@@ -38,6 +38,7 @@ final class RouteFixture {
   final Sink[] sinks;
   final List<String> broken = new ArrayList<>();
   final FeedRouting[] routingOf;
+  final FencedLanes[] lanesOf;
   private final Ingest[] ingests;
   private final List<Event> saved = new ArrayList<>();
   private int sent;
@@ -50,6 +51,7 @@ final class RouteFixture {
     world = new World(seed, Cluster.standard(nodes, settings));
     sinks = new Sink[nodes];
     routingOf = new FeedRouting[nodes];
+    lanesOf = new FencedLanes[nodes];
     ingests = new Ingest[nodes];
     world.boot(
         host -> {
@@ -68,6 +70,7 @@ final class RouteFixture {
                   () -> World.EPOCH_MICROS,
                   gossip.failureDetector(),
                   slowStart::defers);
+          lanesOf[host.self()] = lanes;
           EventActivity activity = gossip.activity();
           FeedRouting routing =
               new FeedRouting(
