@@ -4,9 +4,12 @@
 
 **Found by.** The promise check.
 
-**Cause.** A relay asks the stand-in for a recent time before the recent entries have come. That time lies in the gap, so the seek gives the gap's start, and `LaneFeed.startAt` notes that all from there is awaited.
-The note outlives the copying of the recent entries, so the old ones follow.
+**Cause.** A relay asked the stand-in for a recent time before the recent entries had come. That time lay in the gap, so the seek gave the gap's start, and `LaneFeed.startAt` noted that all from there was awaited.
+The note outlived the copying of the recent entries, so the old ones followed.
 
-**Fix.** None yet.
+**Fix.** The note of a reader that starts by time carries that time, and a gap that ends before it is not copied for that reader. Its next seek passes such a gap.
+A reader that goes on from an entry still awaits all later ones. A reader that needs fewer gaps does not displace one that needs more.
 
-**Test.** `StandInFeedTest.aReaderOfRecentEntriesDoesNotMakeItCopyOldOnes`, which is expected to fail.
+**Test.** `StandInFeedTest`, and `ChunkCopyingTest.aStandInCopiesBackToTheTimeOfTheReaderThatNeedsMost`.
+
+**Cost.** Nothing.

@@ -213,7 +213,12 @@ public final class History {
 
   /** A reader was turned away. While it keeps asking, that range goes first, on a stand-in too. */
   public void await(SeriesId id, Range range) {
-    series(id).ifPresent(one -> one.policy().await(range));
+    await(id, range, Micros.BEGINNING);
+  }
+
+  /** The same for a reader that starts at a time, and so needs no gap that ends before it. */
+  public void await(SeriesId id, Range range, long fromMicros) {
+    series(id).ifPresent(one -> one.policy().await(range, fromMicros));
   }
 
   /** Whether a reader waits for any of that range. */

@@ -34,14 +34,14 @@ final class SeriesPolicy {
   /** Something that this node lacks and should fetch now. */
   record Want(Range range, boolean isRecent) {}
 
-  /** A reader needs that range, and last asked for it at that time. */
-  private record Awaited(Range range, long atMicros) {}
+  /** A reader needs what that range has from one time on, and last asked for it at the other. */
+  private record Awaited(Range range, long fromMicros, long atMicros) {}
 
   private final Context context;
   private final Catalog catalog;
   private final SeriesRules rules;
   private final int number;
-  private Awaited awaited = new Awaited(new Range(0, 0), Micros.BEGINNING);
+  private Awaited awaited = new Awaited(new Range(0, 0), Micros.BEGINNING, Micros.BEGINNING);
   private long standInSinceMicros = Micros.NEVER;
   private long keptFromMicros = Micros.BEGINNING;
 
@@ -104,9 +104,11 @@ final class SeriesPolicy {
   /**
    * One reader is served at a time. Another takes its place if it needs no less, or comes later.
    */
-  void await(Range range) {
-    if (range.contains(awaited.range()) || awaitedGaps().isEmpty()) {
-      awaited = new Awaited(range, context.nowMicros());
+  void await(Range range, long fromMicros) {
+    Ranges gaps = awaitedGaps();
+    if (gaps.isEmpty()
+        || (range.contains(awaited.range()) && gaps.without(gapsFrom(fromMicros)).isEmpty())) {
+      awaited = new Awaited(range, fromMicros, context.nowMicros());
     }
   }
 
@@ -117,7 +119,16 @@ final class SeriesPolicy {
   }
 
   private Ranges awaitedGaps() {
-    return catalog.coverage().gaps().within(awaited());
+    return gapsFrom(awaited.fromMicros()).within(awaited());
+  }
+
+  /** The gaps that may hold something of that time or later. A seek for it passes all others. */
+  private Ranges gapsFrom(long micros) {
+    return new Ranges(
+        catalog.coverage().gapSpans().stream()
+            .filter(gap -> !gap.end().isBefore(micros))
+            .map(Span::range)
+            .toList());
   }
 
   /** What should be fetched now: first what a reader waits for, and then the newest. */

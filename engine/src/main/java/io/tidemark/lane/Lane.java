@@ -106,8 +106,11 @@ public interface Lane {
   /**
    * Notes that a reader was turned away, because it needs entries after that one which this copy
    * lacks. The note lapses unless it is repeated.
+   *
+   * @param fromMicros the time that the reader will {@link #seek} again, or {@code BEGINNING} if it
+   *     must go on from that very entry
    */
-  void noteAwaited(long after);
+  void noteAwaited(long after, long fromMicros);
 
   /** Whether this copy learns of commits much later than it should, if at all. */
   boolean lags();

@@ -1,5 +1,6 @@
 package io.tidemark.lane;
 
+import static io.tidemark.time.Micros.BEGINNING;
 import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -108,9 +109,26 @@ class ChunkCopyingTest {
     replicate(LAST, first, second);
     standInForThird();
 
-    world.loop().every(SECOND, () -> journals[standIn].noteAwaited(lane, 300));
+    world.loop().every(SECOND, () -> journals[standIn].noteAwaited(lane, 300, BEGINNING));
     world.runFor(8 * SECOND);
     assertThat(lacking(standIn)).contains(1L).doesNotContain(301L);
+  }
+
+  @Test
+  void aStandInCopiesBackToTheTimeOfTheReaderThatNeedsMost() {
+    replicate(LAST, first, second);
+    standInForThird();
+
+    world
+        .loop()
+        .every(
+            SECOND,
+            () -> {
+              journals[standIn].noteAwaited(lane, 0, 300 * SECOND);
+              journals[standIn].noteAwaited(lane, 0, 590 * SECOND);
+            });
+    world.runFor(8 * SECOND);
+    assertThat(lacking(standIn)).contains(1L).allMatch(number -> number < 300);
   }
 
   @Test

@@ -12,7 +12,6 @@ import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamCredit;
 import io.tidemark.route.stream.StreamMark;
 import io.tidemark.route.stream.StreamRequest;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -39,9 +38,7 @@ class StandInFeedTest {
   void aReaderOfRecentEntriesDoesNotMakeItCopyOldOnes() {
     askBeforeAnyCopy(10 * SECOND, StreamRequest.NOWHERE);
 
-    KnownBug.expectFailure(
-        "stand-in-copies-old-history-at-once",
-        () -> assertThat(copy().has(1)).as("has the oldest entry").isFalse());
+    assertThat(copy().has(1)).as("has the oldest entry").isFalse();
   }
 
   @Test

@@ -242,8 +242,8 @@ final class FencedLane implements Lane {
   }
 
   @Override
-  public void noteAwaited(long after) {
-    shared.store().noteAwaited(id, after);
+  public void noteAwaited(long after, long fromMicros) {
+    shared.store().noteAwaited(id, after, fromMicros);
   }
 
   @Override

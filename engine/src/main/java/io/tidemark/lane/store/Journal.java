@@ -213,9 +213,9 @@ public final class Journal {
     rules.takeHints(oldestReplayedMicros, conditions);
   }
 
-  /** Notes that a reader waits for the entries after that one, so that they are copied first. */
-  public void noteAwaited(int lane, long after) {
-    history.await(SeriesId.lane(lane), new Range(after, Micros.NEVER));
+  /** Notes what a reader waits for, as {@code Lane.noteAwaited}, so that it is copied first. */
+  public void noteAwaited(int lane, long after, long fromMicros) {
+    history.await(SeriesId.lane(lane), new Range(after, Micros.NEVER), fromMicros);
   }
 
   /** The committed entries of a lane that this disk has not copied, or knows to be damaged. */
