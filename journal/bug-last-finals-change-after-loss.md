@@ -9,7 +9,7 @@ The other cases are below. In those the new final may be zero. All lie in the ti
 In the second run the first event was saved before the time that the command names, and was never part of a final. P2 and P80 require that it counts, so the window must become final. In the first run that is another final than before.
 Giving 503 would only move the fault: it would give up saved events that were not named, and in the commoner of the two cases.
 
-**What is merely not fixed.** The proof does not cover these. They were found by reading, and have no test of their own.
+**What is merely not fixed.** The proof does not cover these. They were found by reading.
 
 | case | what a fix would take |
 |---|---|
@@ -17,4 +17,6 @@ Giving 503 would only move the fault: it would give up saved events that were no
 | Windows without a surviving event, from the survivors' frontier up to half of `max_uncertainty` after their newest event. A hold or a long `grace` makes them many | A survey tells only each lane's highest `earliest`. It would have to tell the windows that have events. [All later windows](bug-window-of-the-cut-is-final-zero.md) are withheld. |
 | Some lane keeps a majority, and the finals of the last round of gossip, or of the last 20 s before a power cut of all, were on the lost disks alone | The survivors don't know that those were final. An owner would have to wait with each final until others had stored how far it has come, or the windows that have no surviving event would have to be withheld one by one. |
 
-**Test.** `GoneDisksTest.theWindowOfTheCutKeepsItsFinalOrIsWithheld` is expected to fail. It shows the first case.
+**Tests.** In `GoneDisksTest`, all expected to fail. `theWindowOfTheCutKeepsItsFinalOrIsWithheld` shows the case that has no fix.
+In the order of the table, `soDoesAKeyThatHasNoSurvivingEventInThatWindow`, `soDoesAWindowBetweenTheSurvivorsFrontierAndItsNewestEvent` (with a long `grace`) and `soDoesAWindowThatNoSurvivorKnowsToHaveBeenFinal` (with a power cut) show the others.
+In each of those three, a final of 7 becomes a final of 0 at every owner.

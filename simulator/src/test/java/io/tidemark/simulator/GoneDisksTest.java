@@ -785,6 +785,121 @@ class GoneDisksTest {
                 .isFalse());
   }
 
+  @Test
+  void soDoesAKeyThatHasNoSurvivingEventInThatWindow() {
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("window", "10s"));
+    world.runFor(12 * SECOND - world.nowMicros() % (10 * SECOND));
+    long window = save(0, Event.authorization("kept", "other", 6).withSent(world.nowMicros()));
+    world.runFor(SECOND);
+    world.network().isolate(2);
+    world.runFor(2 * SECOND);
+    assertThat(save(0, "lost", 7)).isEqualTo(window);
+    world.runFor(10 * SECOND);
+    assertThat(finalSum(window, 0)).isEqualTo(7);
+
+    loseHealAndAccept(0, 1);
+
+    expectAChangedFinal(window, 7);
+  }
+
+  /** The grace lets the others save an event that lies 5 s before the survivor's only one. */
+  @Test
+  void soDoesAWindowBetweenTheSurvivorsFrontierAndItsNewestEvent() {
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("grace", "15s"));
+    world.runFor(20 * SECOND);
+    long earlier = world.nowMicros() - 5 * SECOND;
+    long newest = save(0, "kept", 6);
+    world.runFor(SECOND);
+    world.network().isolate(2);
+    long window =
+        save(0, Event.authorization("lost", KEY, 7).withStamp(new Stamp(earlier, earlier)));
+    assertThat(window).isLessThan(newest);
+    world.runFor(20 * SECOND);
+    assertThat(finalSum(window, 0)).isEqualTo(7);
+
+    loseHealAndAccept(0, 1);
+
+    assertThat(finalSum(newest)).isEqualTo(6);
+    expectAChangedFinal(window, 7);
+  }
+
+  /** Other lanes keep their majorities. A power cut takes the finals that the survivors had. */
+  @Test
+  void soDoesAWindowThatNoSurvivorKnowsToHaveBeenFinal() {
+    boot(5);
+    world.runFor(10 * SECOND);
+    int[] lost = Arrays.copyOf(world.layout().holders(0), 2);
+    Cancellable lagging =
+        world
+            .network()
+            .drop(
+                (from, to, message) ->
+                    setOf(lost).contains(from) != setOf(lost).contains(to)
+                        && message[0] == MessageTopic.LANE.ordinal()
+                        && message[1] == 0);
+    long window = save(0, "lost", 7);
+    assertThat(world.runUntil(() -> isFinal(window), 10 * SECOND)).isTrue();
+    assertThat(((Answer.OneResult) result(window)).result().totals().sum()).isEqualTo(7);
+    world.machines().forEach(SimulatedMachine::crash);
+    world.runFor(SECOND);
+    lagging.cancel();
+    IntStream.range(0, 5).filter(n -> !setOf(lost).contains(n)).forEach(this::loseStoredFinals);
+
+    loseAndAccept(lost);
+
+    assertThat(copiesOfAllLanes()).anyMatch(copy -> copy.timesForced() == 0);
+    expectAChangedFinal(window, 7);
+  }
+
+  private List<StoredLane> copiesOfAllLanes() {
+    return Arrays.stream(nodes).flatMap(node -> node.status().copies().stored().stream()).toList();
+  }
+
+  /** Each owner ought to give that sum again, or withhold the window. */
+  private void expectAChangedFinal(long window, long sum) {
+    world.runFor(10 * SECOND);
+    List<Long> sums =
+        IntStream.of(ownersOfKey())
+            .mapToObj(owner -> result(owner, window))
+            .filter(Answer.OneResult.class::isInstance)
+            .map(answer -> ((Answer.OneResult) answer).result())
+            .filter(result -> result.stage() == Stage.FINAL)
+            .map(result -> result.totals().sum())
+            .toList();
+    KnownBug.expectFailure(
+        "last-finals-change-after-loss", () -> assertThat(sums).allMatch(given -> given == sum));
+  }
+
+  /** Node 2 has all of the window's events, and any that could pair with them, but no final. */
+  @Test
+  void aWindowThatEndsBeforeTheNamedTimesIsStillServed() {
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("max_uncertainty", "5s"));
+    world.runFor(10 * SECOND);
+    long window = save(0, "kept", 6);
+    assertThat(finalSum(window)).isEqualTo(6);
+    world.machines().forEach(SimulatedMachine::crash);
+    world.runFor(5 * SECOND);
+    loseStoredFinals(2);
+    List.of(0, 1).forEach(this::empty);
+    world.runFor(5 * SECOND);
+    DiskLoss named = consider(2, Set.of(0, 1), Declaration.DRY_RUN);
+    assertThat(named.history()).isEmpty();
+    assertThat(named.tails()).hasSize(3).allMatch(tail -> tail.fromMicros() > window + 3 * SECOND);
+
+    tell(false, 0, 1);
+    awaitWhole();
+    world.runFor(30 * SECOND);
+
+    Answer answer = result(window);
+    KnownBug.expectFailure(
+        "loss-withholds-windows-before-it",
+        () ->
+            assertThat(answer)
+                .isInstanceOfSatisfying(
+                    Answer.OneResult.class,
+                    one -> assertThat(one.result().totals().sum()).isEqualTo(6)));
+  }
+
   /** Node 2 gets no entries and no finals, but hears how far the others have come. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
