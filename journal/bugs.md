@@ -236,7 +236,9 @@
 From a close reading of b356b388, from testers, and from attacks on the fixes. Each file says who found it. [The README](../README.md#known-issues) names those that are open.
 
 - [404-before-changes-are-known](bug-404-before-changes-are-known.md): Feeds that might lack a new lane could vouch for a 404
+- [404-while-a-lane-is-in-doubt](bug-404-while-a-lane-is-in-doubt.md): A look-up denied a saved event while its lane was in doubt
 - [abandoned-bodies](bug-abandoned-bodies.md): Bodies whose client had gone stayed queued
+- [accept-loss-hides-the-remedy-for-damage](bug-accept-loss-hides-the-remedy-for-damage.md): `--accept-loss` waited for damaged journals, and did not say what to do
 - [accept-loss-never-returns](bug-accept-loss-never-returns.md): `--gone --accept-loss` never returned if all three holders came back empty
 - [accept-loss-splits-members](bug-accept-loss-splits-members.md): After an accepted loss, nodes kept different lists of members
 - [accept-loss-waits-for-removed-node](bug-accept-loss-waits-for-removed-node.md): `--gone --accept-loss` waited for a node that had been removed long before
@@ -247,6 +249,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-fails-after-power-cut](bug-audit-fails-after-power-cut.md): The audit called finals that a power cut had torn damage
 - [audit-fails-for-good-after-keep-is-raised](bug-audit-fails-for-good-after-keep-is-raised.md): The audit failed for good once `keep` had been raised
 - [audit-fails-for-good-after-power-cut-of-stand-in](bug-audit-fails-for-good-after-power-cut-of-stand-in.md): The audit failed for good after a stand-in had lost power
+- [audit-fails-on-new-owner](bug-audit-fails-on-new-owner.md): The audit called a newly added node damaged
+- [audit-fails-on-new-owner-under-hold](bug-audit-fails-on-new-owner-under-hold.md): Under a hold, the audit still called a newly added node damaged
 - [audit-files-signal-for-each-window](bug-audit-files-signal-for-each-window.md): With a long `within` or `max_uncertainty`, the audit filled memory and disk
 - [audit-forgets-damage-when-logs-vanish](bug-audit-forgets-damage-when-logs-vanish.md): The audit forgot damaged finals if the logs beside them vanished
 - [audit-of-flood-exhausts-heap](bug-audit-of-flood-exhausts-heap.md): The audit of a flooded window ran out of memory
@@ -255,11 +259,17 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-walks-idle-time](bug-audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
 - [binary-ask-withdrawn-too-soon](bug-binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
 - [blank-learner-hides-a-loss](bug-blank-learner-hides-a-loss.md): A blank learner made the named loss too short
+- [busiest-mixes-windows](bug-busiest-mixes-windows.md): One list of the busiest keys had results of two windows
+- [ca-reads-commented-out-certificate](bug-ca-reads-commented-out-certificate.md): `--ca` read certificates that were commented out
+- [ca-reads-one-certificate](bug-ca-reads-one-certificate.md): `--ca` trusted only the first certificate of a bundle
+- [ca-refuses-file-with-key](bug-ca-refuses-file-with-key.md): `--ca` refused a file with a certificate and a private key
 - [catch-up-exhausts-heap](bug-catch-up-exhausts-heap.md): The catch-up after a stall ran a node out of memory
 - [check-outlives-preview-window](bug-check-outlives-preview-window.md): A check that ended after a preview had given up its window halted the node
 - [chrony-polling-ends](bug-chrony-polling-ends.md): A passing lack of descriptors made a node refuse events for good
 - [client-accepts-another-cluster](bug-client-accepts-another-cluster.md): The Java client took another cluster's node for its own
+- [client-keeps-dead-connections](bug-client-keeps-dead-connections.md): The Java client's reads never gave up a connection that had silently died
 - [client-seldom-tries-its-seeds](bug-client-seldom-tries-its-seeds.md): A client was slow to find a cluster whose addresses had all changed
+- [cut-off-survivor-gives-final-zeros](bug-cut-off-survivor-gives-final-zeros.md): After an accepted loss, all that a cut-off survivor had missed was read as final zeros
 - [damage-in-the-last-write](bug-damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
 - [damaged-start-loses-votes](bug-damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
 - [digest-holds-all-repeats](bug-digest-holds-all-repeats.md): A snapshot's digest held all repeats of a window at once
@@ -274,26 +284,35 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [failure-cost-counts-scrubbing](bug-failure-cost-counts-scrubbing.md): `FailureCostTest` measured the phase of the scrubbers
 - [files-readable-by-others](bug-files-readable-by-others.md): Two files in a data folder could be read by other users
 - [final-window-lists-a-repeat](bug-final-window-lists-a-repeat.md): During a preview, a final window listed a repeat as a counted event
+- [finals-in-parts-slow-a-subscriber](bug-finals-in-parts-slow-a-subscriber.md): A distant subscriber fell behind when finals were in parts
 - [finals-of-one-window-exhaust-heap](bug-finals-of-one-window-exhaust-heap.md): The finals of one window could run a partition's owners out of memory
 - [flood-seed-8663100](bug-flood-seed-8663100.md): After a flood, a node took 31.6 s to recover
+- [forced-closed-lane-looks-rolled-back](bug-forced-closed-lane-looks-rolled-back.md): A removed node's lane was stopped as having gone back, just after it had been forced
 - [forced-lane-stops-at-restart](bug-forced-lane-stops-at-restart.md): After an accepted loss, an old `*.damaged` file stopped every lane at the next restart
 - [forged-header-stops-lane](bug-forged-header-stops-lane.md): An event's bytes could pass for a record of a damaged journal
+- [forgotten-address-comes-back](bug-forgotten-address-comes-back.md): A forgotten address came back, and the cluster never started
 - [forgotten-marks-of-two-starts](bug-forgotten-marks-of-two-starts.md): Marks from before and after a restart could make an owner count a resend twice
 - [format-changed-but-not-raised](bug-format-changed-but-not-raised.md): The formats changed, but their versions did not
 - [forwarded-asks](bug-forwarded-asks.md): One token filled an owner's heap with asks that other nodes forwarded
 - [forwarded-asks-cost-owner-its-lane](bug-forwarded-asks-cost-owner-its-lane.md): One token's forwarded asks kept an owner from taking events
 - [forwarded-asks-fill-link](bug-forwarded-asks-fill-link.md): Forwarded asks could fill a link between nodes
 - [full-btrfs-stops-node](bug-full-btrfs-stops-node.md): A full btrfs stopped a node whose ids had spilled
+- [gap-split-between-files](bug-gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files (partly open)
 - [get-calls-open-window-final](bug-get-calls-open-window-final.md): `get` called an open window final if it had no event yet
 - [given-up-disk-stops-lane](bug-given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
+- [gone-names-year-38504](bug-gone-names-year-38504.md): `--gone` named a time in the year 38504
+- [gone-omits-a-lane-that-moved](bug-gone-omits-a-lane-that-moved.md): `--gone` did not at first name a lane that had lost all its holders
 - [gone-removes-on-one-missed-survey](bug-gone-removes-on-one-missed-survey.md): `--gone` removed a running node that missed one survey
 - [gone-silences-a-running-node](bug-gone-silences-a-running-node.md): A holder that had just started marked a running node as gone
 - [gossip-forgets-rollback](bug-gossip-forgets-rollback.md): Gossip forgot the entry that proved a rollback
 - [high-copy-rate-overflows](bug-high-copy-rate-overflows.md): A very high `copy_mb_per_s` stopped a node that copied
+- [history-copied-by-a-long-detour](bug-history-copied-by-a-long-detour.md): A node copied its history by a long detour, though a nearer node had it
+- [hold-look-ups-give-503](bug-hold-look-ups-give-503.md): Under a long hold with little memory, every look-up of an absent event gave 503
 - [holders-all-send-the-backlog](bug-holders-all-send-the-backlog.md): After a long cut, all of a lane's holders sent a relay the same backlog
 - [hot-window-exhausts-heap](bug-hot-window-exhausts-heap.md): One hot merchant's window ran all its owners out of memory, at every start
 - [http-swallows-engine-failure](bug-http-swallows-engine-failure.md): A failure of the engine in an HTTP call left the node running
 - [http10-partial-window](bug-http10-partial-window.md): Over HTTP/1.0, a window's listing could end early and look whole
+- [init-makes-absolute-data-relative](bug-init-makes-absolute-data-relative.md): `init` made an absolute data folder relative
 - [java-client-drops-signals-amount](bug-java-client-drops-signals-amount.md): The Java client dropped a signal's amount without a word
 - [java-client-leaves-its-hold](bug-java-client-leaves-its-hold.md): The Java client took another node's `frontier-passed` for the answer of the node with the hold
 - [java-client-saves-broken-names](bug-java-client-saves-broken-names.md): The Java client made one event of two
@@ -309,11 +328,13 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [large-finals-never-copied](bug-large-finals-never-copied.md): A window with over 64 MB of finals could not be copied
 - [largest-limit-refuses-all](bug-largest-limit-refuses-all.md): The largest limit on connections refused every connection
 - [last-copy-waits-for-a-dead-source](bug-last-copy-waits-for-a-dead-source.md): The last copy of recent entries waited for a source that had failed
+- [last-finals-change-after-loss](bug-last-finals-change-after-loss.md): After an accepted loss, some finals may be given again without the lost events (open)
 - [late-deletion-loses-history](bug-late-deletion-loses-history.md): A deletion that waited for the disk lost history that its node needed again
 - [later-pages-of-pairs-get-no-wait](bug-later-pages-of-pairs-get-no-wait.md): Our own clients could not list sparse pairs
 - [launcher-takes-warning-for-flags](bug-launcher-takes-warning-for-flags.md): The launcher took a JVM's warning for a node's flags
 - [leap-of-both-clocks-moves-frontiers](bug-leap-of-both-clocks-moves-frontiers.md): A leap of both clocks of one node moved its lanes' frontiers
 - [linked-folder-removed](bug-linked-folder-removed.md): A linked `lanes/` was deleted at the first checkpoint
+- [list-overlooks-leaving-lane](bug-list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
 - [list-says-false-things](bug-list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
 - [long-audit-fails-under-keep](bug-long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
 - [long-away-after-keeps-node-out](bug-long-away-after-keeps-node-out.md): With a long `away_after`, a restarted node never took events again
@@ -323,14 +344,18 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [long-within-looks-like-overload](bug-long-within-looks-like-overload.md): A long `within` looked like overload
 - [look-up-503-beside-lost-windows](bug-look-up-503-beside-lost-windows.md): Look-ups of intact events beside lost windows gave 503 for good
 - [look-up-denies-in-lost-windows](bug-look-up-denies-in-lost-windows.md): A look-up gave a final 404 for a time whose events were lost
+- [look-up-ignores-pace](bug-look-up-ignores-pace.md): At a slow pace, a healthy cluster could not deny an event
+- [look-up-of-event-left-in-lanes](bug-look-up-of-event-left-in-lanes.md): The look-up of a saved event that an owner has left in the lanes gives 503
 - [lookup-404-after-late-repeat](bug-lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
 - [lookup-gives-another-event](bug-lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
+- [loss-withholds-windows-before-it](bug-loss-withholds-windows-before-it.md): An accepted loss withholds windows that end before the times it names (open)
 - [lost-lane-read-as-final-zeros](bug-lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
 - [many-key-asks](bug-many-key-asks.md): One ask that named very many keys held a node's loop for 50 to 120 ms
 - [many-open-windows-exhaust-heap](bug-many-open-windows-exhaust-heap.md): Very many open windows ran an owner out of memory
 - [many-partitions-freeze-all](bug-many-partitions-freeze-all.md): With many partitions, adding a node froze every node
 - [many-partitions-never-ready](bug-many-partitions-never-ready.md): With 4,096 partitions a cluster never got ready
 - [many-partitions-never-whole](bug-many-partitions-never-whole.md): With thousands of partitions, an emptied node did not become whole
+- [members-rewrites-data-paths](bug-members-rewrites-data-paths.md): A change of members moved every node's data folder in the cluster file
 - [memory-mb-above-heap](bug-memory-mb-above-heap.md): A `memory_mb` above the heap turned spilling off
 - [nested-element-fails-batch](bug-nested-element-fails-batch.md): One deeply nested element failed its whole batch
 - [nested-file-hides-history](bug-nested-file-hides-history.md): A file that lay inside another's range hid the positions before it
@@ -351,6 +376,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [position-hangs-after-close](bug-position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed
 - [power-cut-drops-pooled-change](bug-power-cut-drops-pooled-change.md): A power cut after an accepted loss dropped a change of members, on some nodes or on all
 - [preview-counts-resend-again](bug-preview-counts-resend-again.md): In a stall, a resend counted again in provisional results
+- [preview-gives-up-window-as-zeros](bug-preview-gives-up-window-as-zeros.md): A window was read as zeros at the moment when a preview gave it up
 - [preview-of-long-window-exhausts-heap](bug-preview-of-long-window-exhausts-heap.md): With a long window, a short standstill ran the owners out of memory
 - [preview-waits-for-damaged-page](bug-preview-waits-for-damaged-page.md): A preview waited for ever for a damaged page of a window that it had given up
 - [provisional-list-lacks-keys](bug-provisional-list-lacks-keys.md): Provisional lists silently lacked keys when a window's totals did not fit
@@ -360,6 +386,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [ready-before-finals-are-counted](bug-ready-before-finals-are-counted.md): A restarted node said `ready` and `whole` while it counted a final again, for minutes
 - [relay-spins-at-holders-gap](bug-relay-spins-at-holders-gap.md): A relay asked one holder for ever for what it lacked
 - [removal-stops-stream-watchdog](bug-removal-stops-stream-watchdog.md): Once a row had closed, a stream on a node that had fallen behind never ended
+- [remove-blames-absent-node](bug-remove-blames-absent-node.md): `members remove` named an absent node, and hid what it waited for
 - [removed-holder-stalls-joiner](bug-removed-holder-stalls-joiner.md): A node stayed joining for good if a holder of its new lane was removed
 - [removed-joiners-lane-stops-node](bug-removed-joiners-lane-stops-node.md): The lane of a joiner that was removed could stop a node, or pass for one at risk
 - [removed-token-silences-subscription](bug-removed-token-silences-subscription.md): A subscription whose token had been removed fell silent
@@ -381,29 +408,47 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [set-aside-entries-outvoted](bug-set-aside-entries-outvoted.md): Two holders outvoted the only one that had a saved event
 - [set-aside-entries-return-after-loss](bug-set-aside-entries-return-after-loss.md): Entries whose loss was accepted came back from an old `*.damaged` file
 - [short-horizon-shuts-clients-out](bug-short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
+- [simulated-loss-had-no-bound](bug-simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
+- [sink-bad-name-blocks-offsets](bug-sink-bad-name-blocks-offsets.md): One record with a bad name stopped the Kafka sink's offsets for good
+- [sink-copy-follows-dead-letter-after-clock-step](bug-sink-copy-follows-dead-letter-after-clock-step.md): After the clocks step back, a held-up copy may follow the Kafka sink's dead letter (open)
 - [sink-counts-aborted-records](bug-sink-counts-aborted-records.md): The Kafka sink counted the records of aborted transactions
+- [sink-counts-twice-after-ignore-changes](bug-sink-counts-twice-after-ignore-changes.md): The Kafka sink counted records twice after `tidemark.ignore` was changed
+- [sink-counts-wrapped-amount](bug-sink-counts-wrapped-amount.md): The Kafka sink counted an amount of 2^64 + 5 as 5
 - [sink-dead-letter-also-counts](bug-sink-dead-letter-also-counts.md): A record that the Kafka sink had dead-lettered as `in-the-future` counted after a crash
+- [sink-dead-letter-counts-after-field-is-read-again](bug-sink-dead-letter-counts-after-field-is-read-again.md): A saved record may become a dead letter after a field is taken out of `tidemark.ignore` (open)
 - [sink-dead-letter-has-a-copy-on-its-way](bug-sink-dead-letter-has-a-copy-on-its-way.md): A dead letter of the Kafka sink counted, because an earlier attempt's copy was still on its way
+- [sink-dead-letters-count-after-ignore-changes](bug-sink-dead-letters-count-after-ignore-changes.md): Dead letters of the Kafka sink counted after `tidemark.ignore` was changed, as they advised
+- [sink-dead-letters-counted-after-clocks-step-back](bug-sink-dead-letters-counted-after-clocks-step-back.md): After the clocks stepped back, the Kafka sink made dead letters of records that counted
 - [sink-dies-without-read-right](bug-sink-dies-without-read-right.md): With the documented token, one late record stopped the Kafka sink for good
 - [sink-fast-clocks-pass-backlog](bug-sink-fast-clocks-pass-backlog.md): Two polls of records from fast clocks moved the Kafka sink's hold past a backlog
 - [sink-future-stamp-moves-hold](bug-sink-future-stamp-moves-hold.md): One record from a fast clock made the Kafka sink refuse its backlog
 - [sink-gives-producers-no-4s](bug-sink-gives-producers-no-4s.md): After an outage of Kafka, the first producer that was back moved the sink's hold past what the others had kept
+- [sink-heap-too-small-to-catch-up](bug-sink-heap-too-small-to-catch-up.md): A Kafka sink whose heap is too small never catches up after an outage (open)
 - [sink-hold-follows-workers-clock](bug-sink-hold-follows-workers-clock.md): On a worker with a fast clock, the Kafka sink's hold held nothing back
+- [sink-hold-passes-added-partition](bug-sink-hold-passes-added-partition.md): The Kafka sink's holds passed a new partition before any task had it
 - [sink-ids-collide-between-topics](bug-sink-ids-collide-between-topics.md): The Kafka sink made one event of two records in the same place
+- [sink-keeps-late-records-without-limit](bug-sink-keeps-late-records-without-limit.md): The Kafka sink kept any number of late records in memory
 - [sink-loses-backlog-with-its-holds-node](bug-sink-loses-backlog-with-its-holds-node.md): The Kafka sink lost its backlog with the node that had its holds
+- [sink-misses-added-partition](bug-sink-misses-added-partition.md): The Kafka sink did not read a new partition for 5 minutes
+- [sink-never-catches-up-at-its-bound](bug-sink-never-catches-up-at-its-bound.md): After one outage, a Kafka sink that kept 100,000 late records never caught up
 - [sink-never-catches-up-behind-its-hold](bug-sink-never-catches-up-behind-its-hold.md): After an outage longer than the horizon, a Kafka sink with a hold never caught up
 - [sink-new-settings-lose-holds](bug-sink-new-settings-lose-holds.md): A change to the Kafka sink's `tidemark.nodes` lost its holds
+- [sink-note-outlives-its-topic](bug-sink-note-outlives-its-topic.md): The Kafka sink made dead letters of a topic that was made again
+- [sink-note-written-to-new-topic](bug-sink-note-written-to-new-topic.md): The Kafka sink wrote the old topic's note of a refusal onto a topic that was made again
 - [sink-overlooks-late-records](bug-sink-overlooks-late-records.md): The Kafka sink moved its hold past a partition whose records came too late
 - [sink-pause-looks-like-silence](bug-sink-pause-looks-like-silence.md): A paused Kafka sink moved its hold past all that came meanwhile
-- [sink-paused-worker-counts-dead-letters](bug-sink-paused-worker-counts-dead-letters.md): A Connect worker that wakes from a pause makes `in-the-future` dead letters count (open)
+- [sink-paused-worker-counts-dead-letters](bug-sink-paused-worker-counts-dead-letters.md): A Connect worker that woke from a pause made `in-the-future` dead letters count
 - [sink-rebalance-refuses-held-records](bug-sink-rebalance-refuses-held-records.md): A partition that moved to another task left its hold behind
+- [sink-refuses-good-record-by-low-bits](bug-sink-refuses-good-record-by-low-bits.md): The Kafka sink refused good records for digits in other fields
 - [sink-restart-passes-unread-partitions](bug-sink-restart-passes-unread-partitions.md): The Kafka sink moved its hold past partitions that it had not read yet
 - [sink-stays-on-node-that-refuses](bug-sink-stays-on-node-that-refuses.md): The Kafka sink stayed on a node that took its holds but refused its records
-- [sink-stuck-at-lost-windows](bug-sink-stuck-at-lost-windows.md): After an accepted loss, the Kafka sink stops for good
+- [sink-stuck-at-lost-windows](bug-sink-stuck-at-lost-windows.md): After an accepted loss, the Kafka sink stopped for good
 - [sink-stuck-on-late-backlog](bug-sink-stuck-on-late-backlog.md): After a long outage, the Kafka sink never caught up on a busy cluster
 - [sink-takes-stuck-watermark-for-silence](bug-sink-takes-stuck-watermark-for-silence.md): The Kafka sink took a high watermark that stood still for silence
 - [sink-takes-unreachable-broker-for-silence](bug-sink-takes-unreachable-broker-for-silence.md): The Kafka sink took one unreachable broker for a silent partition
 - [sink-trusts-deposed-leader](bug-sink-trusts-deposed-leader.md): The Kafka sink trusted a leader that did not know that it was deposed
+- [sink-wrapped-amount-with-leading-zero](bug-sink-wrapped-amount-with-leading-zero.md): The Kafka sink still counted 2^64 + 5 as 5 if it had a leading zero
+- [skip-file-is-not-written-again](bug-skip-file-is-not-written-again.md): A skip's terms were never saved if the disk refused them once
 - [slow-audit-fails-on-running-cluster](bug-slow-audit-fails-on-running-cluster.md): A slow audit failed on a sound, running cluster
 - [slow-query-pins-evicted-pages](bug-slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
 - [snapshot-computes-lost-windows](bug-snapshot-computes-lost-windows.md): An owner that started from a snapshot stored lost windows as final zeros
@@ -415,17 +460,21 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [spilled-id-tables-use-up-mappings](bug-spilled-id-tables-use-up-mappings.md): A node with 134 partitions used up its memory mappings
 - [spilled-ids-unchecked](bug-spilled-ids-unchecked.md): One damaged scratch file made a node count resends twice
 - [stale-certificate](bug-stale-certificate.md): A new node kept the certificate of a mistyped host
-- [stall-exact-shard-counts-resend](bug-stall-exact-shard-counts-resend.md): In a stall, a resend may count in the last windows that the exact shards were fed
+- [stall-exact-shard-counts-resend](bug-stall-exact-shard-counts-resend.md): In a stall, a resend counted in the last windows that the exact shards were fed
 - [stall-preview-runs-out-of-heap](bug-stall-preview-runs-out-of-heap.md): A stall under load can run an owner with a small heap out of memory
+- [stand-in-copies-old-history-at-once](bug-stand-in-copies-old-history-at-once.md): A new stand-in copied a lane's old history at once
 - [start-drops-synced-entries](bug-start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
 - [state-files-never-scrubbed](bug-state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
+- [status-blames-absent-region](bug-status-blames-absent-region.md): In a rolling restart, status said that a region was away
 - [stranger-writes-log-lines](bug-stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
 - [stream-behind-with-long-within](bug-stream-behind-with-long-within.md): With a long `within`, healthy nodes ended their streams with `behind`
 - [stream-stuck-at-lost-windows](bug-stream-stuck-at-lost-windows.md): After an accepted loss, streams waited for the lost windows for ever
+- [subscriber-gets-finals-twice-after-lost](bug-subscriber-gets-finals-twice-after-lost.md): A Java subscriber that went on after lost windows got some finals twice
 - [subscriber-on-slow-link-stalls](bug-subscriber-on-slow-link-stalls.md): A subscriber with history to read over a slow link never got it
 - [subscription-ends-through-stale-node](bug-subscription-ends-through-stale-node.md): A subscription ended when it asked for a new node through one that had not heard of it
 - [sum-overflows-silently](bug-sum-overflows-silently.md): A sum that passed 64 bits was given as a final, negative total
 - [tail-keeps-to-replaced-nodes](bug-tail-keeps-to-replaced-nodes.md): `tail --dir` never found the nodes that had replaced all those it knew
+- [tail-of-empty-key-follows-all](bug-tail-of-empty-key-follows-all.md): `tail ""` followed all keys
 - [tail-of-quiet-key-ends-with-keep](bug-tail-of-quiet-key-ends-with-keep.md): A quiet stream could not move to another node once its last final was older than `keep`
 - [tasks-fail-if-cluster-is-down-at-start](bug-tasks-fail-if-cluster-is-down-at-start.md): Both connectors failed for good if no node answered as they started
 - [ten-byte-length](bug-ten-byte-length.md): One event halted all three owners of its key, at every start
@@ -439,6 +488,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [trysend-saves-broken-names](bug-trysend-saves-broken-names.md): `trySend` still made one event of two
 - [two-rolled-back-drops-new-events](bug-two-rolled-back-drops-new-events.md): After two holders were rolled back, later events were in no final
 - [undone-removal-explains-a-loss](bug-undone-removal-explains-a-loss.md): A removal that had been undone was taken for the cause of a later loss
+- [unfinished-suspect-file-stays](bug-unfinished-suspect-file-stays.md): A small temporary file stayed for good in a series' folder
 - [unknown-hides-its-sent](bug-unknown-hides-its-sent.md): An `unknown` receipt did not say which `sent` to use
 - [unknown-then-not-found-then-counts](bug-unknown-then-not-found-then-counts.md): After `Unknown`, a look-up said "not saved", and the event then counted
 - [unreadable-chunk-blocks-start](bug-unreadable-chunk-blocks-start.md): A closed chunk that could not be read kept its node from starting
@@ -448,13 +498,17 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [unreadable-segment-stops-other-partitions](bug-unreadable-segment-stops-other-partitions.md): One unreadable segment kept a starting node from computing its other partitions
 - [unstarted-joiner-blocks-removal](bug-unstarted-joiner-blocks-removal.md): While an added node had not been started, no node was whole and no removal ended
 - [waiting-partitions-outgrow-budget](bug-waiting-partitions-outgrow-budget.md): Partitions whose events waited each grew to the whole budget
+- [walk-back-misses-copy-at-window-edge](bug-walk-back-misses-copy-at-window-edge.md): The walk over lost windows passed the copy that counts
+- [walk-back-stops-at-lost-windows](bug-walk-back-stops-at-lost-windows.md): A look-up gave 503 for an intact event that was sent again after a loss
 - [websocket-keys-take-a-body](bug-websocket-keys-take-a-body.md): Two old WebSocket headers gave a GET a body
 - [whole-though-a-chunk-is-missing](bug-whole-though-a-chunk-is-missing.md): A node said `whole` before it had looked for its files
 - [whole-though-a-chunk-is-unreadable](bug-whole-though-a-chunk-is-unreadable.md): A node that could not read a chunk said `whole`
 - [whole-with-a-damaged-journal](bug-whole-with-a-damaged-journal.md): A node with a damaged journal said `whole`, and a saved event was lost
 - [whole-without-a-journal](bug-whole-without-a-journal.md): A node without a journal stayed `whole`
+- [whole-without-the-oldest-windows-neighbours](bug-whole-without-the-oldest-windows-neighbours.md): A node was whole while it lacked the windows just before the oldest kept one
 - [whole-without-the-only-finals-of-lost-times](bug-whole-without-the-only-finals-of-lost-times.md): After `--accept-loss`, nodes were `whole` without the finals of those times
 - [wide-stamp-exhausts-heap](bug-wide-stamp-exhausts-heap.md): With a wide `max_uncertainty` and a short window, one event exhausted the heap
+- [window-of-the-cut-is-final-zero](bug-window-of-the-cut-is-final-zero.md): After an accepted loss, the window of the cut was a final zero, and a wide surviving event was withheld
 - [wrong-clocks-deny-saved-event](bug-wrong-clocks-deny-saved-event.md): Wrong clocks could make a look-up deny a saved event
 - [wrong-final-from-paused-stand-in](bug-wrong-final-from-paused-stand-in.md): A stand-in that had been paused gave a second, wrong final
 - [wrong-final-while-owner-warms-up](bug-wrong-final-while-owner-warms-up.md): A final changed while an owner fetched its last two horizons again
