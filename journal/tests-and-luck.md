@@ -370,8 +370,8 @@ after they were sent, with a `grace` of 5 s. None was `unknown`, so no node had 
 So a pause of the machine fits, and the refusals would then be right. But no such pause was seen: the longest of the test's collector was 126 ms, though one page fault on a virtual machine took 1 s.
 Later, such a virtual machine was seen to be suspended five times in a quarter of an hour, for 21 to 32 s by its wall clock.
 
-The test was wrong to need a machine that never stands still. It now excuses `frontier-passed`, and nothing else, for an event during whose flight the test's own process was measured to pause for 4 s or more.
-Such an event must still be missing from the finals. A failure names each event's attempts, and the pauses. Other tests of real processes can still fail if the machine is suspended, above all if the nodes take that for a jump of their clocks.
+The test was wrong to need a machine that never stands still. It now excuses `frontier-passed`, and nothing else, for an event during whose flight the test's own process was measured to pause for 4.7 s or more.
+Such an event must still be missing from the finals. A second reader raised that limit from 4 s, and had the windows of refused events read too. A failure names each event's attempts, and the pauses. Other tests of real processes can still fail if the machine is suspended, above all if the nodes take that for a jump of their clocks.
 
 **Huge pages are now off in the nodes that tests start.** On a virtual machine that gives free memory back to its host, touching 1 GB of huge pages for the first time took 5 to 10 s, with single faults of
 50 ms to 1 s. Ordinary pages took 0.6 s, and at most 6 ms. After an idle spell, six nodes were ready in 3.5 s, against 5.3 and 6.7 s. This removes one source of pauses; whether it was that of CI is not known.

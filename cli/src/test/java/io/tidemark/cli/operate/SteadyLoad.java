@@ -36,8 +36,8 @@ final class SteadyLoad implements AutoCloseable {
 
   private static final int KEYS = 40;
 
-  /** A pause this long leaves an event less than a second of its {@code grace}. */
-  private static final long FATAL_PAUSE_MILLIS = 4_000;
+  /** A pause this long uses up the {@code grace} of an event whose stamp was 300 ms old. */
+  private static final long FATAL_PAUSE_MILLIS = 4_700;
 
   /** By the wall clock, which alone goes on while a virtual machine is suspended. */
   private record Span(long fromMillis, long untilMillis) {
@@ -136,6 +136,12 @@ final class SteadyLoad implements AutoCloseable {
         && pauses.stream().anyMatch(one -> one.millisWithin(event.flight()) >= FATAL_PAUSE_MILLIS);
   }
 
+  /** Every window that is asked for here is compared with the finals, even if it stays empty. */
+  private Map<String, Long> sumsAt(Stamp stamp) {
+    return sumsByWindow.computeIfAbsent(
+        stamp.window(Micros.SECOND), window -> new ConcurrentHashMap<>());
+  }
+
   private static long millisSince(long nanos) {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
   }
@@ -162,11 +168,9 @@ final class SteadyLoad implements AutoCloseable {
       @Override
       public void onSettled(Receipts outcome) {
         if (outcome.get(0) instanceof Receipt.Saved saved) {
-          sumsByWindow
-              .computeIfAbsent(
-                  saved.stamp().window(Micros.SECOND), window -> new ConcurrentHashMap<>())
-              .merge(event.key(), event.amount(), Long::sum);
+          sumsAt(saved.stamp()).merge(event.key(), event.amount(), Long::sum);
         } else {
+          sumsAt(event.savedStamp());
           unsaved.add(
               new Unsaved(
                   "%s for node %d: %s, from %s"
