@@ -7,8 +7,8 @@ P31 promises a refusal that names the format and changes nothing. Nothing was lo
 
 **Cause.** 7aaf9ab8 made the configuration of a forced lane 8 bytes longer, and other fixes added messages. Neither version was raised, since neither had been released.
 
-**Fix.** `Disk.FORMAT_VERSION` is 7, and `PeerHello.FORMAT` is 6.
+**Fix.** `Disk.FORMAT_VERSION` became 7, and `PeerHello.FORMAT` 6. [It happened again.](bug-format-changed-again-but-not-raised.md)
 
-**Test.** `JournalTest.aFolderOfFormatSixIsRefusedUntouched`. No test notices a change of format whose version was not raised.
+**Test.** `JournalTest.aFolderOfAnEarlierFormatIsRefusedUntouched`. No test notices a change of format whose version was not raised.
 
 **Cost.** Every folder of format 6 is refused, even one that could be read, and there is no migration. Nodes of the two builds refuse each other.

@@ -36,7 +36,7 @@ So only the messages differ beyond the noise, by 12%. That disk syncs in under 2
 
 ## What users must change
 
-- Data folders (format 7) and the peers' messages (format 6) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
+- Data folders (format 8) and the peers' messages (format 7) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
 - [Every event needs `sent` or its own stamp.](bug-resend-without-sent-counts-twice.md) A CSV row needs all its cells, and a line end.
 - A stream may send [an id without data](bug-tail-of-quiet-key-ends-with-keep.md). Java's `findEvent` without `sent` [throws if it finds nothing](bug-java-lookup-denies-old-event.md).
 - The Kafka sink's token [must also be able to read](bug-sink-dies-without-read-right.md). With an authority, [`http://` addresses are refused](bug-token-sent-in-clear.md).

@@ -120,6 +120,25 @@ class HedgedReadsTest {
     assertThatThrownBy(() -> world.runFor(10 * SECOND)).hasMessageContaining("Removed");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEarlierEmptyAnswerDoesNotHideThatAWindowIsRemoved(boolean ownerDiesFirst) {
+    start(1);
+    owners.forEach(owner -> owner.lag = 100 * SECOND);
+    subscribe(ONE_KEY, Position.at(EPOCH_MICROS));
+    world.runFor(5 * SECOND);
+    if (ownerDiesFirst) {
+      inflict(Trouble.KILLED, nearest);
+    }
+    owners.forEach(owner -> owner.hasRemovedAll = owner != owners.get(nearest));
+    if (!ownerDiesFirst) {
+      world.runFor(20 * SECOND);
+      inflict(Trouble.KILLED, nearest);
+    }
+
+    assertThatThrownBy(() -> world.runFor(20 * SECOND)).hasMessageContaining("Removed");
+  }
+
   @Test
   void afterTheWaitForADeadOwnerRemovedNamesTheWindowThatIsOldestThen() {
     start(1);

@@ -16,7 +16,7 @@ import java.util.Optional;
  */
 public interface Disk {
   /** Raise this with every change to what any file of a data folder holds or means. */
-  int FORMAT_VERSION = 7;
+  int FORMAT_VERSION = 8;
 
   /**
    * Opens a file, such as {@code lanes/000001.log}, creating it and its folder durably if need be.

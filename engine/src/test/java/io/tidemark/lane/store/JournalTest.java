@@ -746,19 +746,20 @@ class JournalTest {
     assertThat(contents()).isEqualTo(before);
   }
 
-  /** Its forced lanes' configurations may be 8 bytes shorter. */
-  @Test
-  void aFolderOfFormatSixIsRefusedUntouched() throws IOException {
+  /** Their lanes' configurations may be shorter. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void aFolderOfAnEarlierFormatIsRefusedUntouched(int format) throws IOException {
     fill(300);
     world.machine(0).kill();
     disk().lose("lanes/format-");
-    disk().open("lanes/format-6").close();
+    disk().open("lanes/format-" + format).close();
     Map<String, String> before = contents();
 
     assertThatThrownBy(world.machine(0)::start)
         .cause()
         .isInstanceOf(UnusableFolderException.class)
-        .hasMessageContaining("format is 6,");
+        .hasMessageContaining("format is " + format + ",");
     assertThat(contents()).isEqualTo(before);
   }
 
