@@ -92,6 +92,16 @@ public final class FinalsTask extends SourceTask {
       checkForEnd();
       unwritten = windows.next().iterator();
     }
+    boolean isNew = lastWindow == 0;
+    List<SourceRecord> records = nextRecords();
+    if (isNew && records != null && client.layout().settings().keepMicros() != 0) {
+      Object window = requireNonNull(records.get(0).sourceOffset().get("window"));
+      FirstOffset.store(context.offsetStorageReader(), STREAM, Map.of("window", window, "key", ""));
+    }
+    return records;
+  }
+
+  private @Nullable List<SourceRecord> nextRecords() {
     List<SourceRecord> records = new ArrayList<>();
     while (unwritten.hasNext() && records.size() < RECORDS_PER_POLL) {
       Result result = unwritten.next();

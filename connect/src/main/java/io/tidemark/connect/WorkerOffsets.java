@@ -102,7 +102,7 @@ final class WorkerOffsets implements KafkaOffsets {
     return (AbstractConfig) field(field(context, "sinkTask"), "workerConfig");
   }
 
-  private static Object field(Object owner, String name) throws ReflectiveOperationException {
+  static Object field(Object owner, String name) throws ReflectiveOperationException {
     Field field = owner.getClass().getDeclaredField(name);
     field.setAccessible(true);
     return field.get(owner);

@@ -158,6 +158,10 @@ final class KafkaFixture implements AutoCloseable {
   }
 
   void startWorker() throws IOException {
+    startWorker("");
+  }
+
+  void startWorker(String moreSettings) throws IOException {
     worker =
         start(
             "worker",
@@ -186,7 +190,8 @@ final class KafkaFixture implements AutoCloseable {
         consumer.session.timeout.ms=6000
         consumer.heartbeat.interval.ms=1000
         """
-                .formatted(bootstrap(), restPort));
+                    .formatted(bootstrap(), restPort)
+                + moreSettings);
   }
 
   /** By then Kafka and the worker have made their own topics. */
