@@ -6,7 +6,7 @@
 
 **Cause.** Java takes every block of a PEM file for a certificate, and the command no longer stopped after the first.
 
-**Fix.** `Credentials` gives it only the blocks that are certificates.
+**Fix.** `TrustedAuthorities` gives it only the blocks that are certificates.
 
 **Test.** `CredentialsTest.aPrivateKeyBesideTheAuthoritiesIsPassedOver`.
 

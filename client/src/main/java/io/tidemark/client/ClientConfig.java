@@ -1,17 +1,12 @@
 package io.tidemark.client;
 
+import io.tidemark.wire.TrustedAuthorities;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** How a {@link TidemarkClient} finds its cluster, and how it behaves. Read once, on connecting. */
@@ -58,17 +53,8 @@ public final class ClientConfig {
 
   /** Trusts only the authorities in a PEM file, such as the cluster's own. */
   public ClientConfig trust(Path certificates) throws IOException {
-    try (InputStream in = Files.newInputStream(certificates)) {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
-        trusted.setCertificateEntry("authority-" + trusted.size(), each);
-      }
-      var managers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      managers.init(trusted);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, managers.getTrustManagers(), null);
-      return tls(context);
+    try {
+      return tls(TrustedAuthorities.context(certificates));
     } catch (GeneralSecurityException e) {
       throw new IOException(
           certificates + " is not a PEM file of certificates: " + e.getMessage(), e);

@@ -1,39 +1,26 @@
 package io.tidemark.server.security;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.tidemark.cluster.Cluster;
 import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.runtime.SetupException;
-import java.io.ByteArrayInputStream;
+import io.tidemark.wire.TrustedAuthorities;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** A cluster's secrets in a folder: certificates in {@code tls/}, and tokens in {@code tokens/}. */
 public final class Credentials {
-  private static final Pattern CERTIFICATE =
-      Pattern.compile("(?m)^-----BEGIN (X509 )?CERTIFICATE-----[^-]*-----END[^-]*-----");
-
   private final Path folder;
 
   public Credentials(Path folder) {
@@ -80,35 +67,10 @@ public final class Credentials {
   /** For a client that trusts only the authorities in a PEM file. */
   public static SSLContext trusting(Path authority) {
     try {
-      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(authoritiesIn(authority));
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context;
+      return TrustedAuthorities.context(authority);
     } catch (IOException | GeneralSecurityException e) {
       throw new SetupException("Can't read a certificate from " + authority + ".", e);
     }
-  }
-
-  static KeyStore authoritiesIn(Path file) throws IOException, GeneralSecurityException {
-    try (InputStream pem = new ByteArrayInputStream(certificatesIn(file))) {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-        trusted.setCertificateEntry("authority-" + trusted.size(), each);
-      }
-      if (trusted.size() == 0) {
-        throw new CertificateException("The file has no certificate.");
-      }
-      return trusted;
-    }
-  }
-
-  /** Java refuses a PEM file that has anything else, such as a key. Other formats stay whole. */
-  private static byte[] certificatesIn(Path file) throws IOException {
-    String whole = Files.readString(file, ISO_8859_1);
-    List<String> blocks = CERTIFICATE.matcher(whole).results().map(MatchResult::group).toList();
-    return (blocks.isEmpty() ? whole : String.join("\n", blocks)).getBytes(ISO_8859_1);
   }
 
   /** The file is its owner's alone from the moment that it exists. */

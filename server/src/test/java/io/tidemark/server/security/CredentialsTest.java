@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.server.http.connection.HttpRoute;
 import io.tidemark.server.runtime.SecurityConfig;
+import io.tidemark.wire.TrustedAuthorities;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +59,7 @@ class CredentialsTest {
     Files.writeString(
         bundle, Files.readString(first.authority()) + Files.readString(second.authority()));
 
-    assertThat(Credentials.authoritiesIn(bundle).size()).isEqualTo(2);
+    assertThat(TrustedAuthorities.read(bundle).size()).isEqualTo(2);
 
     Files.writeString(bundle, "");
     assertThatThrownBy(() -> Credentials.trusting(bundle)).hasMessageContaining("Can't read");
@@ -73,9 +74,9 @@ class CredentialsTest {
     Path bundle = folder.resolve("bundle.pem");
 
     Files.writeString(bundle, certificate + key);
-    assertThat(Credentials.authoritiesIn(bundle).size()).isEqualTo(1);
+    assertThat(TrustedAuthorities.read(bundle).size()).isEqualTo(1);
     Files.writeString(bundle, key + certificate + key + certificate);
-    assertThat(Credentials.authoritiesIn(bundle).size()).isEqualTo(2);
+    assertThat(TrustedAuthorities.read(bundle).size()).isEqualTo(2);
     Files.writeString(bundle, key);
     assertThatThrownBy(() -> Credentials.trusting(bundle)).hasMessageContaining("Can't read");
   }
@@ -89,7 +90,7 @@ class CredentialsTest {
 
     for (String retired : List.of("# " + certificate, certificate.replaceAll("(?m)^", "# "))) {
       Files.writeString(bundle, retired + certificate);
-      assertThat(Credentials.authoritiesIn(bundle).size()).isEqualTo(1);
+      assertThat(TrustedAuthorities.read(bundle).size()).isEqualTo(1);
     }
   }
 
