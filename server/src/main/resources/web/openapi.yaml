@@ -187,6 +187,7 @@ paths:
       operationId: listBusiest
       x-right: read
       summary: The keys with the most events in the newest window that is final for all keys.
+      description: The list is empty only if that window had no events. While there is no such window, the answer is a 503.
       parameters: [{name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}]
       responses:
         "200": {$ref: "#/components/responses/Results"}

@@ -1,6 +1,8 @@
 package io.tidemark.server.http.read;
 
+import io.tidemark.event.Refusal;
 import io.tidemark.query.Answer;
+import io.tidemark.server.http.call.Problem;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +18,7 @@ record BusiestCollector(Source source) {
     CompletableFuture<Answer.Blocks> ask(int partition, long untilMicros);
   }
 
-  /** Empty if some partition has no final window. */
+  /** Fails if some partition has no final window, since an empty list says that one was empty. */
   CompletableFuture<List<Answer.Blocks>> read(int partitions) {
     return align(
         IntStream.range(0, partitions).mapToObj(one -> source.ask(one, Micros.NEVER)).toList());
@@ -30,7 +32,9 @@ record BusiestCollector(Source source) {
               List<Answer.Blocks> answers = asked.stream().map(CompletableFuture::join).toList();
               long end = answers.stream().mapToLong(Answer.Blocks::nextMicros).min().orElseThrow();
               if (answers.stream().anyMatch(one -> one.blocks().isEmpty())) {
-                return CompletableFuture.completedFuture(List.of());
+                throw Problem.refused(
+                    Refusal.UNAVAILABLE,
+                    "No final window can be read for all keys yet. Ask again soon.");
               } else if (answers.stream().allMatch(one -> one.nextMicros() == end)) {
                 return CompletableFuture.completedFuture(answers);
               }

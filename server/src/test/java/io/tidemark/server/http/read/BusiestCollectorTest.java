@@ -1,10 +1,12 @@
 package io.tidemark.server.http.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.query.Answer;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
+import io.tidemark.server.http.call.Problem;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,8 +27,10 @@ class BusiestCollectorTest {
   }
 
   @Test
-  void nothingIsListedWhileAPartitionHasNoFinalWindow() {
-    assertThat(windows(Stream.of(9), Stream.of(0))).isEmpty();
+  void aPartitionWithNoFinalWindowIsAnErrorAndNoEmptyList() {
+    assertThatThrownBy(() -> windows(Stream.of(9), Stream.of(0)))
+        .hasCauseInstanceOf(Problem.class)
+        .hasMessageContaining("No final window");
   }
 
   /** Each partition is given as how far its finals have come, each time that it is asked. */
