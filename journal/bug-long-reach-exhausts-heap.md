@@ -23,6 +23,6 @@ and the finals of the first 318 windows, which were checked for one key each, we
 **Cost.** Only beyond the limit on open windows, even if the heap would have had room: raise `memory_mb`. No format changed.
 
 - Each window's count reads every page within its reach from the disk. That real node, on three busy cores, finished 3 windows a second, where 100 a second begin. It can't keep up with such a load, but it no longer dies of it.
-- A parked window has no provisional results, and its totals are final only together with its pairs. So are those of the windows after it. A read of it waits, gives 503 or calls the same values provisional, even if that owner has called its totals final before.
+- A parked window has no provisional results, and its totals are final only together with its pairs. So are those of the windows after it. A read of it waits or gives 503, [unless its totals were final before](bug-parking-takes-finals-back.md).
 - The pages of parked windows stay in `spill/` for two horizons, beside their copies in the archive. While the disk is full, nothing is parked, and finals wait.
 - The heap keeps under 100 bytes for each parked window, so up to about 1 MB in a partition. A job that counts a window lists the pages in its reach, at about 250 bytes each, as it always did.

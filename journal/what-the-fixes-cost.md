@@ -81,4 +81,3 @@ So only the messages differ beyond the noise, by 12%. That disk syncs in under 2
 - A stopping node answers `unknown` if its lane has just lost its majority. It always did, and no other answer is true then, but members.md did not say so ([the check](promise-check.md)).
 - OpenAPI now has an exception that the contract always had: ids that were chosen to collide in a digest ([the disagreements](suspects/disagreements.md)).
 - With windows of under a second, the audit [takes the loss of the last second of one node's stored finals for lag](bug-audit-fails-after-power-cut.md).
-- What an owner called final just before it parked windows [may be called provisional again](suspects/owners.md), with the same values.

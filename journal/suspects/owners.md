@@ -21,4 +21,4 @@
 | Marks of forgotten copies from two lives of one author can mix | Already fixed | [forgotten-marks-of-two-starts](../bug-forgotten-marks-of-two-starts.md) |
 | `reference/results.py` lists only the windows of a stamp's two ends | Dismissed | Its window is a constant of 1 s, and a stamp is at most 500 ms wide with the settings that it states, so none touches a third window |
 | A look-up without `sent` gives an older event of a reused id, though a newer one has been saved | Dismissed | [The contract](../../docs/CONTRACT.md) promises the newest copy that the owner has, and the answer is true of that event |
-| Parking moves an owner's frontier back, so what it called final reads as provisional again | Dismissed | It does, but no value changes, and an owner that is further behind says the same. With room for 16 windows and `within=600ms`, 1,609 reads followed a final answer: 866 were final, 407 provisional, all with the same values, and 336 gave 503. [The guarantees](../../docs/guarantees.md#nodes) now say so |
+| Parking moves an owner's frontier back, so what it called final reads as provisional again | Fixed | [parking-takes-finals-back](../bug-parking-takes-finals-back.md) |

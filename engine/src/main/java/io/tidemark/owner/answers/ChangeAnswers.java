@@ -78,7 +78,7 @@ final class ChangeAnswers {
         pendingQueries,
         pending,
         state,
-        changed(since),
+        changed(since).stream().map(window -> window.startMicros).toList(),
         new WindowRecount.Wanted(query.keys(), query.withPairs(), true),
         all -> {
           List<ResultBlock> blocks =
@@ -167,7 +167,7 @@ final class ChangeAnswers {
     ArrayDeque<WindowState> changed = new ArrayDeque<>();
     long bytes = 0;
     for (WindowState window :
-        state.windows.tailMap(state.totalsFinalBeforeMicros(), true).descendingMap().values()) {
+        state.windows.tailMap(state.provisionalFromMicros(), true).descendingMap().values()) {
       if (window.version() > since
           && window.startMicros >= state.oldestMicros()
           && state.isExactFor(window.startMicros)

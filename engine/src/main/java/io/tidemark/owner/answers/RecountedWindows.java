@@ -3,7 +3,6 @@ package io.tidemark.owner.answers;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.pairs.WindowRecount;
 import io.tidemark.owner.state.PartitionState;
-import io.tidemark.owner.state.WindowState;
 import io.tidemark.query.Answer;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
@@ -13,8 +12,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Lists the provisional results of open windows from their pages. That is slow, but the totals of a
- * window that {@linkplain WindowState#lacksKeys lacks keys} would give a list with some left out.
+ * Lists the results of open windows from their pages. That is slow, but the totals of a window that
+ * {@linkplain PartitionState#lacksKeys(long) lacks keys} would give a list with some left out.
  */
 final class RecountedWindows {
   private static final long MOST_ROW_BYTES = 192;
@@ -33,14 +32,19 @@ final class RecountedWindows {
       PendingQueries pendingQueries,
       PendingQuery pending,
       PartitionState state,
-      List<WindowState> windows,
+      List<Long> starts,
       WindowRecount.Wanted wanted,
       Consumer<List<ResultBlock>> done) {
-    List<Long> starts = windows.stream().map(window -> window.startMicros).toList();
+    List<Stage> stages = starts.stream().map(state::stageOfOpen).toList();
     List<PageScope> scopes = starts.stream().map(state::scopeOf).toList();
     long events = scopes.stream().mapToLong(PageScope::knownEvents).sum();
+    // The events of parked windows are not among the known ones.
+    boolean knowsAll =
+        scopes.stream().allMatch(one -> one.unlisted().equals(PageScope.Unlisted.NONE));
     long rows =
-        wanted.keys().shares() == 0 ? (long) wanted.keys().keys().size() * starts.size() : events;
+        wanted.keys().shares() == 0
+            ? (long) wanted.keys().keys().size() * starts.size()
+            : knowsAll ? events : Integer.MAX_VALUE;
     long mostBytes =
         Math.min(
             rows * MOST_ROW_BYTES, Math.max(MIN_ANSWER_BYTES, pendingQueries.longReadBytes() / 4));
@@ -67,11 +71,7 @@ final class RecountedWindows {
             leftBytes -= bytes.get().length;
             blocks.add(
                 new ResultBlock(
-                    state.partition,
-                    starts.get(i),
-                    Stage.PROVISIONAL,
-                    wanted.pairs(),
-                    bytes.get()));
+                    state.partition, starts.get(i), stages.get(i), wanted.pairs(), bytes.get()));
           }
           return Optional.of(blocks);
         },

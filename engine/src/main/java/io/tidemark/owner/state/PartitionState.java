@@ -13,6 +13,7 @@ import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.WindowFinals;
+import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A partition's recent windows and copies, and how far they have come. The marks are in order:
  * {@code expiredBeforeMicros <= releasedBeforeMicros <= storedBeforeMicros <= finalBeforeMicros <=
- * frontier <= settledBeforeMicros}.
+ * talliedBeforeMicros <= frontier <= settledBeforeMicros}.
  */
 public final class PartitionState {
   /** However small the budget, totals may take this much. */
@@ -69,6 +70,12 @@ public final class PartitionState {
    * The same, but it stays before the end of a window that {@linkplain WindowState#lacksKeys lacks
    * keys}, until that is final. So no answer takes such totals for final ones. It goes back when
    * windows are parked.
+   */
+  private long talliedBeforeMicros = Micros.BEGINNING;
+
+  /**
+   * The furthest that {@link #talliedBeforeMicros} has come. Answers are final by this, so parking
+   * takes none back. A window before it that {@link #lacksKeys(long)} is read from its pages.
    */
   long frontier = Micros.BEGINNING;
 
@@ -143,8 +150,8 @@ public final class PartitionState {
   private final Long2LongOpenHashMap skippedLastLatest = new Long2LongOpenHashMap();
 
   /**
-   * While any window is skipped, this is an earlier one that is open and lacks keys. So neither the
-   * frontier nor the finals can pass a skipped window.
+   * While any window is skipped, this is an earlier one that is open and lacks keys. So neither
+   * {@link #talliedBeforeMicros} nor the finals can pass a skipped window.
    */
   private long guardMicros = Micros.NEVER;
 
@@ -315,10 +322,17 @@ public final class PartitionState {
     return !incompleteEnds.isEmpty();
   }
 
+  /** Whether only its pages can tell an open window's totals, as for one that is parked. */
+  public boolean lacksKeys(long startMicros) {
+    WindowState window = windows.get(startMicros);
+    return window == null ? skipped.contains(startMicros) : window.lacksKeys;
+  }
+
   public void settleBefore(long timeMicros) {
     settledBeforeMicros = timeMicros;
-    frontier =
+    talliedBeforeMicros =
         incompleteEnds.isEmpty() ? timeMicros : Math.min(timeMicros, incompleteEnds.first() - 1);
+    frontier = Math.min(timeMicros, Math.max(frontier, talliedBeforeMicros));
   }
 
   /** What its pages and ids take on the heap. */
@@ -451,8 +465,19 @@ public final class PartitionState {
     startAt(Math.max(Micros.BEGINNING, fedFromMicros()));
   }
 
+  /** The totals of earlier windows are final, and need not be counted from pages. */
   public long totalsFinalBeforeMicros() {
+    return Math.max(finalBeforeMicros, settings.windowOf(talliedBeforeMicros));
+  }
+
+  /** The totals of earlier windows are final, though some may be parked. */
+  public long provisionalFromMicros() {
     return Math.max(finalBeforeMicros, settings.windowOf(frontier));
+  }
+
+  /** What to call the results of a window that has no finals yet. */
+  public Stage stageOfOpen(long window) {
+    return window < provisionalFromMicros() ? Stage.TOTALS_FINAL : Stage.PROVISIONAL;
   }
 
   /**
