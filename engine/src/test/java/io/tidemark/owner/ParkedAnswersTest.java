@@ -24,10 +24,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an owner has called final stays final, and right, when it parks windows. */
+@Tag("slow")
 class ParkedAnswersTest {
   private static final Settings SETTINGS =
       Settings.of(
