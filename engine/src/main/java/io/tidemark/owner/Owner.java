@@ -7,6 +7,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.history.History;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.MissingEntries;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -119,7 +121,7 @@ public final class Owner {
       host.loop().execute(() -> call.reply(new Answer.Owners(computing(query.partition()))));
     } else {
       PartitionGroup group = found.get();
-      boolean endsAtLoss = endsAtLoss(query, group);
+      LongPredicate endsAtLoss = endsAtLoss(query, group);
       call.asked =
           group.ask(
               query,
@@ -131,27 +133,30 @@ public final class Owner {
   }
 
   /**
-   * Whether the query is to be told of lost windows, since its reader would ask again for ever. A
-   * look-up is told only if no copy can turn up beside them. That must be so before its search.
+   * Whether the query is to be told of lost windows from some time on, since its reader would ask
+   * again for ever. A look-up is told only if no copy can turn up near {@code sent}, or on the way
+   * back from there to those windows. That must be so before its search.
    */
-  private boolean endsAtLoss(Query query, PartitionGroup group) {
+  private LongPredicate endsAtLoss(Query query, PartitionGroup group) {
     if (query instanceof Query.FindEvent find && find.sent() != null) {
       ShardHandle shard = group.shard(query.partition());
       long sent = Math.max(find.sent(), Micros.BEGINNING / 2);
       long horizon = settings.horizonMicros();
-      return sent < shard.report().frontierMicros() - horizon
-          && archives.lacking(shard).within(sent - horizon, sent + horizon + 1).isEmpty();
+      if (sent < shard.report().frontierMicros() - horizon) {
+        Ranges lacking = archives.lacking(shard);
+        return from -> lacking.within(Math.min(from, sent - horizon), sent + horizon + 1).isEmpty();
+      }
     }
-    return query instanceof Query.Finals || query instanceof Query.Page;
+    return from -> query instanceof Query.Finals || query instanceof Query.Page;
   }
 
   /**
    * A catch-up beside the node's other work is no fault, so readers must not hold it against it.
    */
   private Answer withDirections(
-      Query query, PartitionGroup group, boolean endsAtLoss, Answer answer) {
+      Query query, PartitionGroup group, LongPredicate endsAtLoss, Answer answer) {
     if (answer instanceof Answer.Missing missing) {
-      if (endsAtLoss) {
+      if (endsAtLoss.test(missing.fromMicros())) {
         long untilMicros = archives.skipLost(query.partition(), missing.fromMicros());
         if (untilMicros > missing.fromMicros()) {
           return new Answer.Lost(missing.fromMicros(), untilMicros);

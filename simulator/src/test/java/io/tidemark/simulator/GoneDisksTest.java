@@ -1045,6 +1045,37 @@ class GoneDisksTest {
     }
   }
 
+  /** The way back from a resend leads over the first copy's window, and on to the lost ones. */
+  @Test
+  void anEventWhoseWindowIsStillToBeCopiedIsNotCalledLost() {
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "40s", "window", "200ms"));
+    save(0, "before", 6);
+    world.runFor(3 * SECOND);
+    world.machine(2).crash();
+    world.runFor(20 * SECOND);
+    List.of(0, 1).forEach(node -> world.machine(node).crash());
+    world.machine(2).start();
+    loseAndAccept(0, 1);
+    save(0, "resent", 7);
+    world.runFor(65 * SECOND);
+    long sent = world.nowMicros();
+    save(0, "resent", 7);
+    world.runFor(100 * SECOND);
+
+    empty(0);
+    List<Answer> answers = new ArrayList<>();
+    for (long end = world.nowMicros() + 60 * SECOND; !nodes[0].status().whole(); ) {
+      assertThat(world.nowMicros()).isLessThan(end);
+      answers.add(lookUp(0, "resent", sent));
+      world.runFor(SECOND / 100);
+    }
+
+    assertThat(answers)
+        .noneMatch(Answer.Lost.class::isInstance)
+        .anyMatch(Answer.Missing.class::isInstance);
+    assertThat(lookUp(0, "resent", sent)).isInstanceOf(Answer.Found.class);
+  }
+
   private int[] ownersOfKey() {
     return world.layout().owners(world.layout().partitionOf(KEY));
   }
