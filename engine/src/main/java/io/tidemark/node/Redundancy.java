@@ -104,7 +104,7 @@ public final class Redundancy {
                   absent.isEmpty() ? "" : ", and none on " + names(absent, " or "),
                   waiting.isEmpty()
                       ? ""
-                      : " Those on %s do not vote yet: they are catching up, or wait to hear from the other holders."
+                      : " Those on %s do not vote yet: they are catching up, or wait for their disks or to hear from the other holders."
                           .formatted(names(waiting, " and "))));
     }
     judge(

@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * What one node holds and computes, and what it still lacks.
  *
- * @param partitions those whose finals it gives now
+ * @param partitions those whose finals it gives now; none while its disk hangs
  * @param notReady why it is not ready, in words; empty if it is
  * @param missing the history that it should hold and does not, in words
  * @param hasItsData false if its disk came back empty or unreadable, and has not been filled again
@@ -30,7 +30,7 @@ public record ReplicaStatus(
   /**
    * This node's copy of a lane.
    *
-   * @param votes whether it has caught up, and votes
+   * @param votes whether it has caught up, and votes now: not while the node's disk hangs
    * @param holders the nodes that it takes to vote in the lane; during a change, the old and the
    *     new
    * @param frontierMicros that of the entry {@code committed}
@@ -44,10 +44,10 @@ public record ReplicaStatus(
       long committed,
       long frontierMicros,
       long reachMicros) {
-    static HeldLane of(Lane lane) {
+    static HeldLane of(Lane lane, boolean nodeIsAtWork) {
       return new HeldLane(
           lane.id(),
-          lane.caughtUp(),
+          nodeIsAtWork && lane.caughtUp(),
           lane.leads(),
           IntList.of(lane.holders()),
           lane.committed(),

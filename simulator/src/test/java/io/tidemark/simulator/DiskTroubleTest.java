@@ -12,12 +12,16 @@ import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.Lane;
 import io.tidemark.node.Node;
+import io.tidemark.node.PeerStatus;
+import io.tidemark.node.Redundancy;
+import io.tidemark.node.ReplicaStatus;
 import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +58,28 @@ class DiskTroubleTest {
 
     disk(0).respond();
     awaitReady();
+  }
+
+  @Test
+  void aNodeWhoseDiskHangsIsCountedNeitherAsAVoterNorAsAnOwner() {
+    boot(Map.of());
+    disk(0).hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    world.runFor(12 * Micros.SECOND);
+
+    assertThat(redundancy().singlePointsOfFailure()).containsOnlyKeys(1, 2);
+    assertThat(redundancy().stalls()).isEmpty();
+    // The metrics are made from these.
+    assertThat(nodes[0].status().copies().lanes()).noneMatch(ReplicaStatus.HeldLane::votes);
+    assertThat(nodes[0].status().copies().partitions()).isEmpty();
+
+    disk(1).hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    world.runFor(12 * Micros.SECOND);
+    assertThat(redundancy().stalls()).hasSize(3).allMatch(why -> why.contains("no majority"));
+
+    world.machines().forEach(machine -> machine.disk().respond());
+    awaitReady();
+    assertThat(redundancy().singlePointsOfFailure()).isEmpty();
+    assertThat(redundancy().stalls()).isEmpty();
   }
 
   @Test
@@ -259,6 +285,13 @@ class DiskTroubleTest {
           receipts -> saved += receipts.get(0) instanceof Receipt.Saved ? batch : 0);
     }
     world.runFor(500 * Micros.MILLI);
+  }
+
+  private Redundancy redundancy() {
+    List<PeerStatus> survey = new ArrayList<>();
+    world.machine(2).host().loop().execute(() -> nodes[2].survey(survey::addAll));
+    assertThat(world.runUntil(() -> survey.size() == nodes.length, 5 * Micros.SECOND)).isTrue();
+    return new Redundancy(world.layout(), survey);
   }
 
   private SimulatedDisk disk(int node) {
