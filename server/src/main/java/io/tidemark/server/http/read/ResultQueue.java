@@ -212,8 +212,10 @@ final class ResultQueue implements Cancellable {
    * resume.
    */
   private void chargeForMemory() {
-    long bytes = incompleteBytes + readyBytes + takenBytes;
-    bytes += taker == null ? 0 : ResultChunks.workingBytes(ready);
+    // The room to print what waits is claimed now, so that taking it never needs more. By then the
+    // subscriptions may be gone, and with them the way back to pages.
+    long bytes = incompleteBytes + readyBytes;
+    bytes += Math.max(takenBytes, ResultChunks.workingBytes(ready));
     for (Subscription subscription : subscriptions) {
       bytes += subscription.undeliveredBytes();
     }

@@ -83,6 +83,20 @@ class ResultQueueTest {
     }
   }
 
+  @Test
+  void aWindowThatWaitsWithoutRoomToPrintItIsReadInPagesThoughALargeOneFollows() {
+    Story story = new Story(1);
+    story.isLive = true;
+    story.stored.get(0).put(START, List.of(SMALL));
+    // While the reader rests, 48 MiB become final. Printing them would take 20 more.
+    for (int partition = 0; partition < 3; partition++) {
+      story.stored.get(partition).put(START + SECOND, List.of(WHOLE_PAGE));
+    }
+    story.stored.get(0).put(START + 2 * SECOND, List.of(WHOLE_PAGE, SMALL));
+
+    assertThat(story.read(START, false)).isEqualTo(story.all());
+  }
+
   private static final class Story implements Loop {
     static final long END = START + 30 * SECOND;
 
@@ -90,6 +104,9 @@ class ResultQueueTest {
 
     /** For each partition, the pages of each window that has any. */
     final List<NavigableMap<Long, List<byte[]>>> stored = new ArrayList<>();
+
+    /** Whether one window becomes final each second, and the reader at first rests for five. */
+    boolean isLive;
 
     int wholePagesSent;
     private final NavigableMap<Long, Runnable> tasks = new TreeMap<>();
@@ -122,7 +139,8 @@ class ResultQueueTest {
       for (long place = fromMicros; place < END && nowMicros < 60 * SECOND; ) {
         CompletableFuture<ResultQueue.Taken> taken = queue.take();
         CompletableFuture<Void> rested = new CompletableFuture<>();
-        schedule(random.nextInt(2) * 20 * MILLI, () -> rested.complete(null));
+        long restMicros = isLive && nowMicros == 0 ? 5 * SECOND : random.nextInt(2) * 20 * MILLI;
+        schedule(restMicros, () -> rested.complete(null));
         while (!taken.isDone() || !rested.isDone()) {
           assertThat(nowMicros).isLessThan(120 * SECOND);
           var task = tasks.pollFirstEntry();
@@ -150,7 +168,9 @@ class ResultQueueTest {
         return new Answer.Page(0, block, index + 1 < pages.size() ? page.after() + "k" : null);
       } else if (query instanceof Query.Finals finals) {
         List<ResultBlock> blocks = new ArrayList<>();
-        for (var window : windows.tailMap(finals.fromMicros()).entrySet()) {
+        long untilMicros =
+            isLive ? finals.fromMicros() + SECOND : Math.max(END, finals.fromMicros());
+        for (var window : windows.subMap(finals.fromMicros(), untilMicros).entrySet()) {
           boolean isLarge = window.getValue().size() > 1;
           if (isLarge && window.getKey() == finals.fromMicros()) {
             return new Answer.Large(window.getKey());
@@ -159,9 +179,15 @@ class ResultQueueTest {
           }
           blocks.add(block(query, window.getKey(), window.getValue().get(0)));
         }
-        return new Answer.Blocks(0, blocks, Math.max(END, finals.fromMicros()));
+        return new Answer.Blocks(0, blocks, untilMicros);
       }
       return new Answer.Changes(0, List.of(), 0);
+    }
+
+    private long waitMicros(Query query) {
+      return isLive && query instanceof Query.Finals finals
+          ? finals.fromMicros() + SECOND - START - nowMicros
+          : 0;
     }
 
     private ResultBlock block(Query query, long window, byte[] bytes) {
@@ -174,7 +200,9 @@ class ResultQueueTest {
       Layout layout = new Layout(Cluster.standard(1, settings));
       QuerySender owners =
           (node, query, wait, reply) ->
-              schedule(random.nextInt(10) * MILLI, () -> reply.accept(answer(query)));
+              schedule(
+                  waitMicros(query) + random.nextInt(10) * MILLI,
+                  () -> reply.accept(answer(query)));
       Host host = fake(Host.class, Map.of("layout", layout, "self", 0, "loop", this));
       NodeService service = fake(NodeService.class, Map.of("querySender", owners));
       return new EngineGateway(fake(NodeContext.class, Map.of("host", host, "service", service)));
