@@ -6,7 +6,7 @@
 
 **Cause.** A certificate's block could begin anywhere in a line.
 
-**Fix.** It must begin the line (`Credentials.CERTIFICATE`).
+**Fix.** It must begin the line (`TrustedAuthorities.CERTIFICATE`).
 
 **Test.** `CredentialsTest.anAuthorityThatIsCommentedOutIsNotTrusted`.
 

@@ -9,16 +9,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** Reads a PEM file of certificate authorities, for the Java client and the commands alike. */
+/** Reads a PEM file of certificate authorities, for nodes, commands and the Java client alike. */
 public final class TrustedAuthorities {
   private static final Pattern CERTIFICATE =
       Pattern.compile("(?m)^-----BEGIN (X509 )?CERTIFICATE-----[^-]*-----END[^-]*-----");
@@ -35,17 +35,23 @@ public final class TrustedAuthorities {
   }
 
   public static KeyStore read(Path file) throws IOException, GeneralSecurityException {
-    try (InputStream pem = new ByteArrayInputStream(certificatesIn(file))) {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-        trusted.setCertificateEntry("authority-" + trusted.size(), each);
-      }
-      if (trusted.size() == 0) {
-        throw new CertificateException("The file has no certificate.");
-      }
-      return trusted;
+    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+    trusted.load(null, null);
+    for (X509Certificate each : certificates(file)) {
+      trusted.setCertificateEntry("authority-" + trusted.size(), each);
     }
+    return trusted;
+  }
+
+  /** At least one, in the order of the file. */
+  public static List<X509Certificate> certificates(Path file)
+      throws IOException, CertificateException {
+    InputStream pem = new ByteArrayInputStream(certificatesIn(file));
+    var found = CertificateFactory.getInstance("X.509").generateCertificates(pem);
+    if (found.isEmpty()) {
+      throw new CertificateException("The file has no certificate.");
+    }
+    return found.stream().map(X509Certificate.class::cast).toList();
   }
 
   /** Java refuses a PEM file that has anything else, such as a key. Other formats stay whole. */

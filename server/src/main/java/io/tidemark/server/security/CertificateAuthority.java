@@ -3,6 +3,7 @@ package io.tidemark.server.security;
 import io.netty.util.NetUtil;
 import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.wire.TrustedAuthorities;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -12,6 +13,8 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,10 +73,31 @@ public final class CertificateAuthority {
 
   /** Needs {@code ca.key}, which nodes never do. */
   public static CertificateAuthority load(SecurityConfig security) throws IOException {
-    return new CertificateAuthority(
-        security,
-        read(security.authority(), X509CertificateHolder.class),
-        new JcaPEMKeyConverter().getPrivateKey(read(security.key("ca"), PrivateKeyInfo.class)));
+    try {
+      return new CertificateAuthority(
+          security,
+          new X509CertificateHolder(trustedBy(security).get(0).getEncoded()),
+          new JcaPEMKeyConverter().getPrivateKey(read(security.key("ca"), PrivateKeyInfo.class)));
+    } catch (CertificateException e) {
+      throw unreadable(security, e);
+    }
+  }
+
+  /** The authorities in {@code ca.pem}, of which there is at least one. */
+  static List<X509Certificate> trustedBy(SecurityConfig security) {
+    try {
+      return TrustedAuthorities.certificates(security.authority());
+    } catch (IOException | CertificateException e) {
+      throw unreadable(security, e);
+    }
+  }
+
+  private static SetupException unreadable(SecurityConfig security, Exception cause) {
+    return new SetupException(
+        "Can't read a certificate from "
+            + security.authority()
+            + ". Copy that file from `tidemark init`.",
+        cause);
   }
 
   /** Writes a new key and certificate for a node that clients reach at {@code host}. */

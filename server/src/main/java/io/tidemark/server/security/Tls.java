@@ -49,20 +49,21 @@ public final class Tls {
     if (security == null) {
       return NONE;
     }
-    File authority = security.authority().toFile();
     File certificate = security.certificate(node).toFile();
     File key = security.key(node).toFile();
+    // Netty's own reader would also take a certificate that is commented out.
+    List<X509Certificate> authorities = CertificateAuthority.trustedBy(security);
     try {
       return new Tls(
           // A peer is known by its node's name, not its host's: see proves.
           SslContextBuilder.forClient()
               .keyManager(certificate, key)
-              .trustManager(authority)
+              .trustManager(authorities)
               .endpointIdentificationAlgorithm(null)
               .protocols("TLSv1.3")
               .build(),
           SslContextBuilder.forServer(certificate, key)
-              .trustManager(authority)
+              .trustManager(authorities)
               .clientAuth(ClientAuth.REQUIRE)
               .protocols("TLSv1.3")
               .build(),

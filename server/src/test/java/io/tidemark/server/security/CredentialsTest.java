@@ -91,6 +91,8 @@ class CredentialsTest {
     for (String retired : List.of("# " + certificate, certificate.replaceAll("(?m)^", "# "))) {
       Files.writeString(bundle, retired + certificate);
       assertThat(TrustedAuthorities.read(bundle).size()).isEqualTo(1);
+      Files.writeString(bundle, retired);
+      assertThatThrownBy(() -> Credentials.trusting(bundle)).hasMessageContaining("Can't read");
     }
   }
 

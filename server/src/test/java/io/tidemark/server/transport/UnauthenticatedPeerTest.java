@@ -11,8 +11,10 @@ import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.SecurityConfig;
+import io.tidemark.server.security.CertificateAuthority;
 import io.tidemark.server.security.Credentials;
 import io.tidemark.server.transport.PeerFixture.Peer;
+import io.tidemark.wire.TrustedAuthorities;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -35,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each caller knows the whole cluster file, says a perfect hello as us-west-0, and then gossips.
@@ -82,6 +86,23 @@ class UnauthenticatedPeerTest {
     SecurityConfig forged =
         new Credentials(folder.resolve("forged")).create(file.cluster(), file.nodes());
     assertTurnedAway(showing(forged, "us-west-0"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\A", "(?m)^"})
+  void aCertificateOfAnAuthorityThatIsCommentedOutIsNot(String where) throws Exception {
+    SecurityConfig retired =
+        new Credentials(folder.resolve("retired")).create(file.cluster(), file.nodes());
+    Files.writeString(
+        security.authority(),
+        Files.readString(retired.authority()).replaceAll(where, "# ")
+            + Files.readString(security.authority()));
+    target.stop();
+    target = fixture.start(file, 0);
+
+    assertTurnedAway(showing(retired, "us-west-0"));
+    CertificateAuthority.load(security).issue("us-west-0", "localhost");
+    assertThat(greeted(showing(security, "us-west-0"))).isTrue();
   }
 
   @Test
@@ -157,11 +178,10 @@ class UnauthenticatedPeerTest {
     store.load(null, null);
     store.setKeyEntry(
         "own", key, new char[0], new Certificate[] {certificate(credentials.certificate(name))});
-    store.setCertificateEntry("ca", certificate(security.authority()));
     var keys = KeyManagerFactory.getInstance("SunX509");
     keys.init(store, new char[0]);
     var trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(store);
+    trust.init(TrustedAuthorities.read(security.authority()));
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
     return context.getSocketFactory().createSocket();
