@@ -1,7 +1,7 @@
 # After an accepted loss, some finals may be given again without the lost events (open)
 
 **How it shows.** A window has one event on all three nodes. One node is cut off, and the others save a second event, give the final, and lose their disks. After `--accept-loss` the final has only the first event.
-The other cases are below. In those the new final may be zero. All lie in the times that the command names, for which [the fourth assumption](../docs/guarantees.md) ends Agreement. But a zero breaks P80.
+In three other cases a final of 7 became a final of 0, which is now fixed for reads of a key. All lie in the times that the command names, for which [the fourth assumption](../docs/guarantees.md) ends Agreement. But a zero breaks P80.
 
 **Found by.** Reading, while [lost-lane-read-as-final-zeros](bug-lost-lane-read-as-final-zeros.md) was fixed. A tester showed that the proof below was claimed for more than it covers.
 
@@ -9,14 +9,27 @@ The other cases are below. In those the new final may be zero. All lie in the ti
 In the second run the first event was saved before the time that the command names, and was never part of a final. P2 and P80 require that it counts, so the window must become final. In the first run that is another final than before.
 Giving 503 would only move the fault: it would give up saved events that were not named, and in the commoner of the two cases.
 
-**What is merely not fixed.** The proof does not cover these. They were found by reading.
+**Fixed: a key without a surviving event was read as zero.** The proof does not cover these cases:
 
-| case | what a fix would take |
-|---|---|
-| Other keys in that window | Windows are withheld for all keys or none. They would have to be withheld by key. |
-| Windows without a surviving event, from the survivors' frontier up to half of `max_uncertainty` after their newest event. A hold or a long `grace` makes them many | A survey tells only each lane's highest `earliest`. It would have to tell the windows that have events. [All later windows](bug-window-of-the-cut-is-final-zero.md) are withheld. |
-| Some lane keeps a majority, and the finals of the last round of gossip, or of the last 20 s before a power cut of all, were on the lost disks alone | The survivors don't know that those were final. An owner would have to wait with each final until others had stored how far it has come, or the windows that have no surviving event would have to be withheld one by one. |
+- another key in that window;
+- a window without a surviving event, between the survivors' frontier and their newest event. A hold or a long `grace` makes them many;
+- some lane keeps a majority, and the finals of the last round of gossip, or of the last 20 s before a power cut of all, were on the lost disks alone.
 
-**Tests.** In `GoneDisksTest`, all expected to fail. `theWindowOfTheCutKeepsItsFinalOrIsWithheld` shows the case that has no fix.
-In the order of the table, `soDoesAKeyThatHasNoSurvivingEventInThatWindow`, `soDoesAWindowBetweenTheSurvivorsFrontierAndItsNewestEvent` (with a long `grace`) and `soDoesAWindowThatNoSurvivorKnowsToHaveBeenFinal` (with a power cut) show the others.
-In each of those three, a final of 7 becomes a final of 0 at every owner.
+The cause was that a window was either withheld for all keys, or final for all. Now a forced lane also names its *doubtful* windows (`LostWindows`): all that it does not withhold, from its survivors' frontier
+until the operator's word or the named nodes' new starts. They are computed and stored as before, so archives, digests and the audit are unchanged. But no owner gives a final result without events there, or a final empty list of a key's events or pairs (`Owner.unlessDoubtful`).
+It says 503. That needs no guess about what was final, and gives up no surviving event. Feeds bring those windows to an owner before their frontier, and `LostHistory` keeps them across restarts.
+An owner that restarts within about a second of storing one may not have them on its disk yet, and then knows of them only from its first feed or gossip.
+
+**Still open: streams and listings leave such a key out.** They have no line for a key without events, so they give no zero, but a reader may infer one. The same rule does not carry over:
+
+- Where another key has a surviving event, the answer must bring it, by the proof above. It could only add that keys may be missing, and neither protocol can say so.
+- An owner sees one partition. If it withheld its empty windows, a listing would give 503 and a stream would skip the window, though other partitions have surviving events there. If a lane keeps a majority, that is most of a stall of any length.
+- So only the reader's side can tell that a whole answer is empty. For that, `Answer.Blocks` would have to carry the doubtful windows, in the clients' protocol. This was not built.
+
+A look-up of a lost event in a doubtful window also gives 404, since `--accept-loss` has given up Saved for it.
+
+**Tests.** In `GoneDisksTest`. `soDoesAKeyThatHasNoSurvivingEventInThatWindow`, `soDoesAWindowBetweenTheSurvivorsFrontierAndItsNewestEvent` and `soDoesAWindowThatNoSurvivorKnowsToHaveBeenFinal` show the fix.
+`theWindowOfTheCutKeepsItsFinalOrIsWithheld`, for the case that has no fix, and `aSubscriberGetsTheSurvivingKeyAndIsToldThatAnotherMayBeLost` are expected to fail.
+
+**Cost.** In the doubtful windows, a key that really had no event gives 503 for good, and so does the list of pairs of a key that has events but no pair. If a lane keeps a majority, those windows last until the command or the new starts.
+A lane's configuration, a stream's mark, a snapshot's reply and a range of missing entries have new fields, in the disk and peer formats.

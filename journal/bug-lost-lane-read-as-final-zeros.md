@@ -8,7 +8,7 @@ After `--accept-loss`, all windows since the restart were final with sum 0, wher
 **The cause.** A forced lane's past was noted as lost only if it kept no entry at all. The former stand-in still knew a committed number, so all after it counted as
 the lane's newest events, and was computed again without them. A surviving voter that had been down, or lagged, did the same. The year 1970 was the end of a range of entries without events.
 
-**The fix.** The forced configuration names the lost windows (`Lane.Loss.windows`): from just before the best survivor's frontier up to where finals are known to have come.
+**The fix.** The forced configuration names the lost windows (`Lane.Loss.windows`): from [the best survivor's frontier](bug-loss-withholds-windows-before-it.md) up to where finals are known to have come.
 If the lost nodes were a quorum of every lane, they may have run alone, so the windows go on at least until the forcer started. They join `LostHistory`, so no gap is filled there, and they outlast a further forced change.
 Every feed carries them too, so an owner has them before the frontier passes them, and leaves a gap. It is not the mark that `keep` uses, which would
 also cost the next two horizons, and with them events that are saved after the loss. The command says of entries without events that they had none.

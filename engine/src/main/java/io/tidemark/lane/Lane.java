@@ -1,6 +1,5 @@
 package io.tidemark.lane;
 
-import io.tidemark.history.Ranges;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.OptionalLong;
@@ -159,10 +158,9 @@ public interface Lane {
    * @param count how often that has happened
    * @param keptEntries the entries after this number were replaced by others
    * @param resumeAtMicros a frontier beyond any that the lost disks can have promised
-   * @param windows those that may have been final with events that are now lost. They are never
-   *     computed again. Later ones must still become final, without the lost events
+   * @param windows those that may have been final with events that are now lost
    */
-  record Loss(int count, long keptEntries, long resumeAtMicros, Ranges windows) {
-    public static final Loss NONE = new Loss(0, 0, Micros.BEGINNING, Ranges.NONE);
+  record Loss(int count, long keptEntries, long resumeAtMicros, LostWindows windows) {
+    public static final Loss NONE = new Loss(0, 0, Micros.BEGINNING, LostWindows.NONE);
   }
 }

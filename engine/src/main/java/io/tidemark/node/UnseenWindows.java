@@ -5,6 +5,7 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
+import io.tidemark.lane.fenced.FencedLanes.Unseen;
 import io.tidemark.node.ReplicaStatus.HeldLane;
 import io.tidemark.time.Micros;
 import java.util.Collection;
@@ -95,9 +96,9 @@ final class UnseenWindows {
   /**
    * @param passedMicros a time that has surely passed by now
    */
-  Ranges windows(long passedMicros) {
+  Unseen windows(long passedMicros) {
     Settings settings = host.layout().settings();
     long until = settings.windowOf(passedMicros - (host.loop().nowMicros() - lostByMicros));
-    return firstWindow < until ? Ranges.of(firstWindow, until) : Ranges.NONE;
+    return new Unseen(firstWindow < until ? Ranges.of(firstWindow, until) : Ranges.NONE, until);
   }
 }

@@ -10,6 +10,7 @@ import io.tidemark.history.SeriesKind;
 import io.tidemark.history.SeriesRules;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.SpillFiles;
@@ -115,6 +116,11 @@ final class Archives implements SeriesRules {
     return influence.roundUp(history.lostForGood(SeriesId.archive(partition)).skip(window));
   }
 
+  /** A shard's feeds tell it first, and this node's disk has it before they do after a restart. */
+  Ranges doubtfulWindows(ShardHandle shard) {
+    return shard.lostWindows().doubtful().with(LostWindows.of(lostEntries.get()).doubtful());
+  }
+
   boolean mustHaveAll(int partition) {
     return owns(partition) || history.mustHaveAll(SeriesId.archive(partition));
   }
@@ -176,7 +182,7 @@ final class Archives implements SeriesRules {
   @Override
   public Ranges lost(int partition) {
     List<MissingEntries> lost = lostEntries.get();
-    Ranges windows = MissingEntries.tailWindows(lost);
+    Ranges windows = LostWindows.of(lost).withheld().with(gapFiller.unpairedWindows(partition));
     for (MissingEntries entries : lost) {
       if (!entries.isTail()) {
         windows =

@@ -61,6 +61,10 @@ final class GapFiller {
   private final Map<Integer, ShardHandle> shards = new TreeMap<>();
   private final Map<Integer, Demand> demands = new TreeMap<>();
   private final Map<Integer, Failure> failures = new HashMap<>();
+
+  /** For each partition. After a restart, a recomputation finds them again. */
+  private final Map<Integer, Ranges> unpairedWindows = new HashMap<>();
+
   private Optional<Recomputation> running = Optional.empty();
 
   GapFiller(
@@ -88,6 +92,11 @@ final class GapFiller {
     }
   }
 
+  /** The windows that have turned out to need lost events for their pairs. */
+  Ranges unpairedWindows(int partition) {
+    return unpairedWindows.getOrDefault(partition, Ranges.NONE);
+  }
+
   /** {@code current} are the shards that give finals now. */
   void tick(List<ShardHandle> current) {
     shards.clear();
@@ -108,6 +117,8 @@ final class GapFiller {
         .gaps()
         .forEach(
             (partition, gap) -> {
+              unpairedWindows.merge(
+                  partition, recomputation.unpairedWindows(partition), Ranges::with);
               giveUpExpiredWindows(partition, recomputation.lacksEventsBefore(partition));
               if (wanted(partition).within(recomputation.unfinished(partition)).isEmpty()) {
                 finished.add(partition);

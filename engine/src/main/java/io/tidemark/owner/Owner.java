@@ -20,6 +20,8 @@ import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.result.Stage;
+import io.tidemark.result.Totals;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.route.Feeds;
 import io.tidemark.route.FrontierFeed;
@@ -119,15 +121,47 @@ public final class Owner {
       host.loop().execute(() -> call.reply(new Answer.Owners(computing(query.partition()))));
     } else {
       PartitionGroup group = found.get();
+      ShardHandle shard = group.shard(query.partition());
       boolean endsAtLoss = endsAtLoss(query, group);
       call.asked =
           group.ask(
               query,
               token,
               waitMicros,
-              answer -> call.reply(withDirections(query, group, endsAtLoss, answer)));
+              answer ->
+                  call.reply(
+                      unlessDoubtful(
+                          query, shard, withDirections(query, group, endsAtLoss, answer))));
     }
     return call;
+  }
+
+  /** Where events may be lost, an answer about a key is final only if it shows a surviving one. */
+  private Answer unlessDoubtful(Query query, ShardHandle shard, Answer answer) {
+    if (query instanceof Query.OfWindow one
+        && isFinalAndEmpty(query, answer)
+        && archives.doubtfulWindows(shard).contains(one.window())) {
+      return new Answer.Missing(
+          "An operator has accepted a loss of events that may have been in window %d, and nothing that was asked for is left there."
+              .formatted(one.window()),
+          one.window(),
+          one.window() + settings.windowMicros(),
+          computing(query.partition()));
+    }
+    return answer;
+  }
+
+  private static boolean isFinalAndEmpty(Query query, Answer answer) {
+    if (answer instanceof Answer.OneResult one) {
+      Totals totals = one.result().totals();
+      return one.result().stage() != Stage.PROVISIONAL && totals.count() + totals.signals() == 0;
+    } else if (answer instanceof Answer.PairPage page && query instanceof Query.Pairs pairs) {
+      return page.isFinal()
+          && page.pairs().isEmpty()
+          && page.next() == null
+          && pairs.cursor() == null;
+    }
+    return answer instanceof Answer.Events list && list.isFinal() && list.events().isEmpty();
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tidemark.owner;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
 import io.tidemark.history.Throttle;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
@@ -62,6 +63,11 @@ final class Recomputation extends ShardGroup {
   long lacksEventsBefore(int partition) {
     long exactFrom = shard(partition).report().exactFromMicros();
     return exactFrom > requireNonNull(gaps.get(partition)).from() ? exactFrom : Micros.BEGINNING;
+  }
+
+  /** The windows of the gap that it has left out, since their pairs may need lost events. */
+  Ranges unpairedWindows(int partition) {
+    return shard(partition).report().unpairedWindows();
   }
 
   /** The windows of the partition's gap that it will still write. */

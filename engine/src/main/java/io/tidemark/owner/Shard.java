@@ -7,6 +7,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.archive.ArchiveWriter;
@@ -52,6 +53,7 @@ final class Shard {
    * @param owedBytes work that the shard must get through before it is given more
    * @param exactFromMicros the first window that the shard has the events to compute
    * @param postpones whether it has no room for the windows of some events
+   * @param unpairedWindows those that it has left out, since their pairs may need lost events
    */
   record ShardStatus(
       ShardMemoryUsage usage,
@@ -62,7 +64,8 @@ final class Shard {
       long syncedBeforeMicros,
       long oldestMicros,
       long exactFromMicros,
-      boolean postpones) {
+      boolean postpones,
+      Ranges unpairedWindows) {
     static final ShardStatus NONE =
         new ShardStatus(
             ShardMemoryUsage.NONE,
@@ -73,7 +76,8 @@ final class Shard {
             Micros.BEGINNING,
             Micros.BEGINNING,
             Micros.BEGINNING,
-            false);
+            false,
+            Ranges.NONE);
   }
 
   /**
@@ -409,7 +413,8 @@ final class Shard {
             finalizer.map(WindowFinalizer::syncedBeforeMicros).orElse(Micros.BEGINNING),
             state.oldestMicros(),
             state.exactFromMicros(),
-            postpones),
+            postpones,
+            state.unpairedWindows()),
         leftRuns);
   }
 
@@ -478,9 +483,11 @@ final class Shard {
    * Leaves a gap up to the last of those windows that it has still to compute. It need not if it
    * was fed them before their events were lost.
    */
-  void leaveOut(Ranges windows) {
+  void leaveOut(LostWindows windows) {
     if (stage instanceof Open open && open.storage().isPresent()) {
+      open.state().missSignalsOf(windows.unpaired().within(fedBeforeMicros, Micros.NEVER));
       windows
+          .withheld()
           .within(fedBeforeMicros, open.storage().get().sink().untilMicros())
           .newest()
           .ifPresent(last -> open.state().leaveOutBefore(last.until()));

@@ -2,9 +2,9 @@ package io.tidemark.owner;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.ShardContext;
@@ -62,7 +62,7 @@ final class ShardHandle {
   private Shard.ShardStatus report = Shard.ShardStatus.NONE;
   private OptionalLong openedFrom = OptionalLong.empty();
   private long fedBytes;
-  private Ranges lostWindows = Ranges.NONE;
+  private LostWindows lostWindows = LostWindows.NONE;
   private boolean closed;
 
   ShardHandle(ShardContext context, ShardGroup shardGroup) {
@@ -94,13 +94,13 @@ final class ShardHandle {
   }
 
   /** All that it has been told to leave out. */
-  Ranges lostWindows() {
+  LostWindows lostWindows() {
     return lostWindows;
   }
 
   /** Whoever gives the shard a frontier must first tell it of the lost windows before that. */
-  void leaveOut(Ranges windows) {
-    if (!windows.without(lostWindows).isEmpty()) {
+  void leaveOut(LostWindows windows) {
+    if (!lostWindows.includes(windows)) {
       lostWindows = lostWindows.with(windows);
       tell(shard -> shard.leaveOut(windows));
     }

@@ -1,7 +1,7 @@
 package io.tidemark.owner;
 
-import io.tidemark.history.Ranges;
 import io.tidemark.host.Network;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
@@ -46,10 +46,10 @@ final class SnapshotMessages {
       Optional<SnapshotChunk> chunk,
       long fedBytes,
       FeedPosition position,
-      Ranges lostWindows) {
+      LostWindows lostWindows) {
     static ChunkReply refusal(long id) {
       return new ChunkReply(
-          id, Optional.empty(), 0, FeedPosition.at(Micros.BEGINNING), Ranges.NONE);
+          id, Optional.empty(), 0, FeedPosition.at(Micros.BEGINNING), LostWindows.NONE);
     }
 
     WireWriter toMessage(int partition) {
@@ -65,7 +65,7 @@ final class SnapshotMessages {
           in.bool() ? Optional.of(SnapshotChunk.read(in)) : Optional.empty(),
           in.varint(),
           FeedPosition.read(in),
-          Ranges.read(in));
+          LostWindows.read(in));
     }
   }
 

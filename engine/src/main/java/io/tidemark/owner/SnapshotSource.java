@@ -1,8 +1,8 @@
 package io.tidemark.owner;
 
 import io.tidemark.gossip.FailureDetector;
-import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
@@ -47,7 +47,7 @@ final class SnapshotSource {
     ShardHandle shard = group.get().flush(partition);
     FeedPosition position = group.get().position();
     long fedBytes = shard.fedBytes();
-    Ranges lost = shard.lostWindows();
+    LostWindows lost = shard.lostWindows();
     shard.readSnapshot(
         request.cursor().completeBeforeMicros(),
         (snapshot, archive) ->

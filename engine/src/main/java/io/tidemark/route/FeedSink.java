@@ -1,7 +1,7 @@
 package io.tidemark.route;
 
-import io.tidemark.history.Ranges;
 import io.tidemark.lane.Frontier;
+import io.tidemark.lane.LostWindows;
 
 /**
  * Where an owner's feeds end, on the node's loop. Every committed event of its partitions with
@@ -24,7 +24,7 @@ public interface FeedSink {
   void removedBefore(long timeMicros);
 
   /** These windows may have been final with events that a forced lane has gone on without. */
-  void lost(Ranges windows);
+  void lost(LostWindows windows);
 
   /** Bytes taken but not yet worked through. While there are many, feeds get no more credit. */
   long backlogBytes();

@@ -1,8 +1,8 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.PartitionSet;
-import io.tidemark.history.Ranges;
 import io.tidemark.lane.Frontier;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.time.Micros;
 import java.util.Optional;
 
@@ -43,7 +43,7 @@ public final class FrontierFeed implements FeedSink {
   public void removedBefore(long timeMicros) {}
 
   @Override
-  public void lost(Ranges windows) {}
+  public void lost(LostWindows windows) {}
 
   @Override
   public long backlogBytes() {

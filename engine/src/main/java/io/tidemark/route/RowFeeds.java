@@ -3,11 +3,11 @@ package io.tidemark.route;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
-import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Frontier;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.StreamConsumer;
@@ -61,7 +61,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   private final List<Row> rows = new ArrayList<>();
   private Frontier frontier = Frontier.UNKNOWN;
   private long removedBeforeMicros = Micros.BEGINNING;
-  private Ranges lostWindows = Ranges.NONE;
+  private LostWindows lostWindows = LostWindows.NONE;
   private boolean caughtUp;
   private boolean closed;
   private Layout followed;
@@ -337,7 +337,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         removedBeforeMicros = mark.removedBeforeMicros();
         sink.removedBefore(removedBeforeMicros);
       }
-      if (!mark.lostWindows().isEmpty() && !mark.lostWindows().without(lostWindows).isEmpty()) {
+      if (!lostWindows.includes(mark.lostWindows())) {
         lostWindows = lostWindows.with(mark.lostWindows());
         sink.lost(lostWindows);
       }

@@ -4,13 +4,13 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
-import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamMark;
@@ -68,7 +68,7 @@ final class RowMerge {
   private long reachMicros = Micros.BEGINNING;
   private long skippedReachMicros = Micros.BEGINNING;
   private long removedBeforeMicros = Micros.BEGINNING;
-  private Ranges lostWindows = Ranges.NONE;
+  private LostWindows lostWindows = LostWindows.NONE;
 
   /** Starts each lane before its first event at or after {@code fromMicros}. */
   RowMerge(

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.history.Ranges;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.time.Cancellable;
@@ -108,7 +109,10 @@ class LookUpsTest {
         new OwnerFixture(
             LongStream.of(copiesAt).mapToObj(at -> authorization("a", 100, at, at)).toList());
     fixture.settle(ms(from - 5000));
-    fixture.feed().sink.lost(Ranges.of(ms(from), ms(until)));
+    fixture
+        .feed()
+        .sink
+        .lost(new LostWindows(Ranges.of(ms(from), ms(until)), Ranges.NONE, Ranges.NONE));
     fixture.settle(ms(copiesAt[copiesAt.length - 1] + 4000));
     return fixture;
   }

@@ -10,6 +10,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.history.Ranges;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.KnownBug;
@@ -106,7 +107,7 @@ class PreviewLookUpsTest {
   @Test
   void nothingIsDeniedIfThePreviewWasFedWithoutLostEvents() {
     holdUntil(50_000);
-    preview.sink.lost(Ranges.of(ms(36_000), ms(40_000)));
+    preview.sink.lost(new LostWindows(Ranges.of(ms(36_000), ms(40_000)), Ranges.NONE, Ranges.NONE));
 
     fixture.ask(find("absent"), Answer.Unavailable.class);
   }

@@ -11,11 +11,11 @@ import io.tidemark.event.Receipt;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.Gossip;
 import io.tidemark.gossip.SlowStart;
-import io.tidemark.history.Ranges;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Frontier;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalFixture;
@@ -210,7 +210,7 @@ final class RouteFixture {
     }
 
     @Override
-    public void lost(Ranges windows) {}
+    public void lost(LostWindows windows) {}
 
     @Override
     public void removedBefore(long time) {

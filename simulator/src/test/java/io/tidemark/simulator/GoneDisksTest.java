@@ -27,7 +27,9 @@ import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
 import io.tidemark.query.Query;
 import io.tidemark.query.Subscription;
+import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
+import io.tidemark.result.PairCounts;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.testkit.KnownBug;
@@ -787,6 +789,16 @@ class GoneDisksTest {
 
   @Test
   void soDoesAKeyThatHasNoSurvivingEventInThatWindow() {
+    long window = loseOneOfTwoKeysInAWindow();
+
+    assertThatNoOwnerSaysTheKeyHadNothing(window);
+    int partition = world.layout().partitionOf("other");
+    assertThat(ask(0, new Query.KeyResult(partition, "other", window)))
+        .isInstanceOfSatisfying(
+            Answer.OneResult.class, one -> assertThat(one.result().totals().sum()).isEqualTo(6));
+  }
+
+  private long loseOneOfTwoKeysInAWindow() {
     boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("window", "10s"));
     world.runFor(12 * SECOND - world.nowMicros() % (10 * SECOND));
     long window = save(0, Event.authorization("kept", "other", 6).withSent(world.nowMicros()));
@@ -798,8 +810,23 @@ class GoneDisksTest {
     assertThat(finalSum(window, 0)).isEqualTo(7);
 
     loseHealAndAccept(0, 1);
+    return window;
+  }
 
-    expectAChangedFinal(window, 7);
+  /** It can't be told of the one key without being ended, and so missing the other's final. */
+  @Test
+  void aSubscriberGetsTheSurvivingKeyAndIsToldThatAnotherMayBeLost() {
+    long window = loseOneOfTwoKeysInAWindow();
+
+    Subscriber subscriber = subscribe(window);
+
+    assertThat(subscriber.windows).containsExactly(window);
+    KnownBug.expectFailure(
+        "last-finals-change-after-loss",
+        () ->
+            assertThat(subscriber.end)
+                .isInstanceOfSatisfying(
+                    Answer.Lost.class, lost -> assertThat(lost.fromMicros()).isEqualTo(window)));
   }
 
   /** The grace lets the others save an event that lies 5 s before the survivor's only one. */
@@ -820,7 +847,7 @@ class GoneDisksTest {
     loseHealAndAccept(0, 1);
 
     assertThat(finalSum(newest)).isEqualTo(6);
-    expectAChangedFinal(window, 7);
+    assertThatNoOwnerSaysTheKeyHadNothing(window);
   }
 
   /** Other lanes keep their majorities. A power cut takes the finals that the survivors had. */
@@ -848,26 +875,32 @@ class GoneDisksTest {
     loseAndAccept(lost);
 
     assertThat(copiesOfAllLanes()).anyMatch(copy -> copy.timesForced() == 0);
-    expectAChangedFinal(window, 7);
+    assertThatNoOwnerSaysTheKeyHadNothing(window);
   }
 
   private List<StoredLane> copiesOfAllLanes() {
     return Arrays.stream(nodes).flatMap(node -> node.status().copies().stored().stream()).toList();
   }
 
-  /** Each owner ought to give that sum again, or withhold the window. */
-  private void expectAChangedFinal(long window, long sum) {
-    world.runFor(10 * SECOND);
-    List<Long> sums =
-        IntStream.of(ownersOfKey())
-            .mapToObj(owner -> result(owner, window))
-            .filter(Answer.OneResult.class::isInstance)
-            .map(answer -> ((Answer.OneResult) answer).result())
-            .filter(result -> result.stage() == Stage.FINAL)
-            .map(result -> result.totals().sum())
-            .toList();
-    KnownBug.expectFailure(
-        "last-finals-change-after-loss", () -> assertThat(sums).allMatch(given -> given == sum));
+  /** Nor after a restart of all. */
+  private void assertThatNoOwnerSaysTheKeyHadNothing(long window) {
+    int partition = world.layout().partitionOf(KEY);
+    List<Query> queries =
+        List.of(
+            new Query.KeyResult(partition, KEY, window),
+            new Query.Events(partition, KEY, window, 10),
+            new Query.Pairs(partition, KEY, window, Grade.POSSIBLE, null, null, 10));
+    for (int start = 0; start < 2; start++) {
+      world.runFor(20 * SECOND);
+      for (int owner : ownersOfKey()) {
+        assertThat(queries)
+            .map(query -> ask(owner, query))
+            .hasOnlyElementsOfType(Answer.Missing.class);
+      }
+      world.machines().forEach(SimulatedMachine::crash);
+      world.machines().forEach(SimulatedMachine::start);
+      awaitWhole();
+    }
   }
 
   /** Node 2 has all of the window's events, and any that could pair with them, but no final. */
@@ -890,14 +923,40 @@ class GoneDisksTest {
     awaitWhole();
     world.runFor(30 * SECOND);
 
-    Answer answer = result(window);
-    KnownBug.expectFailure(
-        "loss-withholds-windows-before-it",
-        () ->
-            assertThat(answer)
-                .isInstanceOfSatisfying(
-                    Answer.OneResult.class,
-                    one -> assertThat(one.result().totals().sum()).isEqualTo(6)));
+    assertThatAllOwnersCount(window, 6);
+  }
+
+  /** The wide stamp reaches past the survivor's frontier, and its neighbours' stamps do not. */
+  @Test
+  void butNotOneWhoseFinalPairsHadALostSignal() {
+    boot(
+        3,
+        Journal.SEGMENT_BYTES,
+        SizeLimit::usual,
+        Map.of("max_uncertainty", "10s", "grace", "1s"));
+    world.runFor(20 * SECOND);
+    long before = save(0, "before", 5);
+    world.runFor(2 * SECOND);
+    long now = world.nowMicros();
+    long wide =
+        save(0, Event.authorization("wide", KEY, 6).withStamp(new Stamp(now, now + 10 * SECOND)));
+    world.runFor(6 * SECOND);
+    long after = save(0, "after", 7);
+    world.runFor(3 * SECOND);
+    world.network().isolate(2);
+    save(0, Event.signal("lost", KEY).withSent(world.nowMicros()));
+    world.runFor(10 * SECOND);
+    assertThat(((Answer.OneResult) result(0, wide)).result().pairs()).isNotEqualTo(PairCounts.ZERO);
+    world.machines().forEach(SimulatedMachine::crash);
+    world.network().heal();
+    loseStoredFinals(2);
+
+    loseAndAccept(0, 1);
+
+    assertThat(List.of(before, wide, after)).isSorted().doesNotHaveDuplicates();
+    assertNeverComputed(wide);
+    assertThatAllOwnersCount(before, 5);
+    assertThatAllOwnersCount(after, 7);
   }
 
   /** Node 2 gets no entries and no finals, but hears how far the others have come. */

@@ -12,6 +12,7 @@ import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Disk;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.store.JournalReader;
@@ -58,7 +59,7 @@ public final class DataFolders {
   private @Nullable Map<Integer, List<Integer>> nodesByLane;
   private final Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside = new TreeMap<>();
   private final Map<Integer, List<QuarantinedSegments.SyncedEntry>> setAsideEnds = new TreeMap<>();
-  private Ranges lostWindows = Ranges.NONE;
+  private LostWindows lostWindows = LostWindows.NONE;
   private @Nullable Map<Integer, SeenEntries> seenEntries;
   private @Nullable Layout layout;
   private String clusterId = "";
@@ -238,13 +239,13 @@ public final class DataFolders {
           .ifPresent(newer -> layout = newer);
       List<MissingEntries> lost =
           LostHistory.savedOn(disks.apply(folder)).stream().map(LostHistory.Item::entries).toList();
-      lostWindows = lostWindows.with(MissingEntries.tailWindows(lost));
+      lostWindows = lostWindows.with(LostWindows.of(lost));
     }
   }
 
   /** The windows that may have been final with events that a forced lane has gone on without. */
   Ranges lostWindows() {
-    return lostWindows;
+    return lostWindows.mostWithheld(layout().settings());
   }
 
   /**

@@ -2,7 +2,6 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.MemberState;
-import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.ReplacedException;
 import io.tidemark.host.Timing;
@@ -53,7 +52,7 @@ final class FencedLane implements Lane {
       LaneDirectory directory,
       ForcingGate gate,
       LongSupplier finalBeforeMicros,
-      LongFunction<Ranges> unseenWindows,
+      LongFunction<FencedLanes.Unseen> unseenWindows,
       LongSupplier archivedBeforeMicros,
       long startedAtMicros) {
 

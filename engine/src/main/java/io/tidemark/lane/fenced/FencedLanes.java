@@ -57,7 +57,8 @@ public final class FencedLanes {
   private ForcingGate gate = ForcingGate.OPEN;
   private LongSupplier archivedBeforeMicros = () -> Micros.BEGINNING;
   private LongSupplier finalBeforeMicros = () -> Micros.BEGINNING;
-  private LongFunction<Ranges> unseenWindows = passedMicros -> Ranges.NONE;
+  private LongFunction<Unseen> unseenWindows =
+      passedMicros -> new Unseen(Ranges.NONE, passedMicros);
 
   /**
    * Reads the disk.
@@ -113,8 +114,16 @@ public final class FencedLanes {
     finalBeforeMicros = micros;
   }
 
-  /** Given a time that has passed, says which windows the lost nodes may have made final alone. */
-  public void takeUnseenWindows(LongFunction<Ranges> windows) {
+  /**
+   * What the lost nodes may have made final without the survivors' knowledge.
+   *
+   * @param withoutEvents such windows in which no surviving event lies, as far as that is known
+   * @param untilMicros all such windows end by this time
+   */
+  public record Unseen(Ranges withoutEvents, long untilMicros) {}
+
+  /** The function is given a time that has passed. */
+  public void takeUnseenWindows(LongFunction<Unseen> windows) {
     unseenWindows = windows;
   }
 

@@ -1,7 +1,7 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.history.Ranges;
 import io.tidemark.lane.Lane.Loss;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -57,7 +57,7 @@ record LaneConfiguration(
             in.list(WireReader::natural),
             in.list(WireReader::natural),
             in.bool()
-                ? new Loss(in.natural(), LogPosition.natural(in), in.int64(), Ranges.read(in))
+                ? new Loss(in.natural(), LogPosition.natural(in), in.int64(), LostWindows.read(in))
                 : Loss.NONE,
             generation > 0 ? in.int64() : 0,
             LaneDoubt.read(in));

@@ -107,6 +107,11 @@ public final class PartitionState {
   /** The end of the last window that it is fed without some events, because they are lost. */
   private long lostBeforeMicros = Micros.BEGINNING;
 
+  /** It is fed without some signals whose {@code earliest} lies in these times. */
+  private Ranges unpairedTimes = Ranges.NONE;
+
+  private Ranges unpairedWindows = Ranges.NONE;
+
   /** The archive, if this state's windows are appended to it, and queries may read it. */
   Optional<Catalog> archive = Optional.empty();
 
@@ -393,6 +398,26 @@ public final class PartitionState {
   public void leaveOutBefore(long window) {
     lostBeforeMicros = Math.max(lostBeforeMicros, window);
     exactFromMicros = Math.max(exactFromMicros, window);
+  }
+
+  /** Signals of those times are lost, which may have been in the pairs of earlier windows. */
+  public void missSignalsOf(Ranges times) {
+    unpairedTimes = unpairedTimes.with(times);
+  }
+
+  /** Leaves out a complete window if a lost signal may have paired with one of its events. */
+  void leaveOutIfUnpaired(WindowState window) {
+    if (isExactFor(window.startMicros)
+        && unpairedTimes.firstFrom(window.endMicros)
+            <= window.lastLatest + settings.withinMicros()) {
+      unpairedWindows = unpairedWindows.with(window.startMicros, window.endMicros);
+      leaveOutBefore(window.endMicros);
+    }
+  }
+
+  /** Those that it has left out for that reason. */
+  public Ranges unpairedWindows() {
+    return unpairedWindows;
   }
 
   /** Of earlier copies, this partition state may have been given only some, or none. */

@@ -97,7 +97,13 @@ public final class WindowFinalizer {
 
   private void countNext() {
     Map.Entry<Long, WindowState> next = state.windows.ceilingEntry(state.finalBeforeMicros);
-    while (next != null && next.getKey() < state.exactFromMicros && isComplete(next.getValue())) {
+    while (next != null && isComplete(next.getValue())) {
+      if (next.getKey() < storeByMicros) {
+        state.leaveOutIfUnpaired(next.getValue());
+      }
+      if (state.isExactFor(next.getKey())) {
+        break;
+      }
       state.finish(next.getValue(), WindowFinals.none(state.partition, next.getKey()));
       partly = null;
       next = state.windows.ceilingEntry(state.finalBeforeMicros);

@@ -1,8 +1,8 @@
 package io.tidemark.route.stream;
 
-import io.tidemark.history.Ranges;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -38,7 +38,7 @@ public record StreamMark(
     long term,
     long reachMicros,
     long removedBeforeMicros,
-    Ranges lostWindows,
+    LostWindows lostWindows,
     boolean current,
     boolean stale,
     long restMicros,
@@ -56,7 +56,7 @@ public record StreamMark(
           Lane.NO_TERM,
           Micros.BEGINNING,
           Micros.BEGINNING,
-          Ranges.NONE,
+          LostWindows.NONE,
           false,
           false,
           0,
@@ -137,7 +137,7 @@ public record StreamMark(
     long reach = (flags & POSITIONED) != 0 ? frontier + in.zigzag() : Micros.BEGINNING;
     long term = (flags & HAS_TERM) != 0 ? in.varint() : Lane.NO_TERM;
     long removedBefore = (flags & REMOVED) != 0 ? in.int64() : Micros.BEGINNING;
-    Ranges lostWindows = (flags & LOST) != 0 ? Ranges.read(in) : Ranges.NONE;
+    LostWindows lostWindows = (flags & LOST) != 0 ? LostWindows.read(in) : LostWindows.NONE;
     long rest = in.below(1_000) * Micros.MILLI;
     int[] stragglers = new int[in.count()];
     Arrays.setAll(stragglers, i -> in.below(lanes));

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
-import io.tidemark.history.Ranges;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalFixture;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -51,7 +51,7 @@ class LaneReplicaTest {
     assertThat(replicas[0].log.last()).as("it has taken them back").isEqualTo(5);
     replicas[0].log.committed(wasCommitted ? 5 : 2);
 
-    var loss = new Lane.Loss(1, 2, world.nowMicros(), Ranges.NONE);
+    var loss = new Lane.Loss(1, 2, world.nowMicros(), LostWindows.NONE);
     LaneMembership forced =
         LaneMembership.NONE
             .with(new LaneRollback(0, 2, 0))

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
-import io.tidemark.history.Ranges;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.store.JournalFixture;
 import io.tidemark.testkit.world.World;
 import java.util.List;
@@ -46,7 +46,7 @@ class SuccessorTest {
   /** Its first leader needs all three, so a short log would be chosen in vain, again and again. */
   @Test
   void aForcedLaneChoosesAmongAllItsVoters() {
-    holders.adopt(FOUNDED.forcedTo(List.of(2, 1, 0), new Lane.Loss(1, 20, 0, Ranges.NONE), 0));
+    holders.adopt(FOUNDED.forcedTo(List.of(2, 1, 0), new Lane.Loss(1, 20, 0, LostWindows.NONE), 0));
     hear(1, SHORT);
     assertThat(holders.successor(SHORT, SECOND)).isEmpty();
 

@@ -15,6 +15,7 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.UnusableFolderException;
@@ -394,7 +395,7 @@ public final class SimulatedCluster {
         .map(
             older ->
                 Ranges.of(older.fromMicros() - marginMicros, older.untilMicros() + marginMicros))
-        .reduce(MissingEntries.tailWindows(lost), Ranges::with);
+        .reduce(LostWindows.of(lost).mostWithheld(world.layout().settings()), Ranges::with);
   }
 
   /** A former holder that has missed a forced change keeps its files (docs/history.md). */
