@@ -205,6 +205,12 @@ class Cluster:
         if self.data(name).exists():  # a node that died young may not have made it yet
             shutil.rmtree(self.data(name))
 
+    def audit_findings(self):
+        """What the audit finds, in words. None if it does not list all of that."""
+        report = json.loads(self.command("audit", "--json", timeout=1800).stdout.splitlines()[-1])
+        details = [finding["detail"] for finding in report["findings"]]
+        return details if report["differences"] == 0 and report["damage"] == len(details) else None
+
     def audit(self, sieve=None):
         """(exit code, what it said, saved copies, replayed results). The copies pass through the command `sieve`, and are read lazily."""
         files = self.folder / "records.ndjson", self.folder / "results.ndjson"

@@ -26,6 +26,7 @@ class Faults:
         self.cluster, self.client, self.random, self.linger = cluster, client, random, linger
         self.rules, self.probes = Rules(cluster.settings), itertools.count()
         self.born = now()
+        self.given_up = set()  # the windows that --accept-loss has named
         self.note_placement()
 
     def run(self, name, method, *arguments):

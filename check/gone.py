@@ -188,11 +188,12 @@ def one_of_three(faults):
 def accept_loss(faults, machines_first):
     """Two holders of a lane lose their disks, and are replaced by empty machines, before or after the operator accepts the loss.
 
-    The second dies a little after the first. So the third has every saved event, and the record is judged as strictly as ever.
+    The second dies a little after the first. So the third has every saved event, and each must be in every answer as ever.
+    But the cluster can't know that. In the times that the command names, it may refuse to say that there was nothing.
     """
     cluster, before = faults.cluster, faults.cluster.nodes()
     names, victims = cluster.names, faults.random.sample(faults.holders()[faults.one()[0]], 2)
-    saving = len(names) > faults.rules.replicas
+    saving, began = len(names) > faults.rules.replicas, web.now() - PATIENCE * web.SECOND
     cluster.signal(victims[:1], signal.SIGKILL)
     time.sleep(BETWEEN_LOSSES)
     cluster.signal(victims[1:], signal.SIGKILL)
@@ -206,11 +207,15 @@ def accept_loss(faults, machines_first):
     code, said = declare(faults, victims)
     faults.saw("waits to be forced", code == 1 and "--accept-loss" in said, [victims, code, said[-600:]])
     faults.stalls("waits to be forced", running, saving)
-    command = cluster.begin("members remove", "--gone", "--accept-loss", *victims)
+    refusal, command = said, cluster.begin("members remove", "--gone", "--accept-loss", *victims)
     if not machines_first:
         faults.stalls("waits to be forced", running, saving)
         cluster.start(victims)
     code, said = finish(command)
+    windows = range(faults.rules.start(began), web.now(), faults.rules.window)
+    named = [window for window in windows if any(names_as_at_risk(refusal, home, window, faults.rules.window) for home in names)]
+    faults.given_up.update(named)
+    faults.client.note("given up", windows=named)
     faults.saw("forced", code == 0, [victims, code, said[-600:]])
     faults.saw("forced", cluster.names == names, ["the empty machines stay members", cluster.names])
     all_serve(faults, "forced", cluster.names, said[-600:])

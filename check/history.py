@@ -1,9 +1,10 @@
 """A recorded history, sorted into what the promises ask about."""
+import re
 from collections import Counter, defaultdict, namedtuple
 from functools import cached_property
 
 from flood import is_flood
-from rules import Rules, Truth, identity, saved_copy
+from rules import LOST_WINDOWS, Rules, Truth, identity, saved_copy
 
 Copy = namedtuple("Copy", "post event receipt")
 NO_RECEIPT = {"status": "unknown"}
@@ -93,6 +94,25 @@ class History:
         """(the line, a result in it) for every result that any client was given."""
         single = self.answered("result") + [line for line in self.of["streamed"] if "totals" in line["body"]]
         return [(line, line["body"]) for line in single] + [(line, r) for line in self.answered("window") for r in line["body"]]
+
+    @cached_property
+    def given_up(self):
+        """{a window that `--accept-loss` named: the keys that have an event in it}"""
+        keys = {window: set() for line in self.of["given up"] for window in line["windows"]}
+        filed = [(event["key"], self.rules.reference.window_of(event)) for events in self.truth.counted.values() for event in events]
+        filed += [(r["key"], r["window"]) for line, r in self.flooded if line["type"] == "audit" and r["totals"]["count"] + r["totals"]["signals"]]
+        for key, window in filed:
+            keys.get(window, set()).add(key)
+        return keys
+
+    def may_withhold(self, window, key=None):
+        """Whether `--accept-loss` named the window, and no event of that key, or of any, lies in it."""
+        return window in self.given_up and not (key in self.given_up[window] if key else self.given_up[window])
+
+    def may_withhold_all(self, text):
+        """The same for the windows that a text calls lost."""
+        lost = re.search(LOST_WINDOWS, text)
+        return bool(lost) and all(map(self.may_withhold, range(int(lost[1]), int(lost[2]), self.rules.window)))
 
     def clock_is_good(self, post):
         return not any(post["node"] in bad["nodes"] and post["began"] <= bad["at"] and bad["began"] <= post["at"]

@@ -151,6 +151,8 @@ def digests_are_honest(history):
 def windows_are_whole(history):
     for line in history.of["window"]:
         final = line["status"] == 200 and all(map(is_final, line["body"]))
+        if line["status"] == 503 and history.may_withhold(line["window"]):
+            continue
         if line.get("settled") or final and line["body"]:
             keys = sorted(result["key"] for result in line["body"]) if final else None
             due = sorted(history.truth.keys[line["window"]])
@@ -184,6 +186,9 @@ def streams_are_exact(history):
         order = [(line["body"]["key"], line["body"]["window"]) for line in lines if line["id"]]
         due = {(key, window) for window in windows for key in history.truth.keys[window] if not keys or key in keys}
         got = Counter(final for final in order if final[1] in windows)
+        skips = [line for line in history.of["skipped lost"] if line["name"] == name]
+        yield from ((history.may_withhold_all(line["detail"]), line) for line in skips)
+        due -= {final for final in due - set(got) if any(line["start"] <= final[1] < line["until"] for line in skips)}
         yield from ((got[final] == 1 and final in due, (name, final, f"came {got[final]} times")) for final in due | set(got))
         orders += [] if keys else [[final for final in order if final[0] != LAST]]
     yield from ((order == orders[0], "two subscribers saw different orders") for order in orders[1:])
@@ -198,7 +203,8 @@ def owners_are_independent(history):
         if line.get("settled"):
             answers[line["key"], line["window"]].append(line["status"] == 200 and is_final(line["body"]) or line["status"])
     for asked, got in answers.items():
-        yield Counter(got) == +Counter({True: history.rules.replicas, 421: len(got) - history.rules.replicas}), (asked, got)
+        said = 503 if 503 in got and history.may_withhold(asked[1], asked[0]) else True
+        yield Counter(got) == +Counter({said: history.rules.replicas, 421: len(got) - history.rules.replicas}), (asked, got)
 
 
 @promise(16, "Nothing is saved behind a frontier that any node has announced")
@@ -257,7 +263,9 @@ def failures_are_problems(history):
 
 @promise(24, "The audit finds nothing, and its replay gives the same results")
 def replay_agrees(history):
-    yield history.audit["code"] == 0, history.audit["said"]
+    findings = history.audit.get("findings")
+    only_losses = findings and all("after an accepted loss" in each and history.may_withhold_all(each) for each in findings)
+    yield history.audit["code"] == (1 if only_losses else 0), findings or history.audit["said"]
     replayed = {(result["key"], result["window"]): result for result in history.audit["results"]}
     for key, window in set(replayed) | {(key, window) for window, keys in history.truth.keys.items() for key in keys}:
         yield replayed.get((key, window)) == history.truth.result(key, window), (key, window, replayed.get((key, window)))
@@ -369,7 +377,8 @@ def work_returns(history):
 def history_stays(history):
     yield from seen(history, "whole")
     for kind in ("result", "window", "page", "event", "ended"):
-        yield from ((history.had_short_keep(line), line) for line in history.of[kind] if line["status"] == 410)
+        removed = [line for line in history.of[kind] if line["status"] == 410]
+        yield from ((history.had_short_keep(line) or history.may_withhold_all(str(line["body"])), line) for line in removed)
 
 
 def never_heard(history):

@@ -8,6 +8,7 @@ from cluster import ROOT
 
 UNITS = {"": 1, "us": 1, "ms": 1_000, "s": 1_000_000, "m": 60_000_000, "h": 3_600_000_000, "d": 86_400_000_000}
 STATE_CODES = {"clock-untrusted", "overloaded", "disk-full", "unavailable"}
+LOST_WINDOWS = r"windows from (\d+) up to (\d+)"  # as a stream and the audit name them
 
 
 def micros(text):
