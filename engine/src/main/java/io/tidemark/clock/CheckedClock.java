@@ -272,7 +272,7 @@ public final class CheckedClock implements Clock {
             passedMicros, secondOpinion.latestMicros(host.loop().nowMicros(), host.clock().read()));
   }
 
-  /** The middle of what most clocks agree on. Only for display: it promises nothing. */
+  /** The middle of what most clocks agree on. Only for display and hints: it promises nothing. */
   public long estimateMicros() {
     long now = host.loop().nowMicros();
     return agreed == null ? Micros.BEGINNING : now + agreed.middleMicros();

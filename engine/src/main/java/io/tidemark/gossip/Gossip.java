@@ -136,6 +136,7 @@ public final class Gossip {
     Set<Integer> goneNow = gone.review();
     clock.leaveOut(goneNow);
     failureDetector.leaveOut(goneNow);
+    failureDetector.noteFrontier(progress.frontier(), clock.estimateMicros());
     failureDetector.review();
     if (!peers.areFrom(clock.voters())) {
       peers = new GossipPeers(host, clock.voters());

@@ -76,6 +76,48 @@ class StandInOwnersTest {
   }
 
   @Test
+  @Tag("slow")
+  void anOldWindowIsComputedThoughItsOwnersWereHalfOfTheCluster() {
+    boot(6, Map.of());
+    world.runFor(12 * SECOND);
+    long start = settings().windowOf(world.nowMicros());
+    crashInTurn(owners);
+
+    SimulatedSubscriber late = subscribe(World.EPOCH_MICROS, true);
+    assertThat(world.runUntil(() -> late.completeBeforeMicros() > start, 15 * SECOND)).isTrue();
+
+    IntStream.of(owners).forEach(owner -> world.machine(owner).start());
+    checkResults();
+  }
+
+  @Test
+  @Tag("slow")
+  void finalsOutliveOwnersThatDieAfterHalfOfTheRegions() {
+    boot(12, Map.of());
+    world.runFor(12 * SECOND);
+    Cluster cluster = world.layout().cluster();
+    int[] others =
+        IntStream.range(0, 12)
+            .filter(
+                node ->
+                    IntStream.of(owners)
+                        .noneMatch(owner -> cluster.region(owner) == cluster.region(node)))
+            .toArray();
+    assertThat(others).hasSize(6);
+    crashInTurn(others);
+    crashInTurn(owners);
+
+    bystander =
+        IntStream.range(0, 12).filter(node -> world.machine(node).isUp()).max().orElseThrow();
+    long start = settings().windowOf(world.nowMicros());
+    SimulatedSubscriber client = subscribe(start, true);
+    assertThat(world.runUntil(() -> client.completeBeforeMicros() > start, 15 * SECOND)).isTrue();
+
+    world.machines().stream().filter(one -> !one.isUp()).forEach(SimulatedMachine::start);
+    checkResults();
+  }
+
+  @Test
   void whatTheOtherOwnersHaveRemovedIsStillServedByOneWhoseKeepIsUnset() {
     boot(3, Map.of());
     Query old = new Query.Window(PARTITION, World.EPOCH_MICROS + 10 * SECOND);
@@ -277,6 +319,14 @@ class StandInOwnersTest {
     world.runFor(1_500 * Micros.MILLI);
     assertThat(standIns(PARTITION)).isEmpty();
     checkResults();
+  }
+
+  /** Leaves the lanes time to replace each. */
+  private void crashInTurn(int[] nodes) {
+    for (int node : nodes) {
+      world.machine(node).crash();
+      world.runFor(6 * SECOND);
+    }
   }
 
   /** Runs for that long, and looks every 10 ms. A node decides what to compute every 250 ms. */
