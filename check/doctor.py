@@ -8,7 +8,7 @@ import polls
 from flood import BATCH, is_flood
 from load import HOT
 from promises import PROMISES, led_lanes
-from rules import is_final
+from rules import identity, is_final
 
 HOUR = 3_600_000_000
 
@@ -91,6 +91,26 @@ def deny(line):
     line.update(status=404, body={"status": 404, "detail": "Forged."})
 
 
+class WithHistory:
+    """A choice or a change that needs to see the rest of the honest history."""
+
+    def __init__(self, make):
+        self.make = make
+
+
+def never_in_doubt(history):
+    """Another copy that timed out would explain the record of one that is said to be refused."""
+    doubtful = {identity(copy.event) for copy in history.copies if copy.receipt["status"] == "unknown"}
+    return lambda line: stamped_by_node(line) and identity(line["events"][0]) not in doubtful
+
+
+def call_lost(history):
+    """With windows that may really be withheld, if there are any."""
+    window = next(filter(history.may_withhold, history.given_up), history.cluster["first_window"])
+    detail = f"Forged: the windows from {window} up to {window + history.rules.window}."
+    return lambda line: line.update(status=410, body={"status": 410, "code": "lost", "detail": detail})
+
+
 def miscount_flood(figure, amount):
     """Only promise 77 is asked, and it reads no final, so this is the same as a cluster whose logs and finals agree on the error."""
     return lambda line: add(("totals", figure), amount)(next(result for result in line["results"] if is_flood(result["key"])))
@@ -117,7 +137,7 @@ def rename_new_chunks(line):
 FORGERIES = [
     (1, "lost a saved event", "audit", bool, lambda line: line.update(records=line["records"][::2])),
     (1, "changed a stamp", "post", saved, add(("body", 0, "latest"), 1)),
-    (2, "saved a refused copy", "post", stamped_by_node, refuse),
+    (2, "saved a refused copy", "post", WithHistory(never_in_doubt), refuse),
     (3, "was a cent off", "streamed", final, add(("body", "totals", "sum"), 1)),
     (3, "missed a pair", "streamed", final, add(("body", "pairs", "possible"), -1)),
     (4, "gave two digests", "streamed", final, add(("body", "pairs", "digest"), "0")),
@@ -164,6 +184,8 @@ FORGERIES = [
     (63, "kept a stand-in for ever", *fails("work returns")),
     (64, "never became whole", *fails("whole")),
     (64, "deleted a window", "window", lambda line: line.get("settled"), lambda line: line.update(status=410)),
+    (64, "called a saved event lost", "event", saved, WithHistory(call_lost)),
+    (64, "called a key's result lost", "result", saved, WithHistory(call_lost)),
     (65, "let a replaced process run on", *ruins("woke", code=None)),
     (65, "let a replaced process save", "post", lambda line: line.get("replaced"), saves_after_all),
     (66, "crashed on SIGTERM", *ruins("terminated", code=143)),
@@ -236,6 +258,7 @@ def forgeries_are_caught(all_lines, honest, checked):
     for line in all_lines:
         by_type[line["type"]].append(line)
     for number, crime, kind, chosen, alter in (forgery for forgery in FORGERIES if forgery[0] in checked):
+        chosen, alter = (each.make(honest) if isinstance(each, WithHistory) else each for each in (chosen, alter))
         lines = by_type[kind]
         at = next((at for at, line in enumerate(lines) if chosen(line) and (number == 27 or not about_flood(line))), None)
         if at is None:

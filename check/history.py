@@ -112,7 +112,7 @@ class History:
     def may_withhold_all(self, text):
         """The same for the windows that a text calls lost."""
         lost = re.search(LOST_WINDOWS, text)
-        return bool(lost) and all(map(self.may_withhold, range(int(lost[1]), int(lost[2]), self.rules.window)))
+        return bool(lost) and int(lost[1]) < int(lost[2]) and all(map(self.may_withhold, range(int(lost[1]), int(lost[2]), self.rules.window)))
 
     def clock_is_good(self, post):
         return not any(post["node"] in bad["nodes"] and post["began"] <= bad["at"] and bad["began"] <= post["at"]

@@ -375,10 +375,15 @@ def work_returns(history):
 
 @promise(64, "After every fault all nodes become whole, and nothing is removed before `keep` says so")
 def history_stays(history):
+    """After an accepted loss, `lost` may end a stream, or answer the look-up of an event that was not saved."""
     yield from seen(history, "whole")
+    logged = set(map(identity, history.logged))
     for kind in ("result", "window", "page", "event", "ended"):
-        removed = [line for line in history.of[kind] if line["status"] == 410]
-        yield from ((history.had_short_keep(line) or history.may_withhold_all(str(line["body"])), line) for line in removed)
+        for line in history.of[kind]:
+            if line["status"] == 410:
+                may_be_lost = kind == "ended" or kind == "event" and identity(line["event"]) not in logged
+                lost = may_be_lost and line["body"].get("code") == "lost" and history.may_withhold_all(line["body"]["detail"])
+                yield history.had_short_keep(line) or lost, line
 
 
 def never_heard(history):
