@@ -26,7 +26,7 @@ class Faults:
         self.cluster, self.client, self.random, self.linger = cluster, client, random, linger
         self.rules, self.probes = Rules(cluster.settings), itertools.count()
         self.born = now()
-        self.given_up = set()  # the windows that --accept-loss has named
+        self.given_up = set()  # the windows that --accept-loss has named, or whose pairs reach that far
         self.note_placement()
 
     def run(self, name, method, *arguments):

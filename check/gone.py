@@ -128,6 +128,13 @@ def names_as_at_risk(said, home, window, length):
     return any((start or end) and micros(start, 0) < window + length and window <= micros(end, window) for start, end in spans)
 
 
+def reaching(said, rules):
+    """The windows that end by a time that a refusal names, but so near it that their pairs may have had a lost signal."""
+    times = [round(datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp() * web.SECOND) for text in re.findall(rf"from ({TIME}) on", said)]
+    reach = rules.max_uncertainty // 2 + rules.within
+    return sorted({window for at in times for window in range(rules.start(at - reach - 1), rules.start(at), rules.window)})
+
+
 def only_copies(faults):
     """All three holders of a lane die in turn. Their stand-ins run it, but have not copied its past."""
     cluster, (home,) = faults.cluster, faults.one()
@@ -190,6 +197,7 @@ def accept_loss(faults, machines_first):
 
     The second dies a little after the first. So the third has every saved event, and each must be in every answer as ever.
     But the cluster can't know that. In the times that the command names, it may refuse to say that there was nothing.
+    It may also withhold a window whose pairs can reach into those times.
     """
     cluster, before = faults.cluster, faults.cluster.nodes()
     names, victims = cluster.names, faults.random.sample(faults.holders()[faults.one()[0]], 2)
@@ -214,8 +222,9 @@ def accept_loss(faults, machines_first):
     code, said = finish(command)
     windows = range(faults.rules.start(began), web.now(), faults.rules.window)
     named = [window for window in windows if any(names_as_at_risk(refusal, home, window, faults.rules.window) for home in names)]
-    faults.given_up.update(named)
-    faults.client.note("given up", windows=named)
+    unpaired = reaching(refusal, faults.rules)
+    faults.given_up.update(named, unpaired)
+    faults.client.note("given up", windows=named, unpaired=unpaired)
     faults.saw("forced", code == 0, [victims, code, said[-600:]])
     faults.saw("forced", cluster.names == names, ["the empty machines stay members", cluster.names])
     all_serve(faults, "forced", cluster.names, said[-600:])

@@ -105,9 +105,20 @@ class History:
             keys.get(window, set()).add(key)
         return keys
 
+    @cached_property
+    def unpaired(self):
+        """The windows whose pairs can reach a time that `--accept-loss` named."""
+        return {window for line in self.of["given up"] for window in line.get("unpaired", ())}
+
+    def needs_unpaired(self, event):
+        """Whether a saved copy of the event lies in such a window, or may pair with an event there."""
+        reach = self.rules.max_uncertainty // 2 + self.rules.within
+        return any(window in self.unpaired for copy in self.truth.counted[identity(event)]
+                   for window in ([self.rules.reference.window_of(copy)] if copy["kind"] == "signal" else self.rules.touched(copy, reach)))
+
     def may_withhold(self, window, key=None):
-        """Whether `--accept-loss` named the window, and no event of that key, or of any, lies in it."""
-        return window in self.given_up and not (key in self.given_up[window] if key else self.given_up[window])
+        """Whether it is such a window, or `--accept-loss` named it, and no event of that key, or of any, lies in it."""
+        return window in self.unpaired or window in self.given_up and not (key in self.given_up[window] if key else self.given_up[window])
 
     def may_withhold_all(self, text):
         """The same for the windows that a text calls lost."""

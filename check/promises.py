@@ -5,6 +5,7 @@ Each yields (kept, what was seen) once for each piece of evidence.
 import bisect
 import itertools
 import math
+import re
 from collections import Counter, defaultdict
 
 import catalogue
@@ -172,7 +173,7 @@ def lookups_are_right(history):
                 right = right and (found["kind"] == "signal" or values(line["body"]["pairs"]) == history.truth.own_pairs(found))
             yield right, (line, history.truth.counted[identity(found)])
         elif line.get("settled"):
-            yield False, line
+            yield line["status"] == 410 and history.needs_unpaired(line["event"]), line
 
 
 @promise(14, "A subscriber misses and repeats no final, wherever it resumes")
@@ -264,7 +265,13 @@ def failures_are_problems(history):
 @promise(24, "The audit finds nothing, and its replay gives the same results")
 def replay_agrees(history):
     findings = history.audit.get("findings")
-    only_losses = findings and all("after an accepted loss" in each and history.may_withhold_all(each) for each in findings)
+
+    def is_loss(finding):
+        if lacking := re.search(r"its finals for \d+ windows with results, from (\d+) to (\d+)", finding):
+            return set(range(int(lacking[1]), int(lacking[2]) + 1, history.rules.window)) <= history.unpaired
+        return "after an accepted loss" in finding and history.may_withhold_all(finding)
+
+    only_losses = findings and all(map(is_loss, findings))
     yield history.audit["code"] == (1 if only_losses else 0), findings or history.audit["said"]
     replayed = {(result["key"], result["window"]): result for result in history.audit["results"]}
     for key, window in set(replayed) | {(key, window) for window, keys in history.truth.keys.items() for key in keys}:
@@ -289,7 +296,10 @@ def flood_is_agreed(history):
             streamed[line.get("name")][name] += 1
     due = Counter(name for name in replayed if name[1] <= history.of["end"][0]["last_window"]) if history.of["end"] else Counter()
     for name in (line["name"] for line in history.of["subscribed"] if not line["keys"]):
-        yield from ((streamed[name][final] == 1, (name, final, f"came {streamed[name][final]} times")) for final in due)
+        skips = [range(line["start"], line["until"]) for line in history.of["skipped lost"] if line["name"] == name]  # 14 judges them
+        for final in due:
+            came = streamed[name][final]
+            yield came == 1 or not came and any(final[1] in skip for skip in skips), (name, final, f"came {came} times")
 
 
 @promise(77, "Under a flood, each saved event counts once, and no refused one counts at all")
@@ -375,13 +385,13 @@ def work_returns(history):
 
 @promise(64, "After every fault all nodes become whole, and nothing is removed before `keep` says so")
 def history_stays(history):
-    """After an accepted loss, `lost` may end a stream, or answer the look-up of an event that was not saved."""
+    """After an accepted loss, `lost` may end a stream, or answer the look-up of an event that was not saved, or whose window is withheld."""
     yield from seen(history, "whole")
     logged = set(map(identity, history.logged))
     for kind in ("result", "window", "page", "event", "ended"):
         for line in history.of[kind]:
             if line["status"] == 410:
-                may_be_lost = kind == "ended" or kind == "event" and identity(line["event"]) not in logged
+                may_be_lost = kind == "ended" or kind == "event" and (identity(line["event"]) not in logged or history.needs_unpaired(line["event"]))
                 lost = may_be_lost and line["body"].get("code") == "lost" and history.may_withhold_all(line["body"]["detail"])
                 yield history.had_short_keep(line) or lost, line
 

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  *
  * @param withheld the windows that are never computed again, since they may have been final with
  *     events that are now lost
- * @param unpaired the same times, but from the very frontier of the survivors on. No lost event has
- *     an earlier {@code earliest}, so an earlier window is computed unless its pairs reach that far
+ * @param unpaired the very frontier of each lane's survivors. No lost event has an earlier {@code
+ *     earliest}, so a window that ends by then is computed unless its pairs reach that far
  * @param doubtful other windows that may have lost events. Surviving events may lie there, so they
  *     become final. But a key without any is not said to have had none
  */
@@ -82,7 +82,7 @@ public record LostWindows(Ranges withheld, Ranges unpaired, Ranges doubtful) {
     Ranges windows = withheld;
     for (Range times : unpaired.list()) {
       long first = Math.max(Micros.BEGINNING, settings.windowOf(times.from() - reachMicros));
-      windows = windows.with(first, times.until());
+      windows = windows.with(first, Math.max(first, settings.windowOf(times.until() - 1)));
     }
     return windows;
   }

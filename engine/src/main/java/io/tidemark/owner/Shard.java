@@ -481,16 +481,25 @@ final class Shard {
 
   /**
    * Leaves a gap up to the last of those windows that it has still to compute. It need not if it
-   * was fed them before their events were lost.
+   * was fed them before their events were lost. Open windows that end by the survivors' frontier
+   * are left to a recomputation, which answers no query before it knows whose pairs reach that far.
    */
   void leaveOut(LostWindows windows) {
     if (stage instanceof Open open && open.storage().isPresent()) {
-      open.state().missSignalsOf(windows.unpaired().within(fedBeforeMicros, Micros.NEVER));
+      open.state().missSignalsOf(windows.unpaired());
       windows
           .withheld()
           .within(fedBeforeMicros, open.storage().get().sink().untilMicros())
           .newest()
           .ifPresent(last -> open.state().leaveOutBefore(last.until()));
+      if (open.storage().get().sink() instanceof SegmentSink.End) {
+        windows
+            .unpaired()
+            .newest()
+            .map(last -> context.settings.windowOf(last.until() - 1))
+            .filter(window -> window > open.state().finalBeforeMicros())
+            .ifPresent(open.state()::leaveOutBefore);
+      }
     }
   }
 

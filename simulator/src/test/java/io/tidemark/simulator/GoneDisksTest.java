@@ -959,6 +959,43 @@ class GoneDisksTest {
     assertThatAllOwnersCount(after, 7);
   }
 
+  /**
+   * Node 2 is not restarted, so it knows of no final after its frontier. With long windows it
+   * withholds none of the named times either.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60})
+  void norIfTheSurvivorWasOnlyCutOff(int windowSeconds) {
+    boot(
+        3,
+        Journal.SEGMENT_BYTES,
+        SizeLimit::usual,
+        Map.of("within", "10s", "window", windowSeconds + "s"));
+    long before = save(0, "before", 5);
+    world.runFor(177 * SECOND - world.nowMicros() % (60 * SECOND));
+    long window = save(0, "paired", 6);
+    world.runFor(5 * SECOND);
+    world.network().isolate(2);
+    world.runFor(2 * SECOND);
+    save(0, Event.signal("lost", KEY).withSent(world.nowMicros()));
+    world.runFor(10 * SECOND);
+    var given = ((Answer.OneResult) result(0, window)).result();
+    assertThat(given.stage()).isEqualTo(Stage.FINAL);
+    assertThat(given.pairs()).isNotEqualTo(PairCounts.ZERO);
+
+    loseHealAndAccept(0, 1);
+
+    world.runFor(60 * SECOND);
+    for (int start = 0; start < 2; start++) {
+      assertThatAllOwnersCount(before, 5);
+      assertThat(IntStream.of(ownersOfKey()).mapToObj(owner -> result(owner, window)))
+          .hasOnlyElementsOfType(Answer.Missing.class);
+      world.machines().forEach(SimulatedMachine::crash);
+      world.machines().forEach(SimulatedMachine::start);
+      awaitWhole();
+    }
+  }
+
   /** Node 2 gets no entries and no finals, but hears how far the others have come. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -414,7 +414,7 @@ public final class PartitionState {
     exactFromMicros = Math.max(exactFromMicros, window);
   }
 
-  /** Signals of those times are lost, which may have been in the pairs of earlier windows. */
+  /** Signals from each of those times on may be lost, and have been in earlier windows' pairs. */
   public void missSignalsOf(Ranges times) {
     unpairedTimes = unpairedTimes.with(times);
   }
