@@ -98,7 +98,8 @@ final class UnseenWindows {
    */
   Unseen windows(long passedMicros) {
     Settings settings = host.layout().settings();
-    long until = settings.windowOf(passedMicros - (host.loop().nowMicros() - lostByMicros));
-    return new Unseen(firstWindow < until ? Ranges.of(firstWindow, until) : Ranges.NONE, until);
+    long lostBy = passedMicros - (host.loop().nowMicros() - lostByMicros);
+    long until = settings.windowOf(lostBy);
+    return new Unseen(firstWindow < until ? Ranges.of(firstWindow, until) : Ranges.NONE, lostBy);
   }
 }

@@ -878,6 +878,30 @@ class GoneDisksTest {
     assertThatNoOwnerSaysTheKeyHadNothing(window);
   }
 
+  /** The wide stamp's window has not even begun when the disks are replaced. */
+  @Test
+  void aKeyWhoseEventIsLostIsNoZeroInAWindowThatWasStillOpen() {
+    boot(
+        3,
+        Journal.SEGMENT_BYTES,
+        SizeLimit::usual,
+        Map.of("window", "20s", "max_uncertainty", "20s"));
+    world.runFor(50 * SECOND - world.nowMicros() % (20 * SECOND));
+    world.network().isolate(2);
+    world.runFor(2 * SECOND);
+    long open = save(0, "lost", 7);
+    long now = world.nowMicros();
+    long next =
+        save(0, Event.authorization("wide", KEY, 7).withStamp(new Stamp(now, now + 20 * SECOND)));
+    assertThat(next).isGreaterThan(open).isGreaterThan(world.nowMicros() + 5 * SECOND);
+
+    loseHealAndAccept(0, 1);
+    world.runFor(40 * SECOND);
+
+    assertThatNoOwnerSaysTheKeyHadNothing(open);
+    assertThatNoOwnerSaysTheKeyHadNothing(next);
+  }
+
   private List<StoredLane> copiesOfAllLanes() {
     return Arrays.stream(nodes).flatMap(node -> node.status().copies().stored().stream()).toList();
   }

@@ -118,9 +118,9 @@ public final class FencedLanes {
    * What the lost nodes may have made final without the survivors' knowledge.
    *
    * @param withoutEvents such windows in which no surviving event lies, as far as that is known
-   * @param untilMicros all such windows end by this time
+   * @param lostByMicros the disks had been lost by then, as {@code Clock.passedMicros} tells time
    */
-  public record Unseen(Ranges withoutEvents, long untilMicros) {}
+  public record Unseen(Ranges withoutEvents, long lostByMicros) {}
 
   /** The function is given a time that has passed. */
   public void takeUnseenWindows(LongFunction<Unseen> windows) {
