@@ -130,10 +130,12 @@ public final class Owner {
               query,
               token,
               waitMicros,
-              answer ->
-                  call.reply(
-                      unlessDoubtful(
-                          query, shard, withDirections(query, group, endsAtLoss, answer))));
+              answer -> {
+                boolean tooEarly = isFinalAndEmpty(query, answer) && !shard.hasHeardItsFeeds();
+                Answer known = tooEarly ? PendingQueries.CATCHING_UP : answer;
+                call.reply(
+                    unlessDoubtful(query, shard, withDirections(query, group, endsAtLoss, known)));
+              });
     }
     return call;
   }

@@ -98,6 +98,11 @@ final class ShardHandle {
     return lostWindows;
   }
 
+  /** Until then it may not have been told of a loss that it knew of before a restart. */
+  boolean hasHeardItsFeeds() {
+    return shardGroup.feedsCaughtUp();
+  }
+
   /** Whoever gives the shard a frontier must first tell it of the lost windows before that. */
   void leaveOut(LostWindows windows) {
     if (!lostWindows.includes(windows)) {
