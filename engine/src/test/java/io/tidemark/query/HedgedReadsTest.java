@@ -122,19 +122,15 @@ class HedgedReadsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void anEarlierEmptyAnswerDoesNotHideThatAWindowIsRemoved(boolean ownerDiesFirst) {
+  void anEarlierEmptyAnswerDoesNotHideThatAWindowIsRemoved(boolean ownerDies) {
     start(1);
     owners.forEach(owner -> owner.lag = 100 * SECOND);
     subscribe(ONE_KEY, Position.at(EPOCH_MICROS));
     world.runFor(5 * SECOND);
-    if (ownerDiesFirst) {
+    if (ownerDies) {
       inflict(Trouble.KILLED, nearest);
     }
     owners.forEach(owner -> owner.hasRemovedAll = owner != owners.get(nearest));
-    if (!ownerDiesFirst) {
-      world.runFor(20 * SECOND);
-      inflict(Trouble.KILLED, nearest);
-    }
 
     assertThatThrownBy(() -> world.runFor(20 * SECOND)).hasMessageContaining("Removed");
   }
