@@ -5,6 +5,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,11 +67,11 @@ public final class Subscription implements Cancellable {
     Settings settings = reads.layout().settings();
     this.listener = listener;
     this.window = settings.windowMicros();
-    this.completeBeforeMicros = settings.windowOf(from.window());
+    this.completeBeforeMicros = windowOf(settings, from.window());
     filtersByPartition(reads.layout(), interest.keys())
         .forEach(
             (partition, keys) -> {
-              long next = settings.windowOf(from.next(partition));
+              long next = windowOf(settings, from.next(partition));
               var chain =
                   new FinalsPoller(
                       this, reads, new Query.Finals(partition, next, interest.stage(), keys));
@@ -81,6 +82,11 @@ public final class Subscription implements Cancellable {
             });
     finals.forEach(FinalsPoller::ask);
     changes.forEach(ChangesPoller::ask);
+  }
+
+  /** Near {@code Long.MIN_VALUE}, rounding down would overflow. No window is that old. */
+  private static long windowOf(Settings settings, long timeMicros) {
+    return settings.windowOf(Math.max(Micros.BEGINNING, timeMicros));
   }
 
   /** Stops calling the listener. At most one answer for each chain waits here meanwhile. */

@@ -12,7 +12,11 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.HedgedReads;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Position;
 import io.tidemark.query.Query;
+import io.tidemark.query.Subscription;
+import io.tidemark.result.ResultBlock;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -203,6 +207,31 @@ class HonestAnswersTest {
 
     world.runFor(20 * SECOND);
     assertThat(nodes[0].whyBehind(window, 35 * SECOND)).contains("can't get its finals");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, Long.MIN_VALUE})
+  void aSubscriptionFromBeforeAllTimeGetsTheFirstFinal(long fromMicros) {
+    boot(3, Map.of());
+    long window = save(0, "paid").stamp().window(SECOND);
+    List<Long> windows = new ArrayList<>();
+    var listener =
+        new Subscription.Listener() {
+          @Override
+          public void onFinal(ResultBlock block, int owner) {
+            windows.add(block.window());
+          }
+
+          @Override
+          public void onEnd(Answer why) {
+            throw new AssertionError(why);
+          }
+        };
+    var loop = world.machine(0).host().loop();
+    var reads = HedgedReads.at(0, world::layout, nodes[0].querySender(), loop);
+    new Subscription(reads, Interest.ALL_FINALS, Position.at(fromMicros), listener);
+
+    assertThat(first(windows)).isEqualTo(window);
   }
 
   private void boot(int size, Map<String, String> settings) {
