@@ -144,8 +144,6 @@ public final class AuditCommand implements Callable<Integer> {
     }
     require(!roots.isEmpty(), "Say what to audit, with --dir D or --data DIR...");
     require(Files.isDirectory(scratch), "--scratch " + scratch + " is not a folder.");
-    require(
-        records == null || !records.equals(results), "--records and --results need a file each.");
     WindowSpan span =
         new WindowSpan(
             timeMicros(from, WindowSpan.ALL.fromMicros()),

@@ -360,6 +360,28 @@ class AuditTest {
     command(2, "--data", folders.get(0), ORIGINAL_FOLDERS.get(0));
   }
 
+  @Test
+  void twoNamesOfOneNewFileAreRefused() throws Exception {
+    Path file = copy.resolve("out");
+    Path link = Files.createSymbolicLink(copy.resolve("link"), file);
+    for (Path alias : List.of(file, copy.resolve("./out"), link)) {
+      command(2, "--dir", copy, "--records", file, "--results", alias);
+      Files.deleteIfExists(file);
+      command(2, "--dir", copy, "--records", alias, "--results", file);
+      Files.deleteIfExists(file);
+    }
+  }
+
+  @Test
+  void twoNamesOfAnEarlierExportAreRefusedAndItIsKept() throws Exception {
+    Path file = Files.writeString(copy.resolve("out"), "earlier");
+    Path link = Files.createLink(copy.resolve("link"), file);
+
+    command(2, "--dir", copy, "--records", file, "--results", link);
+
+    assertThat(file).hasContent("earlier");
+  }
+
   private Audit audit() throws IOException {
     return new Audit(DataFolders.find(List.of(copy)));
   }
