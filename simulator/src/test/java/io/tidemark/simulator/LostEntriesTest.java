@@ -509,6 +509,29 @@ class LostEntriesTest {
         () -> assertThat(sums).as("no final, or the right one").isSubsetOf(-1L, 1_200L));
   }
 
+  @Test
+  void aBackupOfAnEarlierClusterWithTheSameIdChangesNoFinal() {
+    boot(3);
+    long window = save("shop");
+    assertThat(finalSums("shop", window)).containsOnly(1_200L);
+    world.runFor(15 * SECOND);
+    SimulatedDisk backup = backUp(0).get(0);
+    cutPower();
+    world.machines().forEach(machine -> machine.disk().wipe());
+    world.runFor(60 * SECOND);
+    startAll();
+    awaitWhole();
+    world.runFor(30 * SECOND);
+
+    restore(0, backup);
+    world.runFor(20 * SECOND);
+
+    List<Long> sums = finalSums("shop", window);
+    KnownBug.expectFailure(
+        "backup-of-earlier-cluster-is-accepted",
+        () -> assertThat(sums).as("no final of the earlier cluster").doesNotContain(1_200L));
+  }
+
   /** No node ever counts as away. */
   private void bootWithPatience() {
     install(6, Settings.of(Map.of("away_after", "600s")));

@@ -24,6 +24,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a {@link LocalSpec}, and what its folder already holds, into a cluster file. */
@@ -49,7 +50,7 @@ final class LocalPlan {
     if (security == null && spec.secure) {
       security = new Credentials(dir).create(listed(), nodes);
     }
-    String id = before == null ? UUID.randomUUID().toString() : before.id();
+    String id = before == null || startsAnew(before) ? UUID.randomUUID().toString() : before.id();
     boolean wan = spec.wan != null ? spec.wan : before != null && before.wan();
     return before == null
         ? new ClusterFile(id, cluster, nodes, true, wan, 0, security)
@@ -74,6 +75,26 @@ final class LocalPlan {
       processOf.put(sharing.get(i), next + i / Math.max(1, perProcess));
     }
     return processOf;
+  }
+
+  /**
+   * Whether the nodes will found another cluster. It needs an id of its own, so that a backup of
+   * the earlier one is refused. If the members have changed, empty nodes found none, but wait.
+   */
+  private static boolean startsAnew(ClusterFile before) throws IOException {
+    if (!before.joined().isEmpty() || !before.removed().isEmpty()) {
+      return false;
+    }
+    for (NodeEntry node : before.nodes()) {
+      if (!Files.notExists(node.data())) {
+        try (Stream<Path> files = Files.list(node.data())) {
+          if (files.findAny().isPresent()) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
   }
 
   private Cluster listed() {
