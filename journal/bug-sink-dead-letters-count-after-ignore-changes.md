@@ -7,7 +7,7 @@
 **Cause.** A late record had kept the offset back, so they were delivered again, and judged by the new setting. Only refusals for being in the future were noted, and by a time that the setting can change.
 
 **Fix.** Every refusal goes into the partition's note before its dead letter, and a note knows its records only by what Kafka says of them. So no task sends them again.
-For the reverse, a record whose only fault is an unknown field is looked up before it is a dead letter. [Part of the reverse is open](bug-sink-dead-letter-counts-after-field-is-read-again.md).
+For the reverse, a record whose only fault is an unknown field is looked up before it is a dead letter. [That was not enough](bug-sink-dead-letter-counts-after-field-is-read-again.md).
 Without a dead-letter topic nothing is noted, so that the record which stopped the task counts once the setting is right.
 
 **Tests.** In `TasksTest`, `deadLettersDoNotCountWhenTheyAreDeliveredAgainWithMoreFieldsIgnored`, `aRecordThatCountsIsNoDeadLetterWhenItsUnknownFieldIsNoLongerIgnored` and `aRecordThatStoppedTheTaskCountsOnceItsFieldIsIgnored`.

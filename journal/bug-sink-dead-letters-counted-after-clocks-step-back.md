@@ -8,8 +8,7 @@
 
 **Fix.** Such a record is looked up once, which finds any copy that was saved. And `READ_LATEST` never answers with less than it has before, so a record that an earlier reading let be sent is sent again, and waits like any other that a node refuses.
 
-**What is left.** That memory is a process's own. If the task asks only nodes that have been restarted or were not asked before, a copy that is held up on its way for as long as the step [may still arrive after its dead letter](bug-sink-copy-follows-dead-letter-after-clock-step.md).
-To rule that out, every record up to a horizon ahead would have to wait for its time, and one fast producer could fill the task.
+That memory is a process's own, so a copy that was held up [could still arrive after its dead letter](bug-sink-copy-follows-dead-letter-after-clock-step.md), which has its own fix.
 
 **Test.** In `TasksTest`, `aRecordThatCountsIsNoDeadLetterWhenItIsDeliveredAgainAfterTheClockSteppedBack` and `aNodeGivesNoEarlierTimeAfterItsClockSteppedBack`.
 

@@ -1,13 +1,17 @@
-# A Kafka sink whose heap is too small never catches up after an outage (open)
+# A Kafka sink whose heap was too small never caught up after an outage
 
-**How it shows.** After an outage longer than the horizon, every further record without a stamp is a `past-horizon` dead letter. It takes more records during the frontier's lag than the task may keep:
+**How it showed.** After an outage longer than the horizon, every further record without a stamp is a `past-horizon` dead letter. It takes more records during the frontier's lag than the task may keep:
 with one task, Connect's default heap of 2 GB and small records, about 500,000, which is 10,000 a second behind a hold of 50 s. No dead letter counts, and the worker's log asks for a larger heap.
 
 **Found by.** Reading the code, while fixing [sink-never-catches-up-at-its-bound](bug-sink-never-catches-up-at-its-bound.md).
 
-**Cause.** As there. Without a bound, the worker would run out of memory instead.
+**Cause.** As there: each late record was kept until the frontier ruled out a copy on its way. But most of a backlog has never been sent before, and has no such copy.
 
-**Why it is open.** Connect takes a dead letter only as the whole record. A task could keep just the offsets and read those records a second time, but its holds rest on a consumer that only moves forward.
-Moving its own hold further would not help against `grace` or another task's hold.
+**Fix.** The task now knows [what earlier tasks may have sent](bug-sink-copy-follows-dead-letter-after-clock-step.md), and what it has sent itself without a definite receipt. One look-up settles a `past-horizon` record that is later than both.
+So only records from up to a horizon after the outage began wait for the frontier. They may still fill the task, but only once, until the frontier is two horizons past that moment.
 
-**Test.** `LateRecordsTest.aTaskCatchesUpHoweverSmallItsHeap`, which is expected to fail.
+**Tests.** `TasksTest.aTaskCatchesUpAfterAnOutageHoweverSmallItsHeap`, `aRecordPastTheHorizonWaitsForTheFrontierIfAnEarlierTaskMayHaveSentIt`, and `LateRecordsTest.aTaskCatchesUpHoweverSmallItsHeap`.
+
+**Cost.** Such a letter does not wait for a copy of the same event that someone else has sent, such as another task. That copy could still be saved only by a node whose clock is behind that of the node which refused the record.
+
+**What it can't do.** Each late record still takes a look-up, so a task catches up only if those are quicker than its producers. In a worker that hides its consumer, all records wait as before.

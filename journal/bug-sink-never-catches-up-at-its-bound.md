@@ -6,7 +6,7 @@
 
 **Cause.** Such a late record is kept until the frontier is a horizon past its `sent`. So to reach records that are in time, a task must keep all that arrive while the frontier lags. Here those were 125,000, and it stopped at 100,000 with most of its heap free.
 
-**Fix.** Beyond 100,000, a task stops only when their estimated size fills its share of the heap. A worker's sink tasks share half of it equally. The log then says that the heap is too small, which is [what is left](bug-sink-heap-too-small-to-catch-up.md).
+**Fix.** Beyond 100,000, a task stops only when their estimated size fills its share of the heap. A worker's sink tasks share half of it equally. The log then says that the heap is too small, which was [a bug of its own](bug-sink-heap-too-small-to-catch-up.md).
 
 **Test.** `LateRecordsTest.aTaskCatchesUpIfItsHeapHasRoomForWhatArrivesWhileTheFrontierLags` and `largeRecordsFillTheRoomSooner`.
 

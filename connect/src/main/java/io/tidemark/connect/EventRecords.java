@@ -7,12 +7,13 @@ import io.tidemark.event.Kind;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -23,6 +24,14 @@ import org.jspecify.annotations.Nullable;
  * delivered again is the same event, with the same {@code sent}, and can't count twice.
  */
 final class EventRecords {
+  /** Each choice of times that a list of ignored fields can leave. */
+  private static final List<List<String>> TIMES_READ =
+      List.of(
+          List.of("sent", "earliest", "latest"),
+          List.of("earliest", "latest"),
+          List.of("sent"),
+          List.of());
+
   private EventRecords() {}
 
   /** Throws a {@link DataException} for the dead-letter topic if the record is no event. */
@@ -48,18 +57,36 @@ final class EventRecords {
         stamp);
   }
 
-  /** The event that a longer list of ignored fields would make of the record, or null. */
-  static @Nullable Event withoutUnknownFields(
-      SinkRecord record, Settings settings, List<String> ignored) {
-    try {
-      Stream<String> unknown =
-          members(record.value()).keySet().stream()
-              .map(String::valueOf)
-              .filter(name -> !Event.MEMBERS.contains(name));
-      return toEvent(record, settings, Stream.concat(ignored.stream(), unknown).toList());
-    } catch (DataException stillMalformed) {
-      return null;
+  /**
+   * The events that any list of ignored fields would make of the record. All have the same key,
+   * kind and id, but each has other times. Their devices are left out, since no look-up needs one.
+   */
+  static Set<Event> underAnyList(SinkRecord record, Settings settings) {
+    Set<Event> events = new LinkedHashSet<>();
+    if (!(record.value() instanceof Struct || record.value() instanceof Map)) {
+      return events;
     }
+    Map<Object, Object> whole = members(record.value());
+    List<String> needed = new ArrayList<>(List.of("id", "key", "kind"));
+    if (!settings.signalKind().equals(whole.get("kind"))) {
+      needed.add("amount");
+    }
+    Set<List<String>> lists = new LinkedHashSet<>();
+    for (List<String> times : TIMES_READ) {
+      lists.add(
+          whole.keySet().stream()
+              .map(String::valueOf)
+              .filter(name -> !needed.contains(name) && !times.contains(name))
+              .toList());
+    }
+    for (List<String> ignored : lists) {
+      try {
+        events.add(toEvent(record, settings, ignored));
+      } catch (DataException stillMalformed) {
+        // No task has sent it with those times.
+      }
+    }
+    return events;
   }
 
   private static Map<Object, Object> members(Object value) {

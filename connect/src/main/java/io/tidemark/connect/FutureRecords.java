@@ -20,14 +20,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps records from the future from being sent. A copy that is held up on its way may arrive in
  * its time, and count. No look-up can rule that out before then, which may be years ahead. So a
- * record that is far ahead of every time that a node has given is one that no task is sending. It
- * may have been saved before the clocks stepped back, so it is still looked up once.
+ * record that is far ahead of a node's time is not sent, and a {@link SendLimit} tells whether it
+ * may have been before the clocks stepped back.
  */
 final class FutureRecords {
   /** How far ahead of a reading records are still sent, so that not every poll needs a new one. */
   private static final long LEEWAY_MICROS = 250 * Micros.MILLI;
 
-  /** No copy of such a record is on its way. */
   static final Receipt.Refused FAR_AHEAD =
       new Receipt.Refused(
           Refusal.IN_THE_FUTURE,
@@ -50,18 +49,17 @@ final class FutureRecords {
     this.lane = client.homeNode();
   }
 
-  /**
-   * Reads a clock, unless the last reading lets all of these be sent.
-   *
-   * @param fence throws unless the task still has its partitions. If it returns, any task that gets
-   *     them next has later readings, and so makes no dead letter of what this one lets be sent
-   */
-  void prepareFor(Collection<Event> events, Runnable fence) {
-    if (events.stream().anyMatch(event -> dueMicros(event) > sendUntilMicros)) {
-      long latestMicros = readLatest();
-      fence.run();
-      sendUntilMicros = latestMicros + LEEWAY_MICROS;
+  /** Reads a clock, unless the last reading lets all of these be sent. */
+  void prepareFor(Collection<Event> events) {
+    if (sendUntilMicros == Micros.BEGINNING
+        || events.stream().anyMatch(event -> dueMicros(event) > sendUntilMicros)) {
+      sendUntilMicros = readLatest() + LEEWAY_MICROS;
     }
+  }
+
+  /** Events that are due later are not sent. */
+  long sendUntilMicros() {
+    return sendUntilMicros;
   }
 
   /** Null if the event may be sent. It must be among those last prepared for. */
@@ -75,7 +73,7 @@ final class FutureRecords {
   }
 
   /** No node takes the event before this time. */
-  private long dueMicros(Event event) {
+  long dueMicros(Event event) {
     return event.stamp() != null
         ? event.stamp().earliest()
         : Math.max(requireNonNull(event.sent()), Micros.BEGINNING)

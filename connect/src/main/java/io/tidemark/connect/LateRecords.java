@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
-import io.tidemark.event.Refusal;
 import io.tidemark.query.Answer;
 import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -26,20 +26,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Records that were refused as too late. One may be late only because it is being delivered again,
- * and count already, or have an earlier copy on its way. So each is looked up, until no copy can be
- * saved any more, before it is a dead letter. Meanwhile later records go on, but no offset is
- * committed beyond it. So it is with those that {@link RefusalNotes} cover, and those that are only
- * just in the future. One that is far ahead has no copy on its way, so one answer settles it. One
- * answer also settles a record with an unknown field, which may have been ignored before.
+ * Records that were refused, but may count all the same. One that is being delivered again may have
+ * been saved before, or have an earlier copy on its way. So each copy that it may have is looked
+ * up, until that can't be saved any more, before the record is a dead letter. Meanwhile later
+ * records go on, but no offset is committed beyond it.
  *
  * <p>They are looked up in rounds, many at once, since an owner then searches once for them all.
  *
  * <p>A record that waits only for the frontier may be waiting for this task's own hold, which moves
  * only if the task reads on. So it takes up no room, until it has waited longer than a hold lasts.
  * Only if there are too many to keep does the task stop for them, and its hold then gives way. That
- * must be a last resort: a task that can't keep what arrives while the frontier lags never catches
- * up.
+ * must be a last resort, since the records behind them grow late meanwhile.
  */
 final class LateRecords {
   private static final Logger LOG = LoggerFactory.getLogger(LateRecords.class);
@@ -53,7 +50,19 @@ final class LateRecords {
   /** Of a record's text. It is kept as bytes and as objects, and so is its event. */
   private static final int BYTES_PER_CHARACTER = 7;
 
-  record Late(SinkRecord record, Event event, Receipt.Refused why) {}
+  /** What a task may have sent for a record. If none is on its way, one answer settles it. */
+  record Copy(Event event, boolean mayBeOnItsWay) {}
+
+  /** Its copies are looked up one after another. {@code doubt} is added to its dead letter. */
+  record Late(SinkRecord record, List<Copy> copies, Receipt.Refused why, String doubt) {
+    Late(SinkRecord record, Event event, Receipt.Refused why) {
+      this(record, List.of(new Copy(event, true)), why, "");
+    }
+
+    Event event() {
+      return copies.get(0).event();
+    }
+  }
 
   private record Kept(Late late, long overdueAtMicros, long sizeBytes) {}
 
@@ -143,17 +152,15 @@ final class LateRecords {
       Late late = kept.late();
       Answer answer = round.element().answer().join();
       if (answer instanceof Answer.NotFound absent) {
-        if (absent.rulesOut(late.event()) || needsOneAnswer(late.why())) {
-          deadLetters.accept(late.record(), EventsTask.reason(late.why(), ""));
+        if (absent.rulesOut(late.event()) || !late.copies().get(0).mayBeOnItsWay()) {
+          passCopy(kept, late.doubt());
         } else {
           (isOverdue(kept) ? waiting : undecided).add(kept);
         }
       } else if (answer instanceof Answer.Removed) {
-        String doubt = " It may have counted before: the cluster no longer keeps that time.";
-        deadLetters.accept(late.record(), EventsTask.reason(late.why(), doubt));
+        passCopy(kept, " It may have counted before: the cluster no longer keeps that time.");
       } else if (answer instanceof Answer.Lost) {
-        String doubt = " It may have counted before: the cluster has lost windows of that time.";
-        deadLetters.accept(late.record(), EventsTask.reason(late.why(), doubt));
+        passCopy(kept, " It may have counted before: the cluster has lost windows of that time.");
       } else if (!(answer instanceof Answer.Found)) {
         unclear = answer;
         waiting.add(kept);
@@ -169,8 +176,16 @@ final class LateRecords {
     fillRoundFrom(undecided);
   }
 
-  private static boolean needsOneAnswer(Receipt.Refused why) {
-    return why.equals(FutureRecords.FAR_AHEAD) || why.refusal() == Refusal.MALFORMED;
+  /** Goes on to the record's next copy, or after the last to its dead letter. */
+  private void passCopy(Kept kept, String doubt) {
+    Late late = kept.late();
+    List<Copy> rest = late.copies().stream().skip(1).toList();
+    if (rest.isEmpty()) {
+      deadLetters.accept(late.record(), EventsTask.reason(late.why(), doubt));
+    } else {
+      var next = new Late(late.record(), rest, late.why(), doubt);
+      waiting.add(new Kept(next, kept.overdueAtMicros(), kept.sizeBytes()));
+    }
   }
 
   private boolean isOverdue(Kept kept) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a dead letter from counting when it is delivered again, and its time has come or the
  * settings have changed. Before the letter is written, a note goes into the metadata of the
- * partition's committed offset. No task sends a record that the note covers.
+ * partition's committed offset. No task sends a record that the note covers. The same metadata has
+ * the partition's {@link SendLimit}.
  */
 final class RefusalNotes {
   private static final Pattern FORMAT =
@@ -59,7 +61,7 @@ final class RefusalNotes {
      */
     static Note of(@Nullable OffsetAndMetadata committed) {
       Matcher text = FORMAT.matcher(committed == null ? "" : committed.metadata());
-      return text.matches()
+      return text.lookingAt()
           ? new Note(
               Long.parseLong(text.group(1)),
               Long.parseLong(text.group(2)),
@@ -86,6 +88,10 @@ final class RefusalNotes {
           offset, "tidemark judged " + untilOffset + " " + latestMillis + " " + bits);
     }
 
+    OffsetAndMetadata keptIn(OffsetAndMetadata plain) {
+      return plain.offset() < untilOffset ? at(plain.offset()) : plain;
+    }
+
     private static long timestampOf(SinkRecord record) {
       return requireNonNullElse(record.timestamp(), Long.MIN_VALUE);
     }
@@ -99,13 +105,21 @@ final class RefusalNotes {
   }
 
   private final KafkaOffsets offsets;
+  private final List<String> ignored;
   private final Map<TopicPartition, Note> notes = new HashMap<>();
 
   /** Where a next task would have to begin if no offset has been committed. */
   private final Map<TopicPartition, Long> firstOffsets = new HashMap<>();
 
-  RefusalNotes(KafkaOffsets offsets) {
+  /** As Kafka has them. A partition has none until a task has had records of it. */
+  private final Map<TopicPartition, SendLimit> limits = new HashMap<>();
+
+  /** What the tasks before this one may have sent. */
+  private final Map<TopicPartition, SendLimit> inherited = new HashMap<>();
+
+  RefusalNotes(KafkaOffsets offsets, List<String> ignored) {
     this.offsets = offsets;
+    this.ignored = ignored;
   }
 
   /** Reads the notes that it lacks. False if Kafka does not give them now. */
@@ -115,7 +129,10 @@ final class RefusalNotes {
     try {
       if (!unknown.isEmpty()) {
         Map<TopicPartition, OffsetAndMetadata> committed = offsets.committed(unknown);
-        unknown.forEach(partition -> notes.put(partition, Note.of(committed.get(partition))));
+        for (TopicPartition partition : unknown) {
+          notes.put(partition, Note.of(committed.get(partition)));
+          limits.compute(partition, (same, before) -> SendLimit.of(committed.get(partition)));
+        }
       }
       return true;
     } catch (KafkaException notNow) {
@@ -149,8 +166,8 @@ final class RefusalNotes {
             long offset =
                 last != null ? last.offset() : requireNonNull(firstOffsets.get(partition));
             Note before = notes.getOrDefault(partition, Note.NONE);
-            noted.put(
-                partition, (offset < before.untilOffset() ? note.and(before) : note).at(offset));
+            Note both = offset < before.untilOffset() ? note.and(before) : note;
+            noted.put(partition, withLimit(partition, both.at(offset)));
           });
       offsets.commit(noted);
     } catch (KafkaException e) {
@@ -160,17 +177,50 @@ final class RefusalNotes {
   }
 
   /**
-   * Throws unless the partition is still this task's, so that no other can have written a note. It
-   * commits what is committed already, which Kafka refuses from a consumer that was thrown out.
+   * Returns once these partitions' limits in Kafka let this task send what is due until then. It
+   * moves no offset. Kafka refuses the commit from a consumer that was thrown out, so the next task
+   * reads every limit by which this one sends.
    */
-  void requireStillAssigned(TopicPartition partition) {
-    try {
-      OffsetAndMetadata last = offsets.committed(Set.of(partition)).get(partition);
-      long first = requireNonNull(firstOffsets.get(partition));
-      offsets.commit(Map.of(partition, last != null ? last : new OffsetAndMetadata(first)));
-    } catch (KafkaException e) {
-      throw new RetriableException("Kafka has not confirmed that the task has its partitions.", e);
+  void raiseLimits(Set<TopicPartition> partitions, long untilMicros) {
+    Map<TopicPartition, SendLimit> raised = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      // The offsets may have been reset, so the lack of a limit does not say that nothing was sent.
+      SendLimit before = limits.getOrDefault(partition, SendLimit.first(ignored, untilMicros));
+      inherited.putIfAbsent(partition, before.raisedTo(ignored, before.untilMicros()));
+      SendLimit limit = before.raisedTo(ignored, untilMicros);
+      if (!limit.equals(limits.get(partition))) {
+        raised.put(partition, limit);
+      }
     }
+    if (raised.isEmpty()) {
+      return;
+    }
+    try {
+      Map<TopicPartition, OffsetAndMetadata> committed = offsets.committed(raised.keySet());
+      Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
+      raised.forEach(
+          (partition, limit) -> {
+            OffsetAndMetadata last = committed.get(partition);
+            var plain =
+                new OffsetAndMetadata(
+                    last != null ? last.offset() : requireNonNull(firstOffsets.get(partition)));
+            next.put(partition, limit.addedTo(Note.of(last).keptIn(plain)));
+          });
+      offsets.commit(next);
+    } catch (KafkaException e) {
+      throw new RetriableException("Kafka has not taken the note of what may be sent yet.", e);
+    }
+    limits.putAll(raised);
+  }
+
+  /** Only after {@link #raiseLimits} for that partition. */
+  SendLimit inherited(TopicPartition partition) {
+    return requireNonNull(inherited.get(partition));
+  }
+
+  private OffsetAndMetadata withLimit(TopicPartition partition, OffsetAndMetadata next) {
+    SendLimit limit = limits.get(partition);
+    return limit == null ? next : limit.addedTo(next);
   }
 
   /** The same offsets, with the notes that they have not passed. None if it lacks some notes. */
@@ -180,8 +230,7 @@ final class RefusalNotes {
       next.forEach(
           (partition, plain) -> {
             Note note = notes.getOrDefault(partition, Note.NONE);
-            noted.put(
-                partition, plain.offset() < note.untilOffset() ? note.at(plain.offset()) : plain);
+            noted.put(partition, withLimit(partition, note.keptIn(plain)));
           });
     }
     return noted;
@@ -190,5 +239,7 @@ final class RefusalNotes {
   void forget(Collection<TopicPartition> partitions) {
     partitions.forEach(notes::remove);
     partitions.forEach(firstOffsets::remove);
+    partitions.forEach(limits::remove);
+    partitions.forEach(inherited::remove);
   }
 }

@@ -7,7 +7,6 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.query.Answer;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
@@ -131,6 +130,26 @@ class LateRecordsTest {
   }
 
   @Test
+  void aDeadLetterWaitsForEachCopyAndKeepsTheDoubtOfAny() {
+    var copies =
+        List.of(
+            new LateRecords.Copy(EVENT, true),
+            new LateRecords.Copy(EVENT.withSent(6), false),
+            new LateRecords.Copy(EVENT.withSent(7), true));
+    var record = new SinkRecord("events", 0, null, null, null, null, 0);
+    late.add(new LateRecords.Late(record, copies, FutureRecords.FAR_AHEAD, ""));
+    late.advance();
+    asked.get(0).complete(new Answer.Removed(9));
+
+    answerRounds(new Answer.NotFound(0, 10, false));
+    assertThat(dead).isEmpty();
+    assertThat(committable()).isZero();
+
+    answerRounds(NEVER_SAVED);
+    assertThat(reasons).singleElement().asString().contains("may have counted");
+  }
+
+  @Test
   void aDeadLetterThatStopsTheTaskIsNotCommitted() {
     hasDeadLetterTopic = false;
     add(1);
@@ -197,15 +216,14 @@ class LateRecordsTest {
 
   @Test
   void aTaskCatchesUpIfItsHeapHasRoomForWhatArrivesWhileTheFrontierLags() {
-    assertThat(catchesUpWithRoomFor(512 << 20)).isTrue();
+    assertThat(catchesUpWithRoomFor(512 << 20, Micros.NEVER)).isTrue();
   }
 
   @Test
   @Tag("slow")
   void aTaskCatchesUpHoweverSmallItsHeap() {
-    boolean caughtUp = catchesUpWithRoomFor(64 << 20);
-
-    KnownBug.expectFailure("sink-heap-too-small-to-catch-up", () -> assertThat(caughtUp).isTrue());
+    // The task before the outage may have sent what was up to a horizon ahead of it.
+    assertThat(catchesUpWithRoomFor(64 << 20, -45 * Micros.SECOND)).isTrue();
   }
 
   /**
@@ -213,7 +231,7 @@ class LateRecordsTest {
    * begins 105 s behind. Returns whether it reads a record within the horizon in the next 3
    * minutes.
    */
-  private boolean catchesUpWithRoomFor(long bytes) {
+  private boolean catchesUpWithRoomFor(long bytes, long sentBeforeUntilMicros) {
     long horizon = 60 * Micros.SECOND;
     var why = new Receipt.Refused(Refusal.PAST_HORIZON, "Too old.");
     var kept =
@@ -238,7 +256,8 @@ class LateRecordsTest {
           return true;
         }
         for (int i = 0; i < 2_500; i++) {
-          kept.add(new LateRecords.Late(record, EVENT.withSent(sent), why));
+          var copy = new LateRecords.Copy(EVENT.withSent(sent), sent <= sentBeforeUntilMicros);
+          kept.add(new LateRecords.Late(record, List.of(copy), why, ""));
         }
       }
     }

@@ -23,7 +23,14 @@ class RefusalNotesTest {
 
   @Test
   void aNoteOfAnyNumberOfRecordsFitsInAnOffsetsMetadata() {
-    assertThat(noteOf(records(20_000, 1_000)).at(0).metadata()).hasSizeLessThan(4_096);
+    Note note = noteOf(records(20_000, 1_000));
+    var limit = new SendLimit(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
+
+    OffsetAndMetadata both = limit.addedTo(note.at(0));
+
+    assertThat(both.metadata()).hasSizeLessThan(3_400);
+    assertThat(Note.of(both)).isEqualTo(note);
+    assertThat(SendLimit.of(both)).isEqualTo(limit);
   }
 
   @Test

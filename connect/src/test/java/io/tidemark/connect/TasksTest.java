@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.connect.RefusalNotes.Note;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.query.Answer;
@@ -16,7 +17,6 @@ import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
-import io.tidemark.testkit.KnownBug;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -468,7 +468,7 @@ class TasksTest {
 
   @Test
   void aRecordThatCountsIsNoDeadLetterWhenItsUnknownFieldIsNoLongerIgnored() throws Exception {
-    startCluster(1);
+    startClusterWithAShortHorizon();
     SinkRecord record = withTill();
     put(sink(0, Map.of("tidemark.ignore", "till"), 0), record);
 
@@ -490,9 +490,77 @@ class TasksTest {
     EventsTask after = sink(0, Map.of(), 0);
     put(after, record);
 
-    List<String> letters = deadLettersOnceCommitted(after);
-    KnownBug.expectFailure(
-        "sink-dead-letter-counts-after-field-is-read-again", () -> assertThat(letters).isEmpty());
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  /** They are malformed, too late, too early or too uncertain by the fields that are read again. */
+  @Test
+  void recordsThatCountAreNoDeadLettersWhateverTheyAreNowRefusedFor() throws Exception {
+    startCluster(1);
+    SinkRecord[] poll = {
+      record(0, now(), Map.of("kind", "signal", "amount", 5)),
+      record(0, now(), Map.of("kind", "signal", "device", "caf\u00e9")),
+      record(0, now(), Map.of("kind", "signal", "sent", now() - 900 * SECOND)),
+      record(0, now(), Map.of("kind", "signal", "earliest", now(), "latest", now() + 9 * SECOND)),
+      stampedOffBy(-900 * SECOND),
+      stampedOffBy(900 * SECOND)
+    };
+    put(sink(0, Map.of("tidemark.ignore", "amount,device,sent,earliest,latest"), 0), poll);
+
+    EventsTask after = sink(0, Map.of(), 0);
+    put(after, poll);
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+
+    // Resetting the offsets removes what the tasks have noted.
+    committed.clear();
+    EventsTask afterReset = sink(0, Map.of(), 0);
+    put(afterReset, poll);
+    assertThat(deadLettersOnceCommitted(afterReset)).isEmpty();
+  }
+
+  @Test
+  void aRecordThatCountsIsNoDeadLetterWhenItsOnlyGoodTimeIsIgnored() throws Exception {
+    startCluster(1);
+    SinkRecord record = record(0, now() - 900 * SECOND, Map.of("kind", "signal", "sent", now()));
+    put(sink(0, Map.of(), 0), record);
+
+    EventsTask after = sink(0, Map.of("tidemark.ignore", "sent"), 0);
+    put(after, record);
+
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  @Test
+  void aRecordIsNoDeadLetterIfACopyWithoutItsFieldArrivesAfterItsLookUp() throws Exception {
+    startCluster(1);
+    SinkRecord record = withTill();
+    dieJustBeforeSending(sink(0, Map.of("tidemark.ignore", "till"), 0), record);
+    // A further restart must not forget the earlier list.
+    dieJustBeforeSending(sink(0, Map.of(), 0), record);
+    EventsTask after = sink(0, Map.of(), 0);
+    put(after, record);
+    pollForAWhile(after);
+
+    Event copy = EventRecords.toEvent(record, client().layout().settings(), List.of("till"));
+    assertThat(client().send(copy).get()).isInstanceOf(Receipt.Saved.class);
+
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  /** To Kafka and the nodes, that is the same as a task whose copy is held up on its way. */
+  private void dieJustBeforeSending(EventsTask sink, SinkRecord record) {
+    afterNextCommit =
+        () -> {
+          throw new IllegalStateException("Killed.");
+        };
+    assertThatThrownBy(() -> put(sink, record)).hasMessage("Killed.");
+  }
+
+  private void pollForAWhile(EventsTask sink) throws InterruptedException {
+    for (int poll = 0; poll < 30; poll++) {
+      Thread.sleep(100);
+      put(sink);
+    }
   }
 
   @Test
@@ -514,12 +582,12 @@ class TasksTest {
   void theCommitThatFencesATaskKeepsTheNote() throws Exception {
     startCluster(1);
     put(sink(0, Map.of(), 0), withTill());
-    OffsetAndMetadata noted = committed.get(partition(0));
-    assertThat(noted.metadata()).isNotEmpty();
-    List<OffsetAndMetadata> fences = new ArrayList<>();
-    afterNextCommit = () -> fences.add(committed.get(partition(0)));
+    Note noted = Note.of(committed.get(partition(0)));
+    assertThat(noted).isNotEqualTo(Note.NONE);
+    List<Note> fences = new ArrayList<>();
+    afterNextCommit = () -> fences.add(Note.of(committed.get(partition(0))));
 
-    put(sink(0, Map.of(), 0), plain(0, now()));
+    put(sink(0, Map.of("tidemark.ignore", "till"), 0), plain(0, now()));
 
     assertThat(fences).containsExactly(noted);
   }
@@ -572,7 +640,7 @@ class TasksTest {
     // These were fetched before the topic was made again.
     put(sink, plain(0, now()), stamped(0, ahead), stamped(0, ahead + 3_600 * SECOND));
     awaitDeadLetters(sink, 2);
-    assertThat(committed.get(partition(0)).metadata()).isNotEmpty();
+    assertThat(Note.of(committed.get(partition(0)))).isNotEqualTo(Note.NONE);
 
     offset = 0;
     SinkRecord[] poll = {plain(0, ahead), plain(0, ahead + MILLI), plain(0, ahead + SECOND)};
@@ -653,6 +721,49 @@ class TasksTest {
     }
 
     assertThat(deadLetters).isNotEmpty().allMatch(letter -> letter.startsWith("past-horizon"));
+  }
+
+  /** Another's hold stands for longer than this test may take, and the task has no room. */
+  @Test
+  void aTaskCatchesUpAfterAnOutageHoweverSmallItsHeap() throws Exception {
+    startCluster(1);
+    TidemarkClient client = client();
+    long horizon = client.layout().settings().horizonMicros();
+    long sent = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from() - horizon;
+    var beforeTheOutage = SendLimit.first(List.of(), sent - 2 * horizon);
+    committed.put(partition(0), beforeTheOutage.addedTo(new OffsetAndMetadata(0)));
+    EventsTask sink = sink(0, Map.of(), 0);
+    Thread.sleep(1_000);
+
+    int backlog = LateRecords.ALWAYS_KEPT + 4_000;
+    for (int count = 0; count < backlog; count += 2_000) {
+      put(sink, Stream.generate(() -> plain(0, sent)).limit(2_000).toArray(SinkRecord[]::new));
+    }
+    put(sink, plain(0, now()));
+
+    assertThat(deadLettersOnceCommitted(sink))
+        .hasSize(backlog)
+        .allMatch(letter -> letter.startsWith("past-horizon"));
+  }
+
+  /** Its copy may be on its way to a node whose clock is slower. */
+  @Test
+  void aRecordPastTheHorizonWaitsForTheFrontierIfAnEarlierTaskMayHaveSentIt() throws Exception {
+    startCluster(1);
+    TidemarkClient client = client();
+    long horizon = client.layout().settings().horizonMicros();
+    SinkRecord record =
+        plain(0, ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from() - horizon);
+    dieJustBeforeSending(sink(0, Map.of(), 0), record);
+    Thread.sleep(1_000);
+    EventsTask sink = sink(0, Map.of(), 0);
+
+    put(sink, record);
+    pollForAWhile(sink);
+    assertThat(deadLetters).isEmpty();
+
+    assertThat(client.liftHold(0, "other").get()).isTrue();
+    assertThat(deadLettersOnceCommitted(sink)).hasSize(1);
   }
 
   private Answer lookUp(Event event) {
@@ -742,18 +853,28 @@ class TasksTest {
     long time = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from();
     SinkRecord record = stamped(0, time);
     Event copy = EventRecords.toEvent(record, client.layout().settings(), List.of());
+    dieJustBeforeSending(sink(0, Map.of(), 0), record);
+    // The node forgets the time that it gave that task, but not the hold.
+    Path holds = cluster.dataFolder(0).resolve("holds/placed");
+    while (!Files.exists(holds)) {
+      Thread.sleep(100);
+    }
+    cluster.kill(0);
+    cluster.startNode(0);
+    cluster.awaitReady();
+    client = client();
+    assertThat(client.holdAsFarAs(0, "other", 0).get()).isEqualTo(new Held.At(time));
     stepTheClockBackFrom(client, time);
     EventsTask sink = sink(0, Map.of(), 0);
     put(sink, record);
-    List<String> letters = deadLettersOnceCommitted(sink);
+    pollForAWhile(sink);
 
     cluster.faults().jumpClock(0, 200_000);
     while (!(client.send(0, copy).get() instanceof Receipt.Saved)) {
       Thread.sleep(100);
     }
 
-    KnownBug.expectFailure(
-        "sink-copy-follows-dead-letter-after-clock-step", () -> assertThat(letters).isEmpty());
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
   }
 
   /** A copy that was sent by the earlier reading may still be on its way. */
@@ -852,6 +973,11 @@ class TasksTest {
     startCluster(spec(nodes));
   }
 
+  /** For a dead letter that must wait until the frontier is a horizon past its record. */
+  private void startClusterWithAShortHorizon() {
+    cluster = LocalCluster.start(spec(1).settings(Map.of("horizon", "60s"))).awaitReady();
+  }
+
   private void startCluster(LocalSpec spec) {
     cluster = LocalCluster.start(spec.settings(Map.of("horizon", "5m"))).awaitReady();
   }
@@ -926,11 +1052,17 @@ class TasksTest {
   }
 
   private List<String> deadLettersOnceCommitted(EventsTask sink) throws InterruptedException {
-    while (!sink.preCommit(new HashMap<>(delivered)).equals(delivered)) {
+    while (!mayCommit(sink, delivered)) {
       Thread.sleep(100);
       put(sink);
     }
     return deadLetters;
+  }
+
+  private static boolean mayCommit(EventsTask sink, Map<TopicPartition, OffsetAndMetadata> all) {
+    Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>(sink.preCommit(new HashMap<>(all)));
+    next.replaceAll((partition, noted) -> new OffsetAndMetadata(noted.offset()));
+    return next.equals(all);
   }
 
   private void awaitDeadLetters(EventsTask sink, int count) throws InterruptedException {
