@@ -30,10 +30,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class RefusalNotes {
   private static final Pattern FORMAT =
-      Pattern.compile("tidemark judged (\\d+) (-?\\d+)(?: (-?[0-9a-z]+))?");
+      Pattern.compile("tidemark judged (\\d+) (-?\\d+)(?: (-?[0-9a-z]+)(?: (\\d+))?)?");
 
   /** Written out, they stay below the 4,096 bytes of metadata that Kafka allows by default. */
   private static final int FILTER_BITS = 16_384;
+
+  /** Of all filters in a commit, about 200 KB. Kafka writes it as one batch, of 1 MB at most. */
+  private static final int COMMIT_BITS = 64 * FILTER_BITS;
 
   private static final int BITS_PER_RECORD = 8;
 
@@ -61,12 +64,15 @@ final class RefusalNotes {
      */
     static Note of(@Nullable OffsetAndMetadata committed) {
       Matcher text = FORMAT.matcher(committed == null ? "" : committed.metadata());
-      return text.lookingAt()
-          ? new Note(
-              Long.parseLong(text.group(1)),
-              Long.parseLong(text.group(2)),
-              new BigInteger(requireNonNullElse(text.group(3), "-1"), Character.MAX_RADIX))
-          : NONE;
+      if (!text.lookingAt()) {
+        return NONE;
+      }
+      var filter = new BigInteger(requireNonNullElse(text.group(3), "-1"), Character.MAX_RADIX);
+      int bits = text.group(4) == null ? FILTER_BITS : Integer.parseInt(text.group(4));
+      for (; bits < FILTER_BITS; bits *= 2) {
+        filter = filter.or(filter.shiftLeft(bits));
+      }
+      return new Note(Long.parseLong(text.group(1)), Long.parseLong(text.group(2)), filter);
     }
 
     Note and(Note other) {
@@ -82,14 +88,28 @@ final class RefusalNotes {
           && Arrays.stream(bitsOf(record)).allMatch(filter::testBit);
     }
 
-    OffsetAndMetadata at(long offset) {
-      String bits = filter.toString(Character.MAX_RADIX);
+    /**
+     * For a commit of so many partitions. The filter is folded in half until it fits in its share,
+     * so it passes all that it did, and perhaps more.
+     */
+    OffsetAndMetadata at(long offset, int partitions) {
+      BigInteger folded = filter.and(ones(FILTER_BITS));
+      int bits = FILTER_BITS;
+      while (bits > Math.max(1, COMMIT_BITS / partitions)) {
+        bits /= 2;
+        folded = folded.shiftRight(bits).or(folded.and(ones(bits)));
+      }
+      String text = folded.toString(Character.MAX_RADIX) + " " + bits;
       return new OffsetAndMetadata(
-          offset, "tidemark judged " + untilOffset + " " + latestMillis + " " + bits);
+          offset, "tidemark judged " + untilOffset + " " + latestMillis + " " + text);
     }
 
-    OffsetAndMetadata keptIn(OffsetAndMetadata plain) {
-      return plain.offset() < untilOffset ? at(plain.offset()) : plain;
+    OffsetAndMetadata keptIn(OffsetAndMetadata plain, int partitions) {
+      return plain.offset() < untilOffset ? at(plain.offset(), partitions) : plain;
+    }
+
+    private static BigInteger ones(int bits) {
+      return BigInteger.ONE.shiftLeft(bits).subtract(BigInteger.ONE);
     }
 
     private static long timestampOf(SinkRecord record) {
@@ -167,7 +187,7 @@ final class RefusalNotes {
                 last != null ? last.offset() : requireNonNull(firstOffsets.get(partition));
             Note before = notes.getOrDefault(partition, Note.NONE);
             Note both = offset < before.untilOffset() ? note.and(before) : note;
-            noted.put(partition, withLimit(partition, both.at(offset)));
+            noted.put(partition, withLimit(partition, both.at(offset, more.size())));
           });
       offsets.commit(noted);
     } catch (KafkaException e) {
@@ -204,7 +224,7 @@ final class RefusalNotes {
             var plain =
                 new OffsetAndMetadata(
                     last != null ? last.offset() : requireNonNull(firstOffsets.get(partition)));
-            next.put(partition, limit.addedTo(Note.of(last).keptIn(plain)));
+            next.put(partition, limit.addedTo(Note.of(last).keptIn(plain, raised.size())));
           });
       offsets.commit(next);
     } catch (KafkaException e) {
@@ -230,7 +250,7 @@ final class RefusalNotes {
       next.forEach(
           (partition, plain) -> {
             Note note = notes.getOrDefault(partition, Note.NONE);
-            noted.put(partition, withLimit(partition, note.keptIn(plain)));
+            noted.put(partition, withLimit(partition, note.keptIn(plain, next.size())));
           });
     }
     return noted;

@@ -3,9 +3,15 @@ package io.tidemark.connect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connect.RefusalNotes.Note;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
@@ -15,7 +21,7 @@ class RefusalNotesTest {
   void aNoteOfAWholePollCoversAllOfItAndNoOtherRecordsInTheSamePlaces() {
     List<SinkRecord> refused = records(500, 1_000);
 
-    Note note = Note.of(noteOf(refused).at(0));
+    Note note = Note.of(noteOf(refused).at(0, 1));
 
     assertThat(refused).allMatch(note::covers);
     assertThat(records(500, 1_001)).noneMatch(note::covers);
@@ -26,7 +32,7 @@ class RefusalNotesTest {
     Note note = noteOf(records(20_000, 1_000));
     var limit = new SendLimit(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
 
-    OffsetAndMetadata both = limit.addedTo(note.at(0));
+    OffsetAndMetadata both = limit.addedTo(note.at(0, 1));
 
     assertThat(both.metadata()).hasSizeLessThan(3_400);
     assertThat(Note.of(both)).isEqualTo(note);
@@ -37,9 +43,82 @@ class RefusalNotesTest {
   void aNoteWithoutAFilterCoversAllBeforeItsOffset() {
     Note earlier = Note.of(new OffsetAndMetadata(0, "tidemark judged 50 1799070000000000"));
 
-    Note note = Note.of(earlier.and(noteOf(records(1, 1))).at(0));
+    Note note = Note.of(earlier.and(noteOf(records(1, 1))).at(0, 1));
 
     assertThat(records(50, 1_000)).allMatch(note::covers);
+  }
+
+  @Test
+  void everyCommitOfAThousandPartitionsFitsInOneBatchAndTheirNotesStillCover() {
+    var kafka = new SmallBatches();
+    List<SinkRecord> refused = records(20, 1_000);
+    Note note = noteOf(refused);
+    Map<TopicPartition, Note> more = new HashMap<>();
+    Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
+    var notes = new RefusalNotes(kafka, List.of());
+    for (int number = 0; number < 1_024; number++) {
+      var partition = new TopicPartition("events", number);
+      notes.delivered(partition, 0);
+      more.put(partition, note);
+      next.put(partition, new OffsetAndMetadata(0));
+    }
+
+    notes.add(more);
+    // Written one by one, each note has its full size.
+    kafka.committed.clear();
+    notes.forget(more.keySet());
+    for (TopicPartition partition : more.keySet()) {
+      notes.delivered(partition, 0);
+      notes.add(Map.of(partition, note));
+    }
+    notes.raiseLimits(more.keySet(), 5);
+    kafka.commit(notes.keptIn(next));
+
+    for (OffsetAndMetadata committed : kafka.committed.values()) {
+      assertThat(refused).allMatch(Note.of(committed)::covers);
+    }
+    Note folded = Note.of(kafka.committed.get(new TopicPartition("events", 0)));
+    assertThat(records(20, 999)).noneMatch(folded::covers);
+  }
+
+  /** A group's coordinator with Kafka's default {@code message.max.bytes}. */
+  private static final class SmallBatches implements KafkaOffsets {
+    final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
+
+    @Override
+    public void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+      if (offsets.values().stream().mapToInt(each -> 100 + each.metadata().length()).sum()
+          > 1 << 20) {
+        throw new RecordTooLargeException();
+      }
+      committed.putAll(offsets);
+    }
+
+    @Override
+    public Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
+      return committed;
+    }
+
+    @Override
+    public String clusterId() {
+      return "kafka";
+    }
+
+    @Override
+    public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions) {
+      return new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
+        Set<TopicPartition> partitions) {
+      return new CompletableFuture<>();
+    }
+
+    @Override
+    public long position(TopicPartition partition) {
+      return -1;
+    }
   }
 
   private static Note noteOf(List<SinkRecord> refused) {
