@@ -77,7 +77,7 @@ final class EndOffsetWatch {
     while (!unreached.isEmpty() && reportIfReached(unreached.getFirst(), assigned)) {
       unreached.removeFirst();
     }
-    open = assigned.isEmpty() ? null : new Question(nowMicros, ask(Set.copyOf(assigned)));
+    open = new Question(nowMicros, ask(Set.copyOf(assigned)));
   }
 
   /** A leader that is cut off from its controller goes on answering after it has been replaced. */
@@ -149,6 +149,7 @@ final class EndOffsetWatch {
                         && offsets.position(end.getKey()) >= end.getValue().offset());
     if (reached) {
       ends.keySet().forEach(partition -> progress.readUntil(partition, question.atMicros()));
+      progress.allAssignedAt(question.atMicros());
     }
     return reached;
   }

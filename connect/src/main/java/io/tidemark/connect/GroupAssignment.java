@@ -24,6 +24,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.connect.sink.SinkTask;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds whether each partition of a sink's topics has been given to one of its tasks. Until then a
@@ -34,7 +35,7 @@ final class GroupAssignment {
   private final String regex;
 
   /** Those that were last seen to have a task each. While they stay, the group is not asked. */
-  private volatile Set<TopicPartition> confirmed = Set.of();
+  private volatile @Nullable Set<TopicPartition> confirmed;
 
   GroupAssignment(Map<String, ?> connector) {
     this.topics = Objects.toString(connector.get(SinkTask.TOPICS_CONFIG), "");
@@ -57,12 +58,12 @@ final class GroupAssignment {
 
   private void confirm(Set<TopicPartition> all, Set<TopicPartition> assigned) {
     Set<TopicPartition> added = new HashSet<>(all);
-    added.removeAll(confirmed);
+    added.removeAll(Objects.requireNonNullElse(confirmed, Set.of()));
     if (!assigned.containsAll(added)) {
       added.removeAll(assigned);
       throw new KafkaException("No task reads " + added + " yet.");
     }
-    boolean first = confirmed.isEmpty();
+    boolean first = confirmed == null;
     confirmed = all;
     if (!first && !added.isEmpty()) {
       throw new KafkaException("A task has only just been given " + added + ".");

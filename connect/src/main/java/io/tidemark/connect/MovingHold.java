@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * lifted but left to lapse. Whichever task gets the partition next looks for that hold, and goes on
  * at the node that has it. So it covers the records of a rebalance or a short outage. The other
  * holders of that node's lane have the same holds, as {@link SpareHolds}.
+ *
+ * <p>One more hold has the same name in all of a connector's tasks. It covers the partitions that
+ * are yet to come, also where a task has none so far.
  */
 final class MovingHold {
   private static final Logger LOG = LoggerFactory.getLogger(MovingHold.class);
@@ -72,6 +75,7 @@ final class MovingHold {
     this.client = client;
     this.connector = connector;
     this.node = usualNode();
+    names.add(sharedName());
     spares.add(client.layout().holders(node));
   }
 
@@ -89,6 +93,10 @@ final class MovingHold {
   String nameOf(TopicPartition partition) {
     long topic = KeyHash.hash(connector + "/" + partition.topic());
     return "kafka/" + Long.toHexString(topic) + "-" + partition.partition();
+  }
+
+  String sharedName() {
+    return "kafka/" + Long.toHexString(KeyHash.hash(connector));
   }
 
   int node() {
@@ -160,7 +168,7 @@ final class MovingHold {
    * monotonic.
    */
   void moveTo(long wantedMicros, long nowMicros) {
-    if (names.isEmpty() || nowMicros < triedAtMicros + PERIOD_MICROS) {
+    if (nowMicros < triedAtMicros + PERIOD_MICROS) {
       return;
     }
     triedAtMicros = nowMicros;

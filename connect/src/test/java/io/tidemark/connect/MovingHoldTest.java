@@ -66,6 +66,7 @@ class MovingHoldTest {
       follow(first, first::stands);
       // Only one node is to have that hold.
       for (int spare : cluster.nodes()) {
+        here.liftHold(spare, first.sharedName()).get();
         if (spare != first.node()) {
           here.liftHold(spare, first.nameOf(new TopicPartition("events", 0))).get();
         }

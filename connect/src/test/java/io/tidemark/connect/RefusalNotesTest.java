@@ -14,6 +14,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RefusalNotesTest {
@@ -49,6 +50,7 @@ class RefusalNotesTest {
   }
 
   @Test
+  @Tag("slow")
   void everyCommitOfAThousandPartitionsFitsInOneBatchAndTheirNotesStillCover() {
     var kafka = new SmallBatches();
     List<SinkRecord> refused = records(20, 1_000);

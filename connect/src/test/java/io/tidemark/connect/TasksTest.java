@@ -12,6 +12,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.result.Stage;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
@@ -74,6 +75,8 @@ class TasksTest {
   /** Whether the task that is being called has been thrown out of its consumer group. */
   private boolean isThrownOut;
 
+  private boolean hasUnassignedPartition;
+
   /** Runs once, when Kafka has taken a commit and before its answer comes. */
   private Runnable afterNextCommit = () -> {};
 
@@ -86,6 +89,9 @@ class TasksTest {
 
         @Override
         public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions) {
+          if (hasUnassignedPartition) {
+            return CompletableFuture.failedFuture(new IllegalStateException("No task reads it."));
+          }
           Map<TopicPartition, End> ends = new HashMap<>();
           partitions.forEach(each -> ends.put(each, new End(unread.contains(each) ? 1 : 0, 0)));
           return CompletableFuture.completedFuture(ends);
@@ -230,6 +236,28 @@ class TasksTest {
   }
 
   @Test
+  void aTaskWithoutPartitionsLetsFinalsComeAndStillCoversItsFirst() throws Exception {
+    startCluster(1);
+    EventsTask idle = sink(0, HOLD);
+    pollForAWhile(idle);
+    TidemarkClient client = client();
+    long window = client.layout().settings().windowOf(now());
+    while (client.result("m42", window, Duration.ZERO).get().stage() != Stage.FINAL) {
+      Thread.sleep(100);
+      put(idle);
+    }
+
+    hasUnassignedPartition = true;
+    long start = now();
+    pollForAWhile(idle);
+    idle.open(List.of(partition(0)));
+    hasUnassignedPartition = false;
+    put(idle, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(idle)).isEmpty();
+  }
+
+  @Test
   void aConnectorThatIsGivenOtherNodesFindsItsHolds() throws Exception {
     startCluster(3);
     EventsTask before = sink(0, holdNear(0), 0);
@@ -297,8 +325,9 @@ class TasksTest {
     EventsTask sink = sink(0, holdNear(0), 0);
     long start = beginABacklog(sink);
 
-    var name = new MovingHold(client(), "kafka/test").nameOf(partition(0));
-    assertThat(client().liftHold(0, name).get()).isTrue();
+    var hold = new MovingHold(client(), "kafka/test");
+    assertThat(client().liftHold(0, hold.nameOf(partition(0))).get()).isTrue();
+    assertThat(client().liftHold(0, hold.sharedName()).get()).isTrue();
     Thread.sleep(2_000);
     put(sink, stamped(0, start));
 
