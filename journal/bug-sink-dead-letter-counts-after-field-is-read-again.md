@@ -9,7 +9,7 @@ A record that was now too late, too early or too uncertain fared the same, and s
 **Cause.** Notes recorded refusals, and not what was sent. A look-up needs the event's `sent`, which depends on the fields that were ignored then.
 
 **Fix.** A dead letter waits until every copy that any task may have sent is ruled out. The earlier list is not needed for that: no list changes key, kind or id, and all lists together leave only four choices of times (`EventRecords.underAnyList`).
-Nor is an offset. Before a task sends, it commits a `SendLimit` with the partition's offset: up to what time it may send, a hash of its list, and up to what time tasks with other lists might.
+Before a task sends, it commits a `SendLimit` with the partition's offset: up to what time it may send, a hash of its list, and up to what time tasks with other lists might.
 Each choice within the earlier tasks' limit is looked up once. One within the limit of other lists is looked up until it can't be saved any more. What is sent is judged by the present list alone.
 
 **Tests.** In `TasksTest`: `aRecordThatCountsIsNoDeadLetterWhenItsStampIsNoLongerIgnored`, `recordsThatCountAreNoDeadLettersWhateverTheyAreNowRefusedFor`, `aRecordThatCountsIsNoDeadLetterWhenItsOnlyGoodTimeIsIgnored`

@@ -31,6 +31,9 @@ interface KafkaOffsets {
   /** The group's, where it has any. Throws a {@code KafkaException} if no answer comes in time. */
   Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions);
 
+  /** No consumer has been given a record from this offset on. It throws in the same way. */
+  long endOffset(TopicPartition partition);
+
   /** Returns once Kafka has them, or throws in the same way. */
   void commit(Map<TopicPartition, OffsetAndMetadata> offsets);
 

@@ -127,7 +127,7 @@ final class LateRecords {
   }
 
   /** No copy of the event can be saved with a later {@code earliest}. */
-  private long lastEarliestMicros(Event event) {
+  long lastEarliestMicros(Event event) {
     return event.stamp() != null
         ? event.stamp().earliest()
         : requireNonNull(event.sent()) + horizonMicros.getAsLong();

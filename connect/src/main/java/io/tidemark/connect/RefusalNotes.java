@@ -203,19 +203,22 @@ final class RefusalNotes {
    */
   void raiseLimits(Set<TopicPartition> partitions, long untilMicros) {
     Map<TopicPartition, SendLimit> raised = new HashMap<>();
-    for (TopicPartition partition : partitions) {
-      // The offsets may have been reset, so the lack of a limit does not say that nothing was sent.
-      SendLimit before = limits.getOrDefault(partition, SendLimit.first(ignored, untilMicros));
-      inherited.putIfAbsent(partition, before.raisedTo(ignored, before.untilMicros()));
-      SendLimit limit = before.raisedTo(ignored, untilMicros);
-      if (!limit.equals(limits.get(partition))) {
-        raised.put(partition, limit);
-      }
-    }
-    if (raised.isEmpty()) {
-      return;
-    }
     try {
+      for (TopicPartition partition : partitions) {
+        // The offsets may have been reset, so the lack of a limit does not mean that none was sent.
+        SendLimit before =
+            limits
+                .getOrDefault(partition, SendLimit.first(ignored, untilMicros))
+                .seenWith(ignored, () -> offsets.endOffset(partition));
+        inherited.putIfAbsent(partition, before);
+        SendLimit limit = before.raisedTo(untilMicros);
+        if (!limit.equals(limits.get(partition))) {
+          raised.put(partition, limit);
+        }
+      }
+      if (raised.isEmpty()) {
+        return;
+      }
       Map<TopicPartition, OffsetAndMetadata> committed = offsets.committed(raised.keySet());
       Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
       raised.forEach(

@@ -4,6 +4,7 @@ import io.tidemark.cluster.KeyHash;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -17,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param ignoredHash of the {@code tidemark.ignore} of the last task that raised it
  * @param untilMicros no task has sent an event that is due later
  * @param otherListsUntilMicros nor has any with another {@code tidemark.ignore}
+ * @param otherListsUntilOffset where the partition ended when that list last changed
  */
-record SendLimit(long ignoredHash, long untilMicros, long otherListsUntilMicros) {
+record SendLimit(
+    long ignoredHash, long untilMicros, long otherListsUntilMicros, long otherListsUntilOffset) {
   private static final Pattern FORMAT =
-      Pattern.compile("tidemark sent (-?\\d+) (-?\\d+) (-?\\d+)$");
+      Pattern.compile("tidemark sent (-?\\d+) (-?\\d+) (-?\\d+) (\\d+)$");
 
   static SendLimit first(List<String> ignored, long untilMicros) {
-    return new SendLimit(hash(ignored), untilMicros, Micros.BEGINNING);
+    return new SendLimit(hash(ignored), untilMicros, Micros.BEGINNING, 0);
   }
 
   static @Nullable SendLimit of(@Nullable OffsetAndMetadata committed) {
@@ -32,21 +35,34 @@ record SendLimit(long ignoredHash, long untilMicros, long otherListsUntilMicros)
         ? new SendLimit(
             Long.parseLong(text.group(1)),
             Long.parseLong(text.group(2)),
-            Long.parseLong(text.group(3)))
+            Long.parseLong(text.group(3)),
+            Long.parseLong(text.group(4)))
         : null;
   }
 
-  /** It also allows what a task with that list sends until then. */
-  SendLimit raisedTo(List<String> ignored, long micros) {
+  /** The same limit, as a task with that list sees it. */
+  SendLimit seenWith(List<String> ignored, LongSupplier endOffset) {
     long hash = hash(ignored);
+    return hash == ignoredHash
+        ? this
+        : new SendLimit(hash, untilMicros, untilMicros, endOffset.getAsLong());
+  }
+
+  SendLimit raisedTo(long micros) {
     return new SendLimit(
-        hash,
-        Math.max(untilMicros, micros),
-        hash == ignoredHash ? otherListsUntilMicros : untilMicros);
+        ignoredHash, Math.max(untilMicros, micros), otherListsUntilMicros, otherListsUntilOffset);
   }
 
   OffsetAndMetadata addedTo(OffsetAndMetadata next) {
-    String text = "tidemark sent " + ignoredHash + " " + untilMicros + " " + otherListsUntilMicros;
+    String text =
+        "tidemark sent "
+            + ignoredHash
+            + " "
+            + untilMicros
+            + " "
+            + otherListsUntilMicros
+            + " "
+            + otherListsUntilOffset;
     return new OffsetAndMetadata(
         next.offset(),
         next.leaderEpoch(),

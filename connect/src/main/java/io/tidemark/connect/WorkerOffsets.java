@@ -1,6 +1,7 @@
 package io.tidemark.connect;
 
 import static io.tidemark.connect.BrokerCalls.TIMEOUT_MS;
+import static java.util.Objects.requireNonNull;
 
 import io.tidemark.time.Micros;
 import java.lang.reflect.Field;
@@ -164,6 +165,17 @@ final class WorkerOffsets implements KafkaOffsets {
   public Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
     try {
       return consumer.committed(partitions, Duration.ofMillis(TIMEOUT_MS));
+    } catch (WakeupException forTheWorker) {
+      consumer.wakeup();
+      throw forTheWorker;
+    }
+  }
+
+  @Override
+  public long endOffset(TopicPartition partition) {
+    try {
+      return requireNonNull(
+          consumer.endOffsets(Set.of(partition), Duration.ofMillis(TIMEOUT_MS)).get(partition));
     } catch (WakeupException forTheWorker) {
       consumer.wakeup();
       throw forTheWorker;

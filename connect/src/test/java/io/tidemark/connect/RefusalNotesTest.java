@@ -31,7 +31,7 @@ class RefusalNotesTest {
   @Test
   void aNoteOfAnyNumberOfRecordsFitsInAnOffsetsMetadata() {
     Note note = noteOf(records(20_000, 1_000));
-    var limit = new SendLimit(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
+    var limit = new SendLimit(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MAX_VALUE);
 
     OffsetAndMetadata both = limit.addedTo(note.at(0, 1));
 
@@ -115,6 +115,11 @@ class RefusalNotesTest {
     public CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
         Set<TopicPartition> partitions) {
       return new CompletableFuture<>();
+    }
+
+    @Override
+    public long endOffset(TopicPartition partition) {
+      return 0;
     }
 
     @Override

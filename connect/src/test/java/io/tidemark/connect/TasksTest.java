@@ -106,6 +106,11 @@ class TasksTest {
         }
 
         @Override
+        public long endOffset(TopicPartition partition) {
+          return offset;
+        }
+
+        @Override
         public long position(TopicPartition partition) {
           return 0;
         }
@@ -573,6 +578,27 @@ class TasksTest {
     Event copy = EventRecords.toEvent(record, client().layout().settings(), List.of("till"));
     assertThat(client().send(copy).get()).isInstanceOf(Receipt.Saved.class);
 
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  @Test
+  void aRecordDoesNotCountAgainByALaterTimeThatWasIgnored() throws Exception {
+    cluster = LocalCluster.start(spec(1).settings(Map.of("horizon", "25s"))).awaitReady();
+    EventsTask before = sink(0, Map.of("tidemark.ignore", "sent"), 0);
+    put(before, plain(0, now()));
+    long ahead = now() + 70 * SECOND;
+    SinkRecord record = record(0, now(), Map.of("kind", "signal", "sent", ahead));
+    put(before, record);
+    Thread.sleep(52_000);
+
+    EventsTask after = sink(0, Map.of(), 0);
+    SinkRecord unsent = record(0, ahead - 70 * SECOND, Map.of("kind", "signal", "sent", ahead));
+    put(after, record, unsent);
+
+    var settings = client().layout().settings();
+    assertThat(isSaved(EventRecords.toEvent(record, settings, List.of("sent")))).isTrue();
+    assertThat(isSaved(EventRecords.toEvent(record, settings, List.of()))).isFalse();
+    assertThat(isSaved(EventRecords.toEvent(unsent, settings, List.of()))).isTrue();
     assertThat(deadLettersOnceCommitted(after)).isEmpty();
   }
 
