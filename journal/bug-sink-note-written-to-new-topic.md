@@ -10,7 +10,7 @@
 The topic's id would not do: a record does not say from which topic of that name it came. Nor would a latest timestamp alone, which may be from the fast clock too.
 
 **What is left.** A record of the new topic passes by chance about once in 200,000 if the note has 500 records, once in 40 if it has 2,000, and mostly if it has over 6,000. It is then a dead letter, as before.
-The task may still commit an offset of the old topic on the new one, as the worker does for every sink.
+The task could also [commit an offset of the old topic on the new one](bug-sink-fence-commits-old-offset-on-new-topic.md).
 
 **Tests.** `TasksTest.aNoteThatIsWrittenOntoANewTopicCoversNoneOfItsRecords`, and `RefusalNotesTest`.
 

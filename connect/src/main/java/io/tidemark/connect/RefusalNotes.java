@@ -131,6 +131,12 @@ final class RefusalNotes {
   /** Where a next task would have to begin if no offset has been committed. */
   private final Map<TopicPartition, Long> firstOffsets = new HashMap<>();
 
+  /** The offset that was last committed, or given to the worker for that, once there is one. */
+  private final Map<TopicPartition, Long> committedOffsets = new HashMap<>();
+
+  /** The first record that has come since from before that offset, as of a topic made again. */
+  private final Map<TopicPartition, Long> rewoundOffsets = new HashMap<>();
+
   /** As Kafka has them. A partition has none until a task has had records of it. */
   private final Map<TopicPartition, SendLimit> limits = new HashMap<>();
 
@@ -150,8 +156,12 @@ final class RefusalNotes {
       if (!unknown.isEmpty()) {
         Map<TopicPartition, OffsetAndMetadata> committed = offsets.committed(unknown);
         for (TopicPartition partition : unknown) {
-          notes.put(partition, Note.of(committed.get(partition)));
-          limits.compute(partition, (same, before) -> SendLimit.of(committed.get(partition)));
+          OffsetAndMetadata last = committed.get(partition);
+          notes.put(partition, Note.of(last));
+          limits.compute(partition, (same, before) -> SendLimit.of(last));
+          if (last != null) {
+            committedOffsets.put(partition, last.offset());
+          }
         }
       }
       return true;
@@ -166,6 +176,9 @@ final class RefusalNotes {
    */
   void delivered(TopicPartition partition, long offset) {
     firstOffsets.merge(partition, offset, Math::min);
+    if (offset < committedOffsets.getOrDefault(partition, 0L)) {
+      rewoundOffsets.merge(partition, offset, Math::min);
+    }
     if (offset < notes.getOrDefault(partition, Note.NONE).untilOffset()) {
       notes.remove(partition);
     }
@@ -175,21 +188,19 @@ final class RefusalNotes {
     return notes.getOrDefault(partition, Note.NONE).covers(record);
   }
 
-  /** Returns once Kafka has these too. It moves no offset. */
+  /** Returns once Kafka has these too. */
   void add(Map<TopicPartition, Note> more) {
     Map<TopicPartition, OffsetAndMetadata> noted = new HashMap<>();
     try {
       Map<TopicPartition, OffsetAndMetadata> committed = offsets.committed(more.keySet());
       more.forEach(
           (partition, note) -> {
-            OffsetAndMetadata last = committed.get(partition);
-            long offset =
-                last != null ? last.offset() : requireNonNull(firstOffsets.get(partition));
+            long offset = offsetToKeep(partition, committed.get(partition));
             Note before = notes.getOrDefault(partition, Note.NONE);
             Note both = offset < before.untilOffset() ? note.and(before) : note;
             noted.put(partition, withLimit(partition, both.at(offset, more.size())));
           });
-      offsets.commit(noted);
+      commit(noted);
     } catch (KafkaException e) {
       throw new RetriableException("Kafka has not taken the note of a refusal yet.", e);
     }
@@ -198,8 +209,8 @@ final class RefusalNotes {
 
   /**
    * Returns once these partitions' limits in Kafka let this task send what is due until then. It
-   * moves no offset. Kafka refuses the commit from a consumer that was thrown out, so the next task
-   * reads every limit by which this one sends.
+   * moves no offset on. Kafka refuses the commit from a consumer that was thrown out, so the next
+   * task reads every limit by which this one sends.
    */
   void raiseLimits(Set<TopicPartition> partitions, long untilMicros) {
     Map<TopicPartition, SendLimit> raised = new HashMap<>();
@@ -212,7 +223,7 @@ final class RefusalNotes {
                 .seenWith(ignored, () -> offsets.endOffset(partition));
         inherited.putIfAbsent(partition, before);
         SendLimit limit = before.raisedTo(untilMicros);
-        if (!limit.equals(limits.get(partition))) {
+        if (!limit.equals(limits.get(partition)) || rewoundOffsets.containsKey(partition)) {
           raised.put(partition, limit);
         }
       }
@@ -224,16 +235,30 @@ final class RefusalNotes {
       raised.forEach(
           (partition, limit) -> {
             OffsetAndMetadata last = committed.get(partition);
-            var plain =
-                new OffsetAndMetadata(
-                    last != null ? last.offset() : requireNonNull(firstOffsets.get(partition)));
+            var plain = new OffsetAndMetadata(offsetToKeep(partition, last));
             next.put(partition, limit.addedTo(Note.of(last).keptIn(plain, raised.size())));
           });
-      offsets.commit(next);
+      commit(next);
     } catch (KafkaException e) {
       throw new RetriableException("Kafka has not taken the note of what may be sent yet.", e);
     }
     limits.putAll(raised);
+  }
+
+  /** An offset that has gone was deleted with its topic, and a new one begins at 0. */
+  private long offsetToKeep(TopicPartition partition, @Nullable OffsetAndMetadata last) {
+    if (last == null) {
+      return committedOffsets.containsKey(partition)
+          ? 0
+          : requireNonNull(firstOffsets.get(partition));
+    }
+    return Math.min(last.offset(), rewoundOffsets.getOrDefault(partition, Long.MAX_VALUE));
+  }
+
+  private void commit(Map<TopicPartition, OffsetAndMetadata> next) {
+    offsets.commit(next);
+    next.forEach((partition, committed) -> committedOffsets.put(partition, committed.offset()));
+    next.keySet().forEach(rewoundOffsets::remove);
   }
 
   /** Only after {@link #raiseLimits} for that partition. */
@@ -252,6 +277,7 @@ final class RefusalNotes {
     if (knows(next.keySet())) {
       next.forEach(
           (partition, plain) -> {
+            committedOffsets.replace(partition, plain.offset());
             Note note = notes.getOrDefault(partition, Note.NONE);
             noted.put(partition, withLimit(partition, note.keptIn(plain, next.size())));
           });
@@ -262,6 +288,8 @@ final class RefusalNotes {
   void forget(Collection<TopicPartition> partitions) {
     partitions.forEach(notes::remove);
     partitions.forEach(firstOffsets::remove);
+    partitions.forEach(committedOffsets::remove);
+    partitions.forEach(rewoundOffsets::remove);
     partitions.forEach(limits::remove);
     partitions.forEach(inherited::remove);
   }

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RefusalNotesTest {
+  private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+
   @Test
   void aNoteOfAWholePollCoversAllOfItAndNoOtherRecordsInTheSamePlaces() {
     List<SinkRecord> refused = records(500, 1_000);
@@ -81,6 +83,42 @@ class RefusalNotesTest {
     }
     Note folded = Note.of(kafka.committed.get(new TopicPartition("events", 0)));
     assertThat(records(20, 999)).noneMatch(folded::covers);
+  }
+
+  @Test
+  void aRecordOfADeletedTopicCommitsNoOffsetBeyondTheNewOnesStart() {
+    var kafka = new SmallBatches();
+    kafka.committed.put(PARTITION, new OffsetAndMetadata(300));
+    var notes = new RefusalNotes(kafka, List.of());
+    assertThat(notes.knows(Set.of(PARTITION))).isTrue();
+    notes.delivered(PARTITION, 300);
+
+    kafka.committed.clear();
+    notes.raiseLimits(Set.of(PARTITION), 5);
+    assertThat(kafka.committed.get(PARTITION).offset()).isZero();
+
+    kafka.committed.clear();
+    notes.add(Map.of(PARTITION, noteOf(records(1, 1_000))));
+    assertThat(kafka.committed.get(PARTITION).offset()).isZero();
+  }
+
+  @Test
+  void anOffsetThatHasLandedOnANewTopicIsTakenBackBeforeItsFirstRecordIsSent() {
+    var kafka = new SmallBatches();
+    var notes = new RefusalNotes(kafka, List.of());
+    notes.delivered(PARTITION, 0);
+    notes.raiseLimits(Set.of(PARTITION), 5);
+    kafka.commit(notes.keptIn(Map.of(PARTITION, new OffsetAndMetadata(300))));
+
+    notes.delivered(PARTITION, 0);
+    notes.raiseLimits(Set.of(PARTITION), 5);
+    assertThat(kafka.committed.get(PARTITION).offset()).isZero();
+
+    // From then on it keeps what the worker commits.
+    kafka.commit(notes.keptIn(Map.of(PARTITION, new OffsetAndMetadata(20))));
+    notes.delivered(PARTITION, 20);
+    notes.raiseLimits(Set.of(PARTITION), 6);
+    assertThat(kafka.committed.get(PARTITION).offset()).isEqualTo(20);
   }
 
   /** A group's coordinator with Kafka's default {@code message.max.bytes}. */
