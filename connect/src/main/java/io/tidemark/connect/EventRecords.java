@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -60,13 +61,19 @@ final class EventRecords {
   /**
    * The events that any list of ignored fields would make of the record. All have the same key,
    * kind and id, but each has other times. Their devices are left out, since no look-up needs one.
+   * To save time, it gives none if all would be due after {@code untilMicros}.
    */
-  static Set<Event> underAnyList(SinkRecord record, Settings settings) {
+  static Set<Event> underAnyList(SinkRecord record, Settings settings, long untilMicros) {
     Set<Event> events = new LinkedHashSet<>();
     if (!(record.value() instanceof Struct || record.value() instanceof Map)) {
       return events;
     }
     Map<Object, Object> whole = members(record.value());
+    Long timestamp = record.timestamp() == null ? null : record.timestamp() * Micros.MILLI;
+    if (Stream.of(timestamp, asNumber(whole.get("sent")), asNumber(whole.get("earliest")))
+        .allMatch(time -> time == null || time > untilMicros + settings.horizonMicros())) {
+      return events;
+    }
     List<String> needed = new ArrayList<>(List.of("id", "key", "kind"));
     if (!settings.signalKind().equals(whole.get("kind"))) {
       needed.add("amount");

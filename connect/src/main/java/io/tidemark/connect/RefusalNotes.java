@@ -51,12 +51,18 @@ final class RefusalNotes {
   record Note(long untilOffset, long latestMillis, BigInteger filter) {
     static final Note NONE = new Note(0, Long.MIN_VALUE, BigInteger.ZERO);
 
-    static Note of(SinkRecord refused) {
-      BigInteger filter = BigInteger.ZERO;
-      for (int bit : bitsOf(refused)) {
-        filter = filter.setBit(bit);
+    static Note of(List<SinkRecord> refused) {
+      long untilOffset = 0;
+      long latestMillis = Long.MIN_VALUE;
+      byte[] bigEndian = new byte[FILTER_BITS / Byte.SIZE];
+      for (SinkRecord record : refused) {
+        untilOffset = Math.max(untilOffset, record.originalKafkaOffset() + 1);
+        latestMillis = Math.max(latestMillis, timestampOf(record));
+        for (int bit : bitsOf(record)) {
+          bigEndian[bigEndian.length - 1 - bit / Byte.SIZE] |= (byte) (1 << (bit % Byte.SIZE));
+        }
       }
-      return new Note(refused.originalKafkaOffset() + 1, timestampOf(refused), filter);
+      return new Note(untilOffset, latestMillis, new BigInteger(1, bigEndian));
     }
 
     /**

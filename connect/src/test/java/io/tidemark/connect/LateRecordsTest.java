@@ -150,6 +150,11 @@ class LateRecordsTest {
   }
 
   @Test
+  void aDeadLettersReasonHasNoStackTraceForTheWorkerToPrint() {
+    assertThat(EventsTask.reason(FutureRecords.FAR_AHEAD, "").getStackTrace()).isEmpty();
+  }
+
+  @Test
   void aDeadLetterThatStopsTheTaskIsNotCommitted() {
     hasDeadLetterTopic = false;
     add(1);

@@ -167,7 +167,7 @@ class RefusalNotesTest {
   }
 
   private static Note noteOf(List<SinkRecord> refused) {
-    return refused.stream().map(Note::of).reduce(Note.NONE, Note::and);
+    return Note.of(refused);
   }
 
   private static List<SinkRecord> records(int count, long timestampMillis) {
