@@ -34,7 +34,13 @@ class AddedPartitionTest {
         var client = TidemarkClient.connect(new ClientConfig(cluster.addresses()));
         var producer =
             new KafkaProducer<>(
-                Map.of("bootstrap.servers", kafka.bootstrap()),
+                Map.of(
+                    "bootstrap.servers",
+                    kafka.bootstrap(),
+                    "transactional.id",
+                    "till",
+                    "transaction.timeout.ms",
+                    "280000"),
                 new StringSerializer(),
                 new StringSerializer())) {
       kafka.createTopic("events", 1);
@@ -54,7 +60,10 @@ class AddedPartitionTest {
       }
       awaitAMovingHold(client, kafka.clusterId() + "/in");
 
+      producer.initTransactions();
       kafka.growTopic("events", 2);
+      // While it is open, the new partition's own hold stays, however long this test stands still.
+      producer.beginTransaction();
       // Once this is written, the broker knows of the partition.
       producer.send(new ProducerRecord<>("events", 1, "m42", "{\"kind\": \"signal\"}")).get();
       long time = System.currentTimeMillis() * Micros.MILLI;
@@ -62,6 +71,7 @@ class AddedPartitionTest {
           "{\"id\": \"s\", \"kind\": \"signal\", \"earliest\": %d, \"latest\": %d}"
               .formatted(time, time);
       producer.send(new ProducerRecord<>("events", 1, "m42", value)).get();
+      producer.commitTransaction();
 
       var find =
           new Query.FindEvent(client.layout().partitionOf("m42"), "m42", Kind.SIGNAL, "s", time);

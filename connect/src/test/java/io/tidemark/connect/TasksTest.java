@@ -4,6 +4,7 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
@@ -18,6 +19,7 @@ import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
+import io.tidemark.time.Stamp;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -718,21 +720,39 @@ class TasksTest {
     beginABacklog(paused);
     EventsTask next = sink(1, HOLD, 0);
     put(next, plain(0, now()));
-    long soon = now() + 5 * SECOND;
+    long soon = now() + 150 * SECOND;
     SinkRecord record = stamped(0, soon);
     put(next, record);
     awaitDeadLetters(next, 1);
     assertThat(deadLetters).singleElement().asString().startsWith("in-the-future");
 
-    Thread.sleep(5_500);
+    stepTheClockOnTo(soon);
     isThrownOut = true;
     // The worker may try again before it learns of it.
     for (int attempt = 0; attempt < 3; attempt++) {
-      assertThatThrownBy(() -> paused.put(List.of(record))).isInstanceOf(RetriableException.class);
+      putUntilKafkaRefuses(paused, record);
     }
 
-    Answer answer = lookUp(EventRecords.toEvent(record, client().layout().settings(), List.of()));
-    assertThat(answer).isInstanceOf(Answer.NotFound.class);
+    assertThat(isSaved(EventRecords.toEvent(record, client().layout().settings(), List.of())))
+        .isFalse();
+  }
+
+  private void putUntilKafkaRefuses(EventsTask sink, SinkRecord record) {
+    Throwable thrown;
+    do {
+      thrown = catchThrowable(() -> sink.put(List.of(record)));
+      assertThat(thrown).isInstanceOf(RetriableException.class);
+    } while (!(thrown.getCause() instanceof CommitFailedException));
+  }
+
+  /** Returns once the node saves what is stamped with that time, which is up to 150 s ahead. */
+  private void stepTheClockOnTo(long timeMicros) {
+    TidemarkClient client = client();
+    Event probe = Event.signal("probe", "other").withStamp(new Stamp(timeMicros, timeMicros));
+    cluster.faults().jumpClock(0, 150_000);
+    while (!(client.send(0, probe.withSent(timeMicros)).join() instanceof Receipt.Saved)) {
+      LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+    }
   }
 
   /** It may be thrown out during that pause, so it must not use a reading from after it. */
@@ -741,13 +761,11 @@ class TasksTest {
     startCluster(1);
     EventsTask paused = sink(0, HOLD, 0);
     beginABacklog(paused);
-    long soon = now() + 5 * SECOND;
+    long soon = now() + 150 * SECOND;
     SinkRecord record = stamped(0, soon);
     afterNextCommit =
         () -> {
-          while (now() < soon) {
-            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
-          }
+          stepTheClockOnTo(soon);
           isThrownOut = true;
         };
 
@@ -756,8 +774,8 @@ class TasksTest {
     }
 
     assertThat(deadLetters).isEmpty();
-    Answer answer = lookUp(EventRecords.toEvent(record, client().layout().settings(), List.of()));
-    assertThat(answer).isInstanceOf(Answer.NotFound.class);
+    assertThat(isSaved(EventRecords.toEvent(record, client().layout().settings(), List.of())))
+        .isFalse();
   }
 
   /**
