@@ -245,6 +245,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [add-writes-unloadable-file](bug-add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
 - [ask-names-wrong-partition](bug-ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
 - [audit-aborts-when-a-folder-is-deleted](bug-audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it
+- [audit-exports-share-a-file](bug-audit-exports-share-a-file.md): The audit wrote both exports to one file, and exited with 0
 - [audit-fails-after-freed-archive](bug-audit-fails-after-freed-archive.md): The audit failed for good after rot in a freed archive
 - [audit-fails-after-power-cut](bug-audit-fails-after-power-cut.md): The audit called finals that a power cut had torn damage
 - [audit-fails-for-good-after-keep-is-raised](bug-audit-fails-for-good-after-keep-is-raised.md): The audit failed for good once `keep` had been raised
@@ -257,17 +258,21 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-passes-after-lane-is-lost](bug-audit-passes-after-lane-is-lost.md): The audit called the logs whole after a lane had lost all of its entries
 - [audit-skips-finals-found-later](bug-audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
 - [audit-walks-idle-time](bug-audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
+- [backup-of-earlier-cluster-is-accepted](bug-backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` is accepted (open)
 - [binary-ask-withdrawn-too-soon](bug-binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
 - [blank-learner-hides-a-loss](bug-blank-learner-hides-a-loss.md): A blank learner made the named loss too short
+- [busiest-empty-without-a-window](bug-busiest-empty-without-a-window.md): The busiest keys were an empty list while a partition had no final window
 - [busiest-mixes-windows](bug-busiest-mixes-windows.md): One list of the busiest keys had results of two windows
 - [ca-reads-commented-out-certificate](bug-ca-reads-commented-out-certificate.md): `--ca` read certificates that were commented out
 - [ca-reads-one-certificate](bug-ca-reads-one-certificate.md): `--ca` trusted only the first certificate of a bundle
 - [ca-refuses-file-with-key](bug-ca-refuses-file-with-key.md): `--ca` refused a file with a certificate and a private key
 - [catch-up-exhausts-heap](bug-catch-up-exhausts-heap.md): The catch-up after a stall ran a node out of memory
+- [check-demands-withheld-windows](bug-check-demands-withheld-windows.md): The promise check demanded finals that an accepted loss must withhold
 - [check-outlives-preview-window](bug-check-outlives-preview-window.md): A check that ended after a preview had given up its window halted the node
 - [chrony-polling-ends](bug-chrony-polling-ends.md): A passing lack of descriptors made a node refuse events for good
 - [client-accepts-another-cluster](bug-client-accepts-another-cluster.md): The Java client took another cluster's node for its own
 - [client-keeps-dead-connections](bug-client-keeps-dead-connections.md): The Java client's reads never gave up a connection that had silently died
+- [client-refuses-file-with-key](bug-client-refuses-file-with-key.md): The Java client refused a file with a certificate and a private key
 - [client-seldom-tries-its-seeds](bug-client-seldom-tries-its-seeds.md): A client was slow to find a cluster whose addresses had all changed
 - [cut-off-survivor-gives-final-zeros](bug-cut-off-survivor-gives-final-zeros.md): After an accepted loss, all that a cut-off survivor had missed was read as final zeros
 - [damage-in-the-last-write](bug-damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
@@ -292,6 +297,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [forged-header-stops-lane](bug-forged-header-stops-lane.md): An event's bytes could pass for a record of a damaged journal
 - [forgotten-address-comes-back](bug-forgotten-address-comes-back.md): A forgotten address came back, and the cluster never started
 - [forgotten-marks-of-two-starts](bug-forgotten-marks-of-two-starts.md): Marks from before and after a restart could make an owner count a resend twice
+- [format-changed-again-but-not-raised](bug-format-changed-again-but-not-raised.md): The formats changed again, and again their versions did not
 - [format-changed-but-not-raised](bug-format-changed-but-not-raised.md): The formats changed, but their versions did not
 - [forwarded-asks](bug-forwarded-asks.md): One token filled an owner's heap with asks that other nodes forwarded
 - [forwarded-asks-cost-owner-its-lane](bug-forwarded-asks-cost-owner-its-lane.md): One token's forwarded asks kept an owner from taking events
@@ -334,6 +340,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [launcher-takes-warning-for-flags](bug-launcher-takes-warning-for-flags.md): The launcher took a JVM's warning for a node's flags
 - [leap-of-both-clocks-moves-frontiers](bug-leap-of-both-clocks-moves-frontiers.md): A leap of both clocks of one node moved its lanes' frontiers
 - [linked-folder-removed](bug-linked-folder-removed.md): A linked `lanes/` was deleted at the first checkpoint
+- [list-overlooks-hung-disk](bug-list-overlooks-hung-disk.md): `members list` counted a node whose disk hangs
 - [list-overlooks-leaving-lane](bug-list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
 - [list-says-false-things](bug-list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
 - [long-audit-fails-under-keep](bug-long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
@@ -345,10 +352,11 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [look-up-503-beside-lost-windows](bug-look-up-503-beside-lost-windows.md): Look-ups of intact events beside lost windows gave 503 for good
 - [look-up-denies-in-lost-windows](bug-look-up-denies-in-lost-windows.md): A look-up gave a final 404 for a time whose events were lost
 - [look-up-ignores-pace](bug-look-up-ignores-pace.md): At a slow pace, a healthy cluster could not deny an event
+- [look-up-lost-while-copying](bug-look-up-lost-while-copying.md): A look-up called an event lost while its owner was still copying its window
 - [look-up-of-event-left-in-lanes](bug-look-up-of-event-left-in-lanes.md): The look-up of a saved event that an owner has left in the lanes gives 503
 - [lookup-404-after-late-repeat](bug-lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
 - [lookup-gives-another-event](bug-lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
-- [loss-withholds-windows-before-it](bug-loss-withholds-windows-before-it.md): An accepted loss withholds windows that end before the times it names (open)
+- [loss-withholds-windows-before-it](bug-loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names
 - [lost-lane-read-as-final-zeros](bug-lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
 - [many-key-asks](bug-many-key-asks.md): One ask that named very many keys held a node's loop for 50 to 120 ms
 - [many-open-windows-exhaust-heap](bug-many-open-windows-exhaust-heap.md): Very many open windows ran an owner out of memory
@@ -360,6 +368,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [nested-element-fails-batch](bug-nested-element-fails-batch.md): One deeply nested element failed its whole batch
 - [nested-file-hides-history](bug-nested-file-hides-history.md): A file that lay inside another's range hid the positions before it
 - [new-streams-keep-a-queue-full](bug-new-streams-keep-a-queue-full.md): After an overload, new streams kept a relay's network queue full
+- [nodes-trust-commented-out-authority](bug-nodes-trust-commented-out-authority.md): Nodes trusted an authority that was commented out
 - [old-news-looks-new](bug-old-news-looks-new.md): Old news of a dead node looked new
 - [old-terms-are-forgotten](bug-old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
 - [one-clock-outvotes-all](bug-one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
@@ -369,6 +378,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [other-format-is-mended](bug-other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed
 - [output-errors-go-unnoticed](bug-output-errors-go-unnoticed.md): The commands never noticed that their output was lost
 - [page-says-false-things](bug-page-says-false-things.md): The web page said three false things
+- [parking-takes-finals-back](bug-parking-takes-finals-back.md): An owner that parked windows called provisional what it had called final
 - [passing-read-error-ruins-files](bug-passing-read-error-ruins-files.md): A read error that passed left garbage in the place of sound files
 - [pause-loses-hold](bug-pause-loses-hold.md): A live node lost its hold in a short pause
 - [peer-port-lockout](bug-peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting
@@ -410,22 +420,27 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [short-horizon-shuts-clients-out](bug-short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
 - [simulated-loss-had-no-bound](bug-simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
 - [sink-bad-name-blocks-offsets](bug-sink-bad-name-blocks-offsets.md): One record with a bad name stopped the Kafka sink's offsets for good
-- [sink-copy-follows-dead-letter-after-clock-step](bug-sink-copy-follows-dead-letter-after-clock-step.md): After the clocks step back, a held-up copy may follow the Kafka sink's dead letter (open)
+- [sink-copy-follows-dead-letter-after-clock-step](bug-sink-copy-follows-dead-letter-after-clock-step.md): After the clocks stepped back, a held-up copy could follow the Kafka sink's dead letter
 - [sink-counts-aborted-records](bug-sink-counts-aborted-records.md): The Kafka sink counted the records of aborted transactions
 - [sink-counts-twice-after-ignore-changes](bug-sink-counts-twice-after-ignore-changes.md): The Kafka sink counted records twice after `tidemark.ignore` was changed
+- [sink-counts-twice-by-another-time](bug-sink-counts-twice-by-another-time.md): After a change to `tidemark.ignore`, the Kafka sink counted a record again by another of its times
 - [sink-counts-wrapped-amount](bug-sink-counts-wrapped-amount.md): The Kafka sink counted an amount of 2^64 + 5 as 5
 - [sink-dead-letter-also-counts](bug-sink-dead-letter-also-counts.md): A record that the Kafka sink had dead-lettered as `in-the-future` counted after a crash
-- [sink-dead-letter-counts-after-field-is-read-again](bug-sink-dead-letter-counts-after-field-is-read-again.md): A saved record may become a dead letter after a field is taken out of `tidemark.ignore` (open)
+- [sink-dead-letter-counts-after-field-is-read-again](bug-sink-dead-letter-counts-after-field-is-read-again.md): A saved record became a dead letter after a field was taken out of `tidemark.ignore`
 - [sink-dead-letter-has-a-copy-on-its-way](bug-sink-dead-letter-has-a-copy-on-its-way.md): A dead letter of the Kafka sink counted, because an earlier attempt's copy was still on its way
 - [sink-dead-letters-count-after-ignore-changes](bug-sink-dead-letters-count-after-ignore-changes.md): Dead letters of the Kafka sink counted after `tidemark.ignore` was changed, as they advised
 - [sink-dead-letters-counted-after-clocks-step-back](bug-sink-dead-letters-counted-after-clocks-step-back.md): After the clocks stepped back, the Kafka sink made dead letters of records that counted
+- [sink-dead-letters-slower-than-stream](bug-sink-dead-letters-slower-than-stream.md): After a short outage, a Kafka sink that easily carried its stream made dead letters of all of it
 - [sink-dies-without-read-right](bug-sink-dies-without-read-right.md): With the documented token, one late record stopped the Kafka sink for good
 - [sink-fast-clocks-pass-backlog](bug-sink-fast-clocks-pass-backlog.md): Two polls of records from fast clocks moved the Kafka sink's hold past a backlog
+- [sink-fence-commits-old-offset-on-new-topic](bug-sink-fence-commits-old-offset-on-new-topic.md): The Kafka sink committed an old topic's offset on the topic that was made again, and skipped records
+- [sink-first-topic-has-no-hold](bug-sink-first-topic-has-no-hold.md): A Kafka sink's task without partitions had no hold, so a new one lost its first records
 - [sink-future-stamp-moves-hold](bug-sink-future-stamp-moves-hold.md): One record from a fast clock made the Kafka sink refuse its backlog
 - [sink-gives-producers-no-4s](bug-sink-gives-producers-no-4s.md): After an outage of Kafka, the first producer that was back moved the sink's hold past what the others had kept
-- [sink-heap-too-small-to-catch-up](bug-sink-heap-too-small-to-catch-up.md): A Kafka sink whose heap is too small never catches up after an outage (open)
+- [sink-heap-too-small-to-catch-up](bug-sink-heap-too-small-to-catch-up.md): A Kafka sink whose heap was too small never caught up after an outage
 - [sink-hold-follows-workers-clock](bug-sink-hold-follows-workers-clock.md): On a worker with a fast clock, the Kafka sink's hold held nothing back
 - [sink-hold-passes-added-partition](bug-sink-hold-passes-added-partition.md): The Kafka sink's holds passed a new partition before any task had it
+- [sink-idle-task-misses-others-holds](bug-sink-idle-task-misses-others-holds.md): A new partition lost its first records if it went to an idle task in another region
 - [sink-ids-collide-between-topics](bug-sink-ids-collide-between-topics.md): The Kafka sink made one event of two records in the same place
 - [sink-keeps-late-records-without-limit](bug-sink-keeps-late-records-without-limit.md): The Kafka sink kept any number of late records in memory
 - [sink-loses-backlog-with-its-holds-node](bug-sink-loses-backlog-with-its-holds-node.md): The Kafka sink lost its backlog with the node that had its holds
@@ -444,6 +459,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-stays-on-node-that-refuses](bug-sink-stays-on-node-that-refuses.md): The Kafka sink stayed on a node that took its holds but refused its records
 - [sink-stuck-at-lost-windows](bug-sink-stuck-at-lost-windows.md): After an accepted loss, the Kafka sink stopped for good
 - [sink-stuck-on-late-backlog](bug-sink-stuck-on-late-backlog.md): After a long outage, the Kafka sink never caught up on a busy cluster
+- [sink-stuck-on-notes-of-many-partitions](bug-sink-stuck-on-notes-of-many-partitions.md): The Kafka sink stopped for good when one poll had refusals in over about 370 partitions
 - [sink-takes-stuck-watermark-for-silence](bug-sink-takes-stuck-watermark-for-silence.md): The Kafka sink took a high watermark that stood still for silence
 - [sink-takes-unreachable-broker-for-silence](bug-sink-takes-unreachable-broker-for-silence.md): The Kafka sink took one unreachable broker for a silent partition
 - [sink-trusts-deposed-leader](bug-sink-trusts-deposed-leader.md): The Kafka sink trusted a leader that did not know that it was deposed
@@ -453,6 +469,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [slow-query-pins-evicted-pages](bug-slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
 - [snapshot-computes-lost-windows](bug-snapshot-computes-lost-windows.md): An owner that started from a snapshot stored lost windows as final zeros
 - [sniffer-releases-buffer-twice](bug-sniffer-releases-buffer-twice.md): A client's first bytes were released twice if its connection was closed on its way to an HTTP loop
+- [source-hides-gap-after-early-crash](bug-source-hides-gap-after-early-crash.md): A new Kafka source that crashed before its first flush left a silent gap
 - [source-never-starts-with-keep](bug-source-never-starts-with-keep.md): With `keep` set and one owner dead, a new Kafka source wrote nothing
 - [source-stalls-without-progress-topic](bug-source-stalls-without-progress-topic.md): The Kafka source stalled without its progress topic, and did not say why
 - [source-stops-after-quiet-time](bug-source-stops-after-quiet-time.md): After a quiet time longer than `keep`, a restarted Kafka source stopped
@@ -468,10 +485,13 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [status-blames-absent-region](bug-status-blames-absent-region.md): In a rolling restart, status said that a region was away
 - [stranger-writes-log-lines](bug-stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
 - [stream-behind-with-long-within](bug-stream-behind-with-long-within.md): With a long `within`, healthy nodes ended their streams with `behind`
+- [stream-ends-as-too-large](bug-stream-ends-as-too-large.md): A stream with a slow reader ended with `too-large`
 - [stream-stuck-at-lost-windows](bug-stream-stuck-at-lost-windows.md): After an accepted loss, streams waited for the lost windows for ever
 - [subscriber-gets-finals-twice-after-lost](bug-subscriber-gets-finals-twice-after-lost.md): A Java subscriber that went on after lost windows got some finals twice
 - [subscriber-on-slow-link-stalls](bug-subscriber-on-slow-link-stalls.md): A subscriber with history to read over a slow link never got it
 - [subscription-ends-through-stale-node](bug-subscription-ends-through-stale-node.md): A subscription ended when it asked for a new node through one that had not heard of it
+- [subscription-from-min-value-is-silent](bug-subscription-from-min-value-is-silent.md): A subscription from `Long.MIN_VALUE` gave nothing, and never ended
+- [subscription-never-learns-of-keep](bug-subscription-never-learns-of-keep.md): While an owner was dead, a subscription that `keep` had overtaken hung in silence
 - [sum-overflows-silently](bug-sum-overflows-silently.md): A sum that passed 64 bits was given as a final, negative total
 - [tail-keeps-to-replaced-nodes](bug-tail-keeps-to-replaced-nodes.md): `tail --dir` never found the nodes that had replaced all those it knew
 - [tail-of-empty-key-follows-all](bug-tail-of-empty-key-follows-all.md): `tail ""` followed all keys
@@ -480,6 +500,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [ten-byte-length](bug-ten-byte-length.md): One event halted all three owners of its key, at every start
 - [ten-byte-length-halts-all-owners](bug-ten-byte-length-halts-all-owners.md): One event halted all three owners of its key
 - [terms-lost-on-every-disk](bug-terms-lost-on-every-disk.md): A skip dropped acknowledged entries if the leader had lost the end of their term
+- [third-dead-owner-is-never-away](bug-third-dead-owner-is-never-away.md): Once half of the regions were dead, no further node counted as away, and some keys were not served
 - [tls-handshake-buffer](bug-tls-handshake-buffer.md): A stranger filled the heap behind a TLS hello
 - [tls-key-updates](bug-tls-key-updates.md): One connection filled the heap with answers to TLS key updates
 - [token-sent-in-clear](bug-token-sent-in-clear.md): A token went out in clear although an authority was given
