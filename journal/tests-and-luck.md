@@ -379,3 +379,8 @@ Such an event must still be missing from the finals. A second reader raised that
 **A huge batch on two busy cores.** `IngestTest.receiptsOfAHugeBatchKeepItsOrder` once got `unavailable`. With two to six busy loops on the same two cores, 1 of 47 new clusters did the same:
 the node saved the batch's first run, and no longer led its lane for the rest. Later batches were often `overloaded`. Both are right for a starved node. So the test was wrong to require `saved` of the first try.
 It now sends such a batch again, as a producer would. Every try must have its receipts in order and none wrong, and the last must have all that was required before.
+
+## The quick tests run ten seeds
+
+On two cores of a busy machine `mvn -B verify` took 13 minutes, 160 s of them for seeds 1 to 40 of the simulation. The quick test now runs the first ten.
+No seed had failed, and CI still runs all of them, since the slow test beside it has seeds 1 to 200.

@@ -17,7 +17,7 @@ class SimulationTest {
 
   @Test
   void theFirstSeedsKeepEveryPromise() throws IOException {
-    assertThat(simulate("--seeds", "1..40").get("seeds").asInt()).isEqualTo(40);
+    assertThat(simulate("--seeds", "1..10").get("seeds").asInt()).isEqualTo(10);
   }
 
   @Test
