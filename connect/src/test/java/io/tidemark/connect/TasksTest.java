@@ -4,19 +4,22 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.connect.RefusalNotes.Note;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.result.Stage;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
-import io.tidemark.testkit.KnownBug;
+import io.tidemark.time.Stamp;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -74,6 +77,8 @@ class TasksTest {
   /** Whether the task that is being called has been thrown out of its consumer group. */
   private boolean isThrownOut;
 
+  private boolean hasUnassignedPartition;
+
   /** Runs once, when Kafka has taken a commit and before its answer comes. */
   private Runnable afterNextCommit = () -> {};
 
@@ -86,6 +91,9 @@ class TasksTest {
 
         @Override
         public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions) {
+          if (hasUnassignedPartition) {
+            return CompletableFuture.failedFuture(new IllegalStateException("No task reads it."));
+          }
           Map<TopicPartition, End> ends = new HashMap<>();
           partitions.forEach(each -> ends.put(each, new End(unread.contains(each) ? 1 : 0, 0)));
           return CompletableFuture.completedFuture(ends);
@@ -97,6 +105,11 @@ class TasksTest {
           Map<TopicPartition, Integer> epochs = new HashMap<>();
           partitions.forEach(each -> epochs.put(each, 0));
           return CompletableFuture.completedFuture(epochs);
+        }
+
+        @Override
+        public long endOffset(TopicPartition partition) {
+          return offset;
         }
 
         @Override
@@ -230,6 +243,28 @@ class TasksTest {
   }
 
   @Test
+  void aTaskWithoutPartitionsLetsFinalsComeAndStillCoversItsFirst() throws Exception {
+    startCluster(1);
+    EventsTask idle = sink(0, HOLD);
+    pollForAWhile(idle);
+    TidemarkClient client = client();
+    long window = client.layout().settings().windowOf(now());
+    while (client.result("m42", window, Duration.ZERO).get().stage() != Stage.FINAL) {
+      Thread.sleep(100);
+      put(idle);
+    }
+
+    hasUnassignedPartition = true;
+    long start = now();
+    pollForAWhile(idle);
+    idle.open(List.of(partition(0)));
+    hasUnassignedPartition = false;
+    put(idle, stamped(0, start));
+
+    assertThat(deadLettersOnceCommitted(idle)).isEmpty();
+  }
+
+  @Test
   void aConnectorThatIsGivenOtherNodesFindsItsHolds() throws Exception {
     startCluster(3);
     EventsTask before = sink(0, holdNear(0), 0);
@@ -297,8 +332,9 @@ class TasksTest {
     EventsTask sink = sink(0, holdNear(0), 0);
     long start = beginABacklog(sink);
 
-    var name = new MovingHold(client(), "kafka/test").nameOf(partition(0));
-    assertThat(client().liftHold(0, name).get()).isTrue();
+    var hold = new MovingHold(client(), "kafka/test");
+    assertThat(client().liftHold(0, hold.nameOf(partition(0))).get()).isTrue();
+    assertThat(client().liftHold(0, hold.sharedName()).get()).isTrue();
     Thread.sleep(2_000);
     put(sink, stamped(0, start));
 
@@ -468,7 +504,7 @@ class TasksTest {
 
   @Test
   void aRecordThatCountsIsNoDeadLetterWhenItsUnknownFieldIsNoLongerIgnored() throws Exception {
-    startCluster(1);
+    startClusterWithAShortHorizon();
     SinkRecord record = withTill();
     put(sink(0, Map.of("tidemark.ignore", "till"), 0), record);
 
@@ -490,9 +526,98 @@ class TasksTest {
     EventsTask after = sink(0, Map.of(), 0);
     put(after, record);
 
-    List<String> letters = deadLettersOnceCommitted(after);
-    KnownBug.expectFailure(
-        "sink-dead-letter-counts-after-field-is-read-again", () -> assertThat(letters).isEmpty());
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  /** They are malformed, too late, too early or too uncertain by the fields that are read again. */
+  @Test
+  void recordsThatCountAreNoDeadLettersWhateverTheyAreNowRefusedFor() throws Exception {
+    startCluster(1);
+    SinkRecord[] poll = {
+      record(0, now(), Map.of("kind", "signal", "amount", 5)),
+      record(0, now(), Map.of("kind", "signal", "device", "caf\u00e9")),
+      record(0, now(), Map.of("kind", "signal", "sent", now() - 900 * SECOND)),
+      record(0, now(), Map.of("kind", "signal", "earliest", now(), "latest", now() + 9 * SECOND)),
+      stampedOffBy(-900 * SECOND),
+      stampedOffBy(900 * SECOND)
+    };
+    put(sink(0, Map.of("tidemark.ignore", "amount,device,sent,earliest,latest"), 0), poll);
+
+    EventsTask after = sink(0, Map.of(), 0);
+    put(after, poll);
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+
+    // Resetting the offsets removes what the tasks have noted.
+    committed.clear();
+    EventsTask afterReset = sink(0, Map.of(), 0);
+    put(afterReset, poll);
+    assertThat(deadLettersOnceCommitted(afterReset)).isEmpty();
+  }
+
+  @Test
+  void aRecordThatCountsIsNoDeadLetterWhenItsOnlyGoodTimeIsIgnored() throws Exception {
+    startCluster(1);
+    SinkRecord record = record(0, now() - 900 * SECOND, Map.of("kind", "signal", "sent", now()));
+    put(sink(0, Map.of(), 0), record);
+
+    EventsTask after = sink(0, Map.of("tidemark.ignore", "sent"), 0);
+    put(after, record);
+
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  @Test
+  void aRecordIsNoDeadLetterIfACopyWithoutItsFieldArrivesAfterItsLookUp() throws Exception {
+    startCluster(1);
+    SinkRecord record = withTill();
+    dieJustBeforeSending(sink(0, Map.of("tidemark.ignore", "till"), 0), record);
+    // A further restart must not forget the earlier list.
+    dieJustBeforeSending(sink(0, Map.of(), 0), record);
+    EventsTask after = sink(0, Map.of(), 0);
+    put(after, record);
+    pollForAWhile(after);
+
+    Event copy = EventRecords.toEvent(record, client().layout().settings(), List.of("till"));
+    assertThat(client().send(copy).get()).isInstanceOf(Receipt.Saved.class);
+
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  @Test
+  void aRecordDoesNotCountAgainByALaterTimeThatWasIgnored() throws Exception {
+    cluster = LocalCluster.start(spec(1).settings(Map.of("horizon", "25s"))).awaitReady();
+    EventsTask before = sink(0, Map.of("tidemark.ignore", "sent"), 0);
+    put(before, plain(0, now()));
+    long ahead = now() + 70 * SECOND;
+    SinkRecord record = record(0, now(), Map.of("kind", "signal", "sent", ahead));
+    put(before, record);
+    Thread.sleep(52_000);
+
+    EventsTask after = sink(0, Map.of(), 0);
+    SinkRecord unsent = record(0, ahead - 70 * SECOND, Map.of("kind", "signal", "sent", ahead));
+    put(after, record, unsent);
+
+    var settings = client().layout().settings();
+    assertThat(isSaved(EventRecords.toEvent(record, settings, List.of("sent")))).isTrue();
+    assertThat(isSaved(EventRecords.toEvent(record, settings, List.of()))).isFalse();
+    assertThat(isSaved(EventRecords.toEvent(unsent, settings, List.of()))).isTrue();
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  /** To Kafka and the nodes, that is the same as a task whose copy is held up on its way. */
+  private void dieJustBeforeSending(EventsTask sink, SinkRecord record) {
+    afterNextCommit =
+        () -> {
+          throw new IllegalStateException("Killed.");
+        };
+    assertThatThrownBy(() -> put(sink, record)).hasMessage("Killed.");
+  }
+
+  private void pollForAWhile(EventsTask sink) throws InterruptedException {
+    for (int poll = 0; poll < 30; poll++) {
+      Thread.sleep(100);
+      put(sink);
+    }
   }
 
   @Test
@@ -514,12 +639,12 @@ class TasksTest {
   void theCommitThatFencesATaskKeepsTheNote() throws Exception {
     startCluster(1);
     put(sink(0, Map.of(), 0), withTill());
-    OffsetAndMetadata noted = committed.get(partition(0));
-    assertThat(noted.metadata()).isNotEmpty();
-    List<OffsetAndMetadata> fences = new ArrayList<>();
-    afterNextCommit = () -> fences.add(committed.get(partition(0)));
+    Note noted = Note.of(committed.get(partition(0)));
+    assertThat(noted).isNotEqualTo(Note.NONE);
+    List<Note> fences = new ArrayList<>();
+    afterNextCommit = () -> fences.add(Note.of(committed.get(partition(0))));
 
-    put(sink(0, Map.of(), 0), plain(0, now()));
+    put(sink(0, Map.of("tidemark.ignore", "till"), 0), plain(0, now()));
 
     assertThat(fences).containsExactly(noted);
   }
@@ -572,7 +697,7 @@ class TasksTest {
     // These were fetched before the topic was made again.
     put(sink, plain(0, now()), stamped(0, ahead), stamped(0, ahead + 3_600 * SECOND));
     awaitDeadLetters(sink, 2);
-    assertThat(committed.get(partition(0)).metadata()).isNotEmpty();
+    assertThat(Note.of(committed.get(partition(0)))).isNotEqualTo(Note.NONE);
 
     offset = 0;
     SinkRecord[] poll = {plain(0, ahead), plain(0, ahead + MILLI), plain(0, ahead + SECOND)};
@@ -595,21 +720,39 @@ class TasksTest {
     beginABacklog(paused);
     EventsTask next = sink(1, HOLD, 0);
     put(next, plain(0, now()));
-    long soon = now() + 5 * SECOND;
+    long soon = now() + 150 * SECOND;
     SinkRecord record = stamped(0, soon);
     put(next, record);
     awaitDeadLetters(next, 1);
     assertThat(deadLetters).singleElement().asString().startsWith("in-the-future");
 
-    Thread.sleep(5_500);
+    stepTheClockOnTo(soon);
     isThrownOut = true;
     // The worker may try again before it learns of it.
     for (int attempt = 0; attempt < 3; attempt++) {
-      assertThatThrownBy(() -> paused.put(List.of(record))).isInstanceOf(RetriableException.class);
+      putUntilKafkaRefuses(paused, record);
     }
 
-    Answer answer = lookUp(EventRecords.toEvent(record, client().layout().settings(), List.of()));
-    assertThat(answer).isInstanceOf(Answer.NotFound.class);
+    assertThat(isSaved(EventRecords.toEvent(record, client().layout().settings(), List.of())))
+        .isFalse();
+  }
+
+  private void putUntilKafkaRefuses(EventsTask sink, SinkRecord record) {
+    Throwable thrown;
+    do {
+      thrown = catchThrowable(() -> sink.put(List.of(record)));
+      assertThat(thrown).isInstanceOf(RetriableException.class);
+    } while (!(thrown.getCause() instanceof CommitFailedException));
+  }
+
+  /** Returns once the node saves what is stamped with that time, which is up to 150 s ahead. */
+  private void stepTheClockOnTo(long timeMicros) {
+    TidemarkClient client = client();
+    Event probe = Event.signal("probe", "other").withStamp(new Stamp(timeMicros, timeMicros));
+    cluster.faults().jumpClock(0, 150_000);
+    while (!(client.send(0, probe.withSent(timeMicros)).join() instanceof Receipt.Saved)) {
+      LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+    }
   }
 
   /** It may be thrown out during that pause, so it must not use a reading from after it. */
@@ -618,13 +761,11 @@ class TasksTest {
     startCluster(1);
     EventsTask paused = sink(0, HOLD, 0);
     beginABacklog(paused);
-    long soon = now() + 5 * SECOND;
+    long soon = now() + 150 * SECOND;
     SinkRecord record = stamped(0, soon);
     afterNextCommit =
         () -> {
-          while (now() < soon) {
-            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
-          }
+          stepTheClockOnTo(soon);
           isThrownOut = true;
         };
 
@@ -633,8 +774,8 @@ class TasksTest {
     }
 
     assertThat(deadLetters).isEmpty();
-    Answer answer = lookUp(EventRecords.toEvent(record, client().layout().settings(), List.of()));
-    assertThat(answer).isInstanceOf(Answer.NotFound.class);
+    assertThat(isSaved(EventRecords.toEvent(record, client().layout().settings(), List.of())))
+        .isFalse();
   }
 
   /**
@@ -653,6 +794,49 @@ class TasksTest {
     }
 
     assertThat(deadLetters).isNotEmpty().allMatch(letter -> letter.startsWith("past-horizon"));
+  }
+
+  /** Another's hold stands for longer than this test may take, and the task has no room. */
+  @Test
+  void aTaskCatchesUpAfterAnOutageHoweverSmallItsHeap() throws Exception {
+    startCluster(1);
+    TidemarkClient client = client();
+    long horizon = client.layout().settings().horizonMicros();
+    long sent = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from() - horizon;
+    var beforeTheOutage = SendLimit.first(List.of(), sent - 2 * horizon);
+    committed.put(partition(0), beforeTheOutage.addedTo(new OffsetAndMetadata(0)));
+    EventsTask sink = sink(0, Map.of(), 0);
+    Thread.sleep(1_000);
+
+    int backlog = LateRecords.ALWAYS_KEPT + 4_000;
+    for (int count = 0; count < backlog; count += 2_000) {
+      put(sink, Stream.generate(() -> plain(0, sent)).limit(2_000).toArray(SinkRecord[]::new));
+    }
+    put(sink, plain(0, now()));
+
+    assertThat(deadLettersOnceCommitted(sink))
+        .hasSize(backlog)
+        .allMatch(letter -> letter.startsWith("past-horizon"));
+  }
+
+  /** Its copy may be on its way to a node whose clock is slower. */
+  @Test
+  void aRecordPastTheHorizonWaitsForTheFrontierIfAnEarlierTaskMayHaveSentIt() throws Exception {
+    startCluster(1);
+    TidemarkClient client = client();
+    long horizon = client.layout().settings().horizonMicros();
+    SinkRecord record =
+        plain(0, ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from() - horizon);
+    dieJustBeforeSending(sink(0, Map.of(), 0), record);
+    Thread.sleep(1_000);
+    EventsTask sink = sink(0, Map.of(), 0);
+
+    put(sink, record);
+    pollForAWhile(sink);
+    assertThat(deadLetters).isEmpty();
+
+    assertThat(client.liftHold(0, "other").get()).isTrue();
+    assertThat(deadLettersOnceCommitted(sink)).hasSize(1);
   }
 
   private Answer lookUp(Event event) {
@@ -742,18 +926,28 @@ class TasksTest {
     long time = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from();
     SinkRecord record = stamped(0, time);
     Event copy = EventRecords.toEvent(record, client.layout().settings(), List.of());
+    dieJustBeforeSending(sink(0, Map.of(), 0), record);
+    // The node forgets the time that it gave that task, but not the hold.
+    Path holds = cluster.dataFolder(0).resolve("holds/placed");
+    while (!Files.exists(holds)) {
+      Thread.sleep(100);
+    }
+    cluster.kill(0);
+    cluster.startNode(0);
+    cluster.awaitReady();
+    client = client();
+    assertThat(client.holdAsFarAs(0, "other", 0).get()).isEqualTo(new Held.At(time));
     stepTheClockBackFrom(client, time);
     EventsTask sink = sink(0, Map.of(), 0);
     put(sink, record);
-    List<String> letters = deadLettersOnceCommitted(sink);
+    pollForAWhile(sink);
 
     cluster.faults().jumpClock(0, 200_000);
     while (!(client.send(0, copy).get() instanceof Receipt.Saved)) {
       Thread.sleep(100);
     }
 
-    KnownBug.expectFailure(
-        "sink-copy-follows-dead-letter-after-clock-step", () -> assertThat(letters).isEmpty());
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
   }
 
   /** A copy that was sent by the earlier reading may still be on its way. */
@@ -852,6 +1046,11 @@ class TasksTest {
     startCluster(spec(nodes));
   }
 
+  /** For a dead letter that must wait until the frontier is a horizon past its record. */
+  private void startClusterWithAShortHorizon() {
+    cluster = LocalCluster.start(spec(1).settings(Map.of("horizon", "60s"))).awaitReady();
+  }
+
   private void startCluster(LocalSpec spec) {
     cluster = LocalCluster.start(spec.settings(Map.of("horizon", "5m"))).awaitReady();
   }
@@ -926,11 +1125,17 @@ class TasksTest {
   }
 
   private List<String> deadLettersOnceCommitted(EventsTask sink) throws InterruptedException {
-    while (!sink.preCommit(new HashMap<>(delivered)).equals(delivered)) {
+    while (!mayCommit(sink, delivered)) {
       Thread.sleep(100);
       put(sink);
     }
     return deadLetters;
+  }
+
+  private static boolean mayCommit(EventsTask sink, Map<TopicPartition, OffsetAndMetadata> all) {
+    Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>(sink.preCommit(new HashMap<>(all)));
+    next.replaceAll((partition, noted) -> new OffsetAndMetadata(noted.offset()));
+    return next.equals(all);
   }
 
   private void awaitDeadLetters(EventsTask sink, int count) throws InterruptedException {
