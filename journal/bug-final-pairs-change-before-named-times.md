@@ -2,6 +2,7 @@
 
 **How it showed.** Three nodes, `within=10s`. An authorization is saved on all, and 4 s later one node is cut off. The other two save a signal, give the final pairs 1/1/1, and lose their disks.
 After `--accept-loss` all owners gave the final pairs 0/0/0, though the window ended 3 s before the first time that the command named. With windows of a minute it showed even if the survivor had been restarted.
+Among six nodes, owners that had been fed the lost signal and one that had not gave different final pairs.
 
 **Found by.** A tester who attacked the fix of [loss-withholds-windows-before-it](bug-loss-withholds-windows-before-it.md), on real processes.
 

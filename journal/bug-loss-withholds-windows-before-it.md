@@ -17,4 +17,4 @@ The node then counts that window of that partition as lost. It keeps that only i
 **Tests.** In `GoneDisksTest`: `aWindowThatEndsBeforeTheNamedTimesIsStillServed`, and `butNotOneWhoseFinalPairsHadALostSignal`, which also requires the windows on both sides of the one that is left out.
 
 **Cost.** A window with a stamp that comes within `within` of the named times is still withheld whole, in that stamp's partition, though its totals are known: an archive can't hold totals without pairs.
-A node that has such a gap is `whole` only after a short recomputation at each start. The loss has a new field, in the disk and peer formats.
+A node that has such a gap is `whole` only after a recomputation at each start. With `within=45s` and `window=500ms` a tester saw that take 25 to 29 s, and a stream end with `lost` 38 times, once for each run of such windows. The loss has a new field, in the disk and peer formats.

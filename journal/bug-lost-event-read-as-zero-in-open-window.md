@@ -11,5 +11,6 @@ After `--accept-loss`, all owners gave that key a final count of 0 and a final e
 once for the forcer's clock, once for the clock that took the event, and a half from its `earliest` to its midpoint.
 
 **Test.** `GoneDisksTest.aKeyWhoseEventIsLostIsNoZeroInAWindowThatWasStillOpen`, for the open window and for a later one that a wide stamp lies in.
+`aVoterThatWasCutOffDoesNotVouchForWhatWasSavedMeanwhile` demanded a zero one second after the new starts, where a lost stamp may lie. It now demands it of the first window after the doubtful ones.
 
 **Cost.** In those windows too, a key without events gives 503 for good: two or three more at the default settings. New events count there as usual. No format changes.

@@ -645,7 +645,9 @@ class GoneDisksTest {
     loseHealAndAccept(0, 1);
 
     assertThat(finalSum(before)).isEqualTo(6);
-    assertThat(finalSum(world.layout().settings().windowOf(emptiedAtMicros + SECOND))).isZero();
+    Settings settings = world.layout().settings();
+    long doubtful = settings.windowOf(emptiedAtMicros + 5 * settings.maxUncertaintyMicros() / 2);
+    assertThat(finalSum(doubtful + SECOND)).isZero();
     assertThat(result(old)).isInstanceOf(Answer.Missing.class);
     assertThat(result(recent)).isInstanceOf(Answer.Missing.class);
     long after = save(0, "after", 9);
