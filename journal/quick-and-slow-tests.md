@@ -12,7 +12,7 @@ All times below were taken while other work loaded the same machine, and each is
 | Refresh the named seeds after each change | It was what we did. Most were stale again within half an hour. |
 | Let the optimising compiler run | 24 seeds took 99 s of CPU time with it and 55 s without, so it stays off. |
 | Make the checker cheaper | Done. Proving that each committed entry is synced took 70% of the samples in a profile of 24 seeds, because it searched the whole disk of the holder that had not synced yet. It now looks at the ends of the newest logs of all holders first, and accepts exactly the same disks. |
-| Move long tests to a slow group that `.ci/run` runs | Done, for the rare plants, the plants' stories, the 200 seeds, the larger simulated clusters, the outside check, the deployment guide and the Kafka connectors. The quick group keeps 40 seeds and four plants, and checks that every patch applies. |
+| Move long tests to a slow group that `.ci/run` runs | Done, for the rare plants, the plants' stories, the 200 seeds, the larger simulated clusters, the outside check, the deployment guide and the Kafka connectors. The quick group keeps 40 seeds ([now ten](tests-and-luck.md#the-quick-tests-run-ten-seeds)) and four plants, and checks that every patch applies. |
 | Search further, on all cores | Done. The limit is 10,000 seeds, which that same bug escapes less than once in a million times. A search that succeeds costs no more than before. |
 
 **Wrong guesses.** We took the plants for the whole cost, but an ordinary seed had become expensive too. Our first short cut in
