@@ -21,7 +21,8 @@ import javax.net.ssl.TrustManagerFactory;
 /** Reads a PEM file of certificate authorities, for nodes, commands and the Java client alike. */
 public final class TrustedAuthorities {
   private static final Pattern CERTIFICATE =
-      Pattern.compile("(?m)^-----BEGIN (X509 )?CERTIFICATE-----[^-]*-----END[^-]*-----");
+      Pattern.compile(
+          "(?m)(?:^|(?<=\\A\\xEF\\xBB\\xBF))-----BEGIN (X509 )?CERTIFICATE-----[^-]*-----END[^-]*-----");
 
   private TrustedAuthorities() {}
 
@@ -54,10 +55,14 @@ public final class TrustedAuthorities {
     return found.stream().map(X509Certificate.class::cast).toList();
   }
 
-  /** Java refuses a PEM file that has anything else, such as a key. Other formats stay whole. */
+  /**
+   * Java refuses a PEM file that has anything else, such as a key, and newer versions read a
+   * certificate that is commented out. Other formats stay whole.
+   */
   private static byte[] certificatesIn(Path file) throws IOException {
     String whole = Files.readString(file, ISO_8859_1);
     List<String> blocks = CERTIFICATE.matcher(whole).results().map(MatchResult::group).toList();
-    return (blocks.isEmpty() ? whole : String.join("\n", blocks)).getBytes(ISO_8859_1);
+    boolean isPem = whole.contains("-----BEGIN") && !whole.startsWith("-----BEGIN PKCS7");
+    return (isPem ? String.join("\n", blocks) : whole).getBytes(ISO_8859_1);
   }
 }

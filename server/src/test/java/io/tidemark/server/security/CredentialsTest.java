@@ -77,6 +77,8 @@ class CredentialsTest {
     assertThat(TrustedAuthorities.read(bundle).size()).isEqualTo(1);
     Files.writeString(bundle, key + certificate + key + certificate);
     assertThat(TrustedAuthorities.read(bundle).size()).isEqualTo(2);
+    Files.writeString(bundle, "\uFEFF" + certificate + key);
+    assertThat(TrustedAuthorities.read(bundle).size()).isEqualTo(1);
     Files.writeString(bundle, key);
     assertThatThrownBy(() -> Credentials.trusting(bundle)).hasMessageContaining("Can't read");
   }
