@@ -12,6 +12,8 @@ That is right, since every copy before that time is there and has been checked f
 
 The limit on such a listing's size now allows for parked pages. It had counted only the others, and could refuse a listing of one key as too large.
 
+It missed [lists of pairs and look-ups](bug-final-pair-list-turns-provisional.md).
+
 **Test.** `ParkedAnswersTest` asks for results, listings, events, pairs and look-ups again and again. No answer may be less final than the last, and each final one must be the oracle's.
 
 **Cost.** Such a read takes the window's pages from the disk. No format changed.

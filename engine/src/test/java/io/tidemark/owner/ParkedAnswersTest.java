@@ -8,6 +8,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.state.PartitionState;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -19,13 +20,16 @@ import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.testkit.oracle.Oracle;
+import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an owner has called final stays final, and right, when it parks windows. */
@@ -75,6 +79,137 @@ class ParkedAnswersTest {
     assertThat(parked).isPositive();
   }
 
+  /**
+   * The finals leave the memory before a long {@code within} has passed again. Events come ahead of
+   * the frontier, and are postponed. A short horizon leaves old ones only in the archive.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 5000,  100, 1h,    0",
+    "2, 5000,  100, 1h, 9000",
+    "3, 4000, 3000, 1h, 3000",
+    "4,   20, 9000, 1h, 9000",
+    "5,   20,  100, 1h, 9000",
+    "6, 2000, 1000, 2s, 2000"
+  })
+  void pairsAreFinalWithTheirResultAndStaySo(
+      int seed, int withinMillis, int widestMillis, String horizon, int aheadMillis) {
+    Settings settings =
+        Settings.of(
+            Map.of(
+                "window",
+                "100ms",
+                "within",
+                withinMillis + "ms",
+                "max_uncertainty",
+                widestMillis + "ms",
+                "horizon",
+                horizon,
+                "partitions",
+                "1"));
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      long from = random.nextInt(10_000);
+      long to = from + random.nextInt(random.nextInt(8) == 0 ? widestMillis : 5);
+      int id = horizon.equals("1h") ? i % 150 : i;
+      events.add(
+          random.nextBoolean()
+              ? EventFixtures.signal("s" + id, from, to)
+              : EventFixtures.authorization("a" + id, random.nextInt(-50, 100), from, to));
+    }
+    oracle = new Oracle(settings, events);
+    fixture = new OwnerFixture(seed, settings, 64 << 20, events);
+    fixture.machine.setTuning(size -> size == SizeLimit.OPEN_WINDOWS ? 16 : size.usual());
+
+    long end = 10_000 + widestMillis + withinMillis;
+    for (long time = 0; time < end + 600; time += random.nextInt(600)) {
+      fixture.settle(ms(time));
+      askAboutAllBefore(time + 200);
+      fixture.settle(ms(time), ms(time + random.nextInt(aheadMillis + 1)));
+      askAboutAllBefore(time + 200);
+    }
+
+    assertThat(oracle.counted(KEY)).allMatch(event -> reached.containsKey(lookUp(event)));
+  }
+
+  @Test
+  void oneAuthorizationsPairsStayFinalWhenLaterEventsArePostponed() {
+    Settings settings =
+        Settings.of(
+            Map.of(
+                "window", "100ms", "within", "20ms", "max_uncertainty", "9s", "partitions", "1"));
+    List<Event> events = new ArrayList<>(List.of(EventFixtures.authorization("a", 1, 0, 1)));
+    for (long time = 10; time < 9_000; time += 100) {
+      events.add(EventFixtures.signal("s" + time, time, time + 1));
+    }
+    oracle = new Oracle(settings, events);
+    fixture = new OwnerFixture(1, settings, 64 << 20, events);
+    fixture.machine.setTuning(size -> size == SizeLimit.OPEN_WINDOWS ? 16 : size.usual());
+    Query pairs = new Query.Pairs(0, KEY, ms(0), Grade.POSSIBLE, "a", null, 1_000);
+
+    fixture.settle(ms(50));
+    ask(pairs);
+    assertThat(reached).containsKey(pairs);
+
+    fixture.settle(ms(50), ms(9_000));
+    assertThat(fixture.ask(pairsOf(ms(0)), 0)).isEqualTo(PendingQueries.POSTPONED);
+    ask(pairs);
+  }
+
+  @Test
+  void readersThatWaitAreAnsweredAsSoonAsTheLastSignalHasCome() {
+    Event wanted = EventFixtures.authorization("a", 1, 500, 501);
+    List<Event> events = new ArrayList<>(List.of(wanted));
+    for (long time = 0; time < 2_000; time += 10) {
+      events.add(EventFixtures.signal("s" + time, time + 1, time + 2));
+      events.add(EventFixtures.authorization("a" + time, 1, time, time + 1));
+    }
+    oracle = new Oracle(SETTINGS, events);
+    fixture = new OwnerFixture(1, SETTINGS, 64 << 20, events);
+    fixture.machine.setTuning(size -> size == SizeLimit.OPEN_WINDOWS ? 16 : size.usual());
+    fixture.settle(ms(1_101));
+    List<Answer> pairs = fixture.askLater(pairsOf(ms(500)), 20 * Micros.SECOND);
+    List<Answer> found = fixture.askLater(lookUp(wanted), 20 * Micros.SECOND);
+
+    fixture.settle(ms(1_101));
+    assertThat(pairs).isEmpty();
+    assertThat(found).isEmpty();
+
+    fixture.settle(ms(1_102));
+    assertThat(pairs).hasSize(1);
+    assertThat(found).hasSize(1);
+    assertThat(checkedStage(pairsOf(ms(500)), pairs.get(0))).isEqualTo(Stage.FINAL);
+    assertThat(checkedStage(lookUp(wanted), found.get(0))).isEqualTo(Stage.FINAL);
+  }
+
+  private void askAboutAllBefore(long millis) {
+    for (long window = ms(0); window < ms(millis); window += 100 * Micros.MILLI) {
+      askAbout(window);
+      if (reached.get(new Query.KeyResult(0, KEY, window)) == Stage.FINAL) {
+        assertThat(reached.get(pairsOf(window))).as("list of %d", window).isEqualTo(Stage.FINAL);
+      }
+    }
+    for (Event event : oracle.counted(KEY)) {
+      ask(lookUp(event));
+      if (event.kind() == Kind.AUTHORIZATION) {
+        long window = oracle.filedIn(event);
+        ask(new Query.Pairs(0, KEY, window, Grade.POSSIBLE, event.id(), null, 1_000));
+        if (reached.containsKey(pairsOf(window))) {
+          assertThat(reached.get(lookUp(event))).as("look-up of %s", event).isEqualTo(Stage.FINAL);
+        }
+      }
+    }
+  }
+
+  private static Query lookUp(Event event) {
+    return new Query.FindEvent(0, KEY, event.kind(), event.id(), event.savedStamp().earliest());
+  }
+
+  private static Query pairsOf(long window) {
+    return new Query.Pairs(0, KEY, window, Grade.POSSIBLE, null, null, 1_000);
+  }
+
   private long reachedAndParked() {
     return ReachableBytes.sum(
         ((ShardGroup) fixture.feed().sink).shard(0),
@@ -91,7 +226,7 @@ class ParkedAnswersTest {
     ask(new Query.KeyResult(0, "absent", window));
     ask(new Query.Window(0, window));
     ask(new Query.Events(0, KEY, window, 1_000));
-    ask(new Query.Pairs(0, KEY, window, Grade.POSSIBLE, null, null, 1_000));
+    ask(pairsOf(window));
   }
 
   private void askAbout(Event event) {
@@ -155,6 +290,7 @@ class ParkedAnswersTest {
         check(found.pairs(), oracle.pairsOf(found.event()));
       }
     } else {
+      assertThat(answer instanceof Answer.NotFound absent && absent.isFinal()).isFalse();
       return Stage.PROVISIONAL;
     }
     return Stage.FINAL;

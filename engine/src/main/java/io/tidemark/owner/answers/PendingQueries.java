@@ -80,6 +80,7 @@ public final class PendingQueries {
 
   private record QueueKey(String token, ShardJobs.@Nullable Line line) {}
 
+  final ThresholdWaiters settledBefore;
   final ThresholdWaiters frontier;
   final ThresholdWaiters totalsFinalBefore;
   final ThresholdWaiters finalBefore;
@@ -115,6 +116,7 @@ public final class PendingQueries {
     this.state = state;
     this.jobs = jobs;
     this.onDamage = onDamage;
+    settledBefore = new ThresholdWaiters(state::settledBeforeMicros);
     frontier = new ThresholdWaiters(state::frontier);
     totalsFinalBefore = new ThresholdWaiters(state::totalsFinalBeforeMicros);
     finalBefore = new ThresholdWaiters(state::finalBeforeMicros);
@@ -165,6 +167,7 @@ public final class PendingQueries {
     totalsFinalBefore.release();
     finalBefore.release();
     frontier.release();
+    settledBefore.release();
     version.release();
   }
 
@@ -334,7 +337,7 @@ public final class PendingQueries {
   private void attempt(PendingQuery pending) {
     Query query = pending.query;
     if (query instanceof Query.OfWindow one
-        && (rejects(pending, one.window()) || isPostponed(pending, one.window()))) {
+        && (rejects(pending, one.window()) || isPostponed(pending, one))) {
       return;
     }
     if (query instanceof Query.Finals finals) {
@@ -360,19 +363,27 @@ public final class PendingQueries {
     }
   }
 
-  /** Returns true, having put it off or answered, if the window would show too few events. */
-  private boolean isPostponed(PendingQuery pending, long window) {
-    long end = window + state.settings.windowMicros();
-    if (state.answersFromFinals(window)
-        || state.frontier() >= end
-        || (state.postponedFromMicros() > end + state.influence.neighboursMicros()
-            && !state.skips(window))) {
+  /**
+   * Returns true, having put it off or answered, if the window would show too few events. A list of
+   * pairs may be final all the same, which only reading it can tell.
+   */
+  private boolean isPostponed(PendingQuery pending, Query.OfWindow query) {
+    if (query instanceof Query.Pairs || !showsTooFew(query.window())) {
       return false;
     }
-    if (!putOffUntil(pending, frontier, end)) {
+    if (!putOffUntil(pending, frontier, query.window() + state.settings.windowMicros())) {
       pending.answer(POSTPONED);
     }
     return true;
+  }
+
+  /** Whether a provisional answer about the window might leave out events that have come. */
+  boolean showsTooFew(long window) {
+    long end = window + state.settings.windowMicros();
+    return !state.answersFromFinals(window)
+        && state.frontier() < end
+        && (state.postponedFromMicros() <= end + state.influence.neighboursMicros()
+            || state.skips(window));
   }
 
   /** The worker that a query may need. Null for a live stream's, which must wait for no job. */

@@ -63,7 +63,10 @@ public final class PartitionState {
   /** Only those that some event touches, from {@link #listedFromMicros} on. */
   public final TreeMap<Long, WindowState> windows = new TreeMap<>();
 
-  /** Every copy with a lower {@code earliest} is here, and it is settled whether it counts. */
+  /**
+   * Every copy with a lower {@code earliest} is here, and it is settled whether it counts. Windows
+   * become final by this, and so do lists of pairs and look-ups, which need no totals.
+   */
   long settledBeforeMicros = Micros.BEGINNING;
 
   /**
@@ -74,7 +77,7 @@ public final class PartitionState {
   private long talliedBeforeMicros = Micros.BEGINNING;
 
   /**
-   * The furthest that {@link #talliedBeforeMicros} has come. Answers are final by this, so parking
+   * The furthest that {@link #talliedBeforeMicros} has come. Totals are final by this, so parking
    * takes none back. A window before it that {@link #lacksKeys(long)} is read from its pages.
    */
   long frontier = Micros.BEGINNING;
@@ -512,7 +515,8 @@ public final class PartitionState {
   public boolean hasAllThatDecides(long startMicros) {
     WindowState window = windows.get(startMicros);
     return (window != null && window.finals != null && isExactFor(startMicros))
-        || frontier > startMicros + settings.windowMicros() + influence.neighboursMicros();
+        || settledBeforeMicros
+            > startMicros + settings.windowMicros() + influence.neighboursMicros();
   }
 
   /** The window that holds a time that is not yet final, made if need be. */
