@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -24,14 +25,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a dead letter from counting when it is delivered again, and its time has come or the
  * settings have changed. Before the letter is written, a note goes into the metadata of the
- * partition's committed offset. No task sends a record that the note covers.
+ * partition's committed offset. No task sends a record that the note covers. The same metadata has
+ * the partition's {@link SendLimit}.
  */
 final class RefusalNotes {
   private static final Pattern FORMAT =
-      Pattern.compile("tidemark judged (\\d+) (-?\\d+)(?: (-?[0-9a-z]+))?");
+      Pattern.compile("tidemark judged (\\d+) (-?\\d+)(?: (-?[0-9a-z]+)(?: (\\d+))?)?");
 
   /** Written out, they stay below the 4,096 bytes of metadata that Kafka allows by default. */
   private static final int FILTER_BITS = 16_384;
+
+  /** Of all filters in a commit, about 200 KB. Kafka writes it as one batch, of 1 MB at most. */
+  private static final int COMMIT_BITS = 64 * FILTER_BITS;
 
   private static final int BITS_PER_RECORD = 8;
 
@@ -46,12 +51,18 @@ final class RefusalNotes {
   record Note(long untilOffset, long latestMillis, BigInteger filter) {
     static final Note NONE = new Note(0, Long.MIN_VALUE, BigInteger.ZERO);
 
-    static Note of(SinkRecord refused) {
-      BigInteger filter = BigInteger.ZERO;
-      for (int bit : bitsOf(refused)) {
-        filter = filter.setBit(bit);
+    static Note of(List<SinkRecord> refused) {
+      long untilOffset = 0;
+      long latestMillis = Long.MIN_VALUE;
+      byte[] bigEndian = new byte[FILTER_BITS / Byte.SIZE];
+      for (SinkRecord record : refused) {
+        untilOffset = Math.max(untilOffset, record.originalKafkaOffset() + 1);
+        latestMillis = Math.max(latestMillis, timestampOf(record));
+        for (int bit : bitsOf(record)) {
+          bigEndian[bigEndian.length - 1 - bit / Byte.SIZE] |= (byte) (1 << (bit % Byte.SIZE));
+        }
       }
-      return new Note(refused.originalKafkaOffset() + 1, timestampOf(refused), filter);
+      return new Note(untilOffset, latestMillis, new BigInteger(1, bigEndian));
     }
 
     /**
@@ -59,12 +70,15 @@ final class RefusalNotes {
      */
     static Note of(@Nullable OffsetAndMetadata committed) {
       Matcher text = FORMAT.matcher(committed == null ? "" : committed.metadata());
-      return text.matches()
-          ? new Note(
-              Long.parseLong(text.group(1)),
-              Long.parseLong(text.group(2)),
-              new BigInteger(requireNonNullElse(text.group(3), "-1"), Character.MAX_RADIX))
-          : NONE;
+      if (!text.lookingAt()) {
+        return NONE;
+      }
+      var filter = new BigInteger(requireNonNullElse(text.group(3), "-1"), Character.MAX_RADIX);
+      int bits = text.group(4) == null ? FILTER_BITS : Integer.parseInt(text.group(4));
+      for (; bits < FILTER_BITS; bits *= 2) {
+        filter = filter.or(filter.shiftLeft(bits));
+      }
+      return new Note(Long.parseLong(text.group(1)), Long.parseLong(text.group(2)), filter);
     }
 
     Note and(Note other) {
@@ -80,10 +94,28 @@ final class RefusalNotes {
           && Arrays.stream(bitsOf(record)).allMatch(filter::testBit);
     }
 
-    OffsetAndMetadata at(long offset) {
-      String bits = filter.toString(Character.MAX_RADIX);
+    /**
+     * For a commit of so many partitions. The filter is folded in half until it fits in its share,
+     * so it passes all that it did, and perhaps more.
+     */
+    OffsetAndMetadata at(long offset, int partitions) {
+      BigInteger folded = filter.and(ones(FILTER_BITS));
+      int bits = FILTER_BITS;
+      while (bits > Math.max(1, COMMIT_BITS / partitions)) {
+        bits /= 2;
+        folded = folded.shiftRight(bits).or(folded.and(ones(bits)));
+      }
+      String text = folded.toString(Character.MAX_RADIX) + " " + bits;
       return new OffsetAndMetadata(
-          offset, "tidemark judged " + untilOffset + " " + latestMillis + " " + bits);
+          offset, "tidemark judged " + untilOffset + " " + latestMillis + " " + text);
+    }
+
+    OffsetAndMetadata keptIn(OffsetAndMetadata plain, int partitions) {
+      return plain.offset() < untilOffset ? at(plain.offset(), partitions) : plain;
+    }
+
+    private static BigInteger ones(int bits) {
+      return BigInteger.ONE.shiftLeft(bits).subtract(BigInteger.ONE);
     }
 
     private static long timestampOf(SinkRecord record) {
@@ -99,13 +131,27 @@ final class RefusalNotes {
   }
 
   private final KafkaOffsets offsets;
+  private final List<String> ignored;
   private final Map<TopicPartition, Note> notes = new HashMap<>();
 
   /** Where a next task would have to begin if no offset has been committed. */
   private final Map<TopicPartition, Long> firstOffsets = new HashMap<>();
 
-  RefusalNotes(KafkaOffsets offsets) {
+  /** The offset that was last committed, or given to the worker for that, once there is one. */
+  private final Map<TopicPartition, Long> committedOffsets = new HashMap<>();
+
+  /** The first record that has come since from before that offset, as of a topic made again. */
+  private final Map<TopicPartition, Long> rewoundOffsets = new HashMap<>();
+
+  /** As Kafka has them. A partition has none until a task has had records of it. */
+  private final Map<TopicPartition, SendLimit> limits = new HashMap<>();
+
+  /** What the tasks before this one may have sent. */
+  private final Map<TopicPartition, SendLimit> inherited = new HashMap<>();
+
+  RefusalNotes(KafkaOffsets offsets, List<String> ignored) {
     this.offsets = offsets;
+    this.ignored = ignored;
   }
 
   /** Reads the notes that it lacks. False if Kafka does not give them now. */
@@ -115,7 +161,14 @@ final class RefusalNotes {
     try {
       if (!unknown.isEmpty()) {
         Map<TopicPartition, OffsetAndMetadata> committed = offsets.committed(unknown);
-        unknown.forEach(partition -> notes.put(partition, Note.of(committed.get(partition))));
+        for (TopicPartition partition : unknown) {
+          OffsetAndMetadata last = committed.get(partition);
+          notes.put(partition, Note.of(last));
+          limits.compute(partition, (same, before) -> SendLimit.of(last));
+          if (last != null) {
+            committedOffsets.put(partition, last.offset());
+          }
+        }
       }
       return true;
     } catch (KafkaException notNow) {
@@ -129,6 +182,9 @@ final class RefusalNotes {
    */
   void delivered(TopicPartition partition, long offset) {
     firstOffsets.merge(partition, offset, Math::min);
+    if (offset < committedOffsets.getOrDefault(partition, 0L)) {
+      rewoundOffsets.merge(partition, offset, Math::min);
+    }
     if (offset < notes.getOrDefault(partition, Note.NONE).untilOffset()) {
       notes.remove(partition);
     }
@@ -138,21 +194,19 @@ final class RefusalNotes {
     return notes.getOrDefault(partition, Note.NONE).covers(record);
   }
 
-  /** Returns once Kafka has these too. It moves no offset. */
+  /** Returns once Kafka has these too. */
   void add(Map<TopicPartition, Note> more) {
     Map<TopicPartition, OffsetAndMetadata> noted = new HashMap<>();
     try {
       Map<TopicPartition, OffsetAndMetadata> committed = offsets.committed(more.keySet());
       more.forEach(
           (partition, note) -> {
-            OffsetAndMetadata last = committed.get(partition);
-            long offset =
-                last != null ? last.offset() : requireNonNull(firstOffsets.get(partition));
+            long offset = offsetToKeep(partition, committed.get(partition));
             Note before = notes.getOrDefault(partition, Note.NONE);
-            noted.put(
-                partition, (offset < before.untilOffset() ? note.and(before) : note).at(offset));
+            Note both = offset < before.untilOffset() ? note.and(before) : note;
+            noted.put(partition, withLimit(partition, both.at(offset, more.size())));
           });
-      offsets.commit(noted);
+      commit(noted);
     } catch (KafkaException e) {
       throw new RetriableException("Kafka has not taken the note of a refusal yet.", e);
     }
@@ -160,17 +214,67 @@ final class RefusalNotes {
   }
 
   /**
-   * Throws unless the partition is still this task's, so that no other can have written a note. It
-   * commits what is committed already, which Kafka refuses from a consumer that was thrown out.
+   * Returns once these partitions' limits in Kafka let this task send what is due until then. It
+   * moves no offset on. Kafka refuses the commit from a consumer that was thrown out, so the next
+   * task reads every limit by which this one sends.
    */
-  void requireStillAssigned(TopicPartition partition) {
+  void raiseLimits(Set<TopicPartition> partitions, long untilMicros) {
+    Map<TopicPartition, SendLimit> raised = new HashMap<>();
     try {
-      OffsetAndMetadata last = offsets.committed(Set.of(partition)).get(partition);
-      long first = requireNonNull(firstOffsets.get(partition));
-      offsets.commit(Map.of(partition, last != null ? last : new OffsetAndMetadata(first)));
+      for (TopicPartition partition : partitions) {
+        // The offsets may have been reset, so the lack of a limit does not mean that none was sent.
+        SendLimit before =
+            limits
+                .getOrDefault(partition, SendLimit.first(ignored, untilMicros))
+                .seenWith(ignored, () -> offsets.endOffset(partition));
+        inherited.putIfAbsent(partition, before);
+        SendLimit limit = before.raisedTo(untilMicros);
+        if (!limit.equals(limits.get(partition)) || rewoundOffsets.containsKey(partition)) {
+          raised.put(partition, limit);
+        }
+      }
+      if (raised.isEmpty()) {
+        return;
+      }
+      Map<TopicPartition, OffsetAndMetadata> committed = offsets.committed(raised.keySet());
+      Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
+      raised.forEach(
+          (partition, limit) -> {
+            OffsetAndMetadata last = committed.get(partition);
+            var plain = new OffsetAndMetadata(offsetToKeep(partition, last));
+            next.put(partition, limit.addedTo(Note.of(last).keptIn(plain, raised.size())));
+          });
+      commit(next);
     } catch (KafkaException e) {
-      throw new RetriableException("Kafka has not confirmed that the task has its partitions.", e);
+      throw new RetriableException("Kafka has not taken the note of what may be sent yet.", e);
     }
+    limits.putAll(raised);
+  }
+
+  /** An offset that has gone was deleted with its topic, and a new one begins at 0. */
+  private long offsetToKeep(TopicPartition partition, @Nullable OffsetAndMetadata last) {
+    if (last == null) {
+      return committedOffsets.containsKey(partition)
+          ? 0
+          : requireNonNull(firstOffsets.get(partition));
+    }
+    return Math.min(last.offset(), rewoundOffsets.getOrDefault(partition, Long.MAX_VALUE));
+  }
+
+  private void commit(Map<TopicPartition, OffsetAndMetadata> next) {
+    offsets.commit(next);
+    next.forEach((partition, committed) -> committedOffsets.put(partition, committed.offset()));
+    next.keySet().forEach(rewoundOffsets::remove);
+  }
+
+  /** Only after {@link #raiseLimits} for that partition. */
+  SendLimit inherited(TopicPartition partition) {
+    return requireNonNull(inherited.get(partition));
+  }
+
+  private OffsetAndMetadata withLimit(TopicPartition partition, OffsetAndMetadata next) {
+    SendLimit limit = limits.get(partition);
+    return limit == null ? next : limit.addedTo(next);
   }
 
   /** The same offsets, with the notes that they have not passed. None if it lacks some notes. */
@@ -179,9 +283,9 @@ final class RefusalNotes {
     if (knows(next.keySet())) {
       next.forEach(
           (partition, plain) -> {
+            committedOffsets.replace(partition, plain.offset());
             Note note = notes.getOrDefault(partition, Note.NONE);
-            noted.put(
-                partition, plain.offset() < note.untilOffset() ? note.at(plain.offset()) : plain);
+            noted.put(partition, withLimit(partition, note.keptIn(plain, next.size())));
           });
     }
     return noted;
@@ -190,5 +294,9 @@ final class RefusalNotes {
   void forget(Collection<TopicPartition> partitions) {
     partitions.forEach(notes::remove);
     partitions.forEach(firstOffsets::remove);
+    partitions.forEach(committedOffsets::remove);
+    partitions.forEach(rewoundOffsets::remove);
+    partitions.forEach(limits::remove);
+    partitions.forEach(inherited::remove);
   }
 }
