@@ -1022,6 +1022,26 @@ class GoneDisksTest {
     }
   }
 
+  @Test
+  void theTotalsOfAWindowWhosePairsAreInDoubtAreStillServed() {
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("within", "10s"));
+    world.runFor(20 * SECOND);
+    long window = save(0, "unpaired", 6);
+    world.runFor(5 * SECOND);
+    world.network().isolate(2);
+
+    loseHealAndAccept(0, 1);
+
+    world.runFor(60 * SECOND);
+    world.machines().forEach(SimulatedMachine::crash);
+    world.machines().forEach(SimulatedMachine::start);
+    awaitWhole();
+    Answer answer = result(window);
+    KnownBug.expectFailure(
+        "loss-withholds-windows-before-it",
+        () -> assertThat(answer).isInstanceOf(Answer.OneResult.class));
+  }
+
   /** Node 2 gets no entries and no finals, but hears how far the others have come. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
