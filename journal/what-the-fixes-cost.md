@@ -34,6 +34,17 @@ with `steady.json --nodes 6 --rate 200000 --seconds 20 --seed 9301`. Every answe
 
 So only the messages differ beyond the noise, by 12%. That disk syncs in under 2 ms; a slower one will show more.
 
+**All of the fixes up to 01e4f584** were then timed against b356b388, with the first two commands and in the same way. Every answer was right.
+
+| Median (range) | 6 nodes, before | after | 48 nodes, before | after |
+|---|---|---|---|---|
+| Cores | 5.83 (5.11-7.13) | 6.66 (6.32-6.72) | 12.0 (11.6-12.6) | 13.3 (13.1-13.5) |
+| Receipts at p99, ms | 33 (31-167) | 40 (36-40) | 94 (92-95) | 101 (100-102) |
+| The median window's totals, ms | 48 (46-51) | 49 (48-51) | 200 (198-200) | 207 (204-208) |
+| Its pairs, ms | 180 (174-186) | 187 (182-188) | 240 (238-241) | 247 (245-251) |
+
+So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. On six the medians say 14% more CPU, but the ranges overlap.
+
 ## What users must change
 
 - Data folders (format 8) and the peers' messages (format 7) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
@@ -48,6 +59,8 @@ So only the messages differ beyond the noise, by 12%. That disk syncs in under 2
 - Java's `findEvent` is empty only [once the event can no longer be saved](bug-unknown-then-not-found-then-counts.md), and fails until then. A signal [with an amount](bug-java-client-drops-signals-amount.md) is refused there too.
 - The sink [refuses `id` and `key` in `tidemark.ignore`](bug-sink-counts-twice-after-ignore-changes.md), reads [a third private field](bug-sink-misses-added-partition.md) and [each record's bytes](bug-sink-counts-wrapped-amount.md), and needs `jackson-core`.
   Its notes in committed offsets [take up to 3,300 bytes](bug-sink-note-written-to-new-topic.md).
+- A sink [commits how far it may send](bug-sink-dead-letter-counts-after-field-is-read-again.md) before it sends, up to once a poll, which was not timed. Finals [wait for a sink that has no partition yet](bug-sink-first-topic-has-no-hold.md).
+  A new source [reads six private fields of the worker](bug-source-hides-gap-after-early-crash.md). A cluster that is started anew [needs a new `id`](bug-backup-of-earlier-cluster-is-accepted.md).
 - A look-up that needs lost windows [gives 410 `lost`](bug-sink-stuck-at-lost-windows.md), where it gave 503. A Java subscriber goes on after them [with `Position.skipTo`](bug-subscriber-gets-finals-twice-after-lost.md).
 
 ## Availability
@@ -71,6 +84,7 @@ So only the messages differ beyond the noise, by 12%. That disk syncs in under 2
 - An owner that is short of memory in a stall or a hold [gives 503 for its older open windows](bug-stall-exact-shard-counts-resend.md), where it gave provisional results that might be wrong.
   With a heap of 256 MB and 25,000 events a second, a hold of about 17 s was enough. A heap under 160 MB [spills sooner](bug-stall-preview-runs-out-of-heap.md).
 - While a lane is in doubt, [an absent event gives 503](bug-404-while-a-lane-is-in-doubt.md).
+- In the times of an accepted loss, [a key without surviving events gives 503 for good](bug-last-finals-change-after-loss.md), and so may [a window whose pairs reach those times](bug-final-pairs-change-before-named-times.md).
 
 ## Where the documents now promise less
 
