@@ -24,8 +24,11 @@ class RefusalNotesTest {
   void aNoteOfAWholePollCoversAllOfItAndNoOtherRecordsInTheSamePlaces() {
     List<SinkRecord> refused = records(500, 1_000);
 
-    Note note = Note.of(noteOf(refused).at(0, 1));
+    Note united =
+        refused.stream().map(record -> Note.of(List.of(record))).reduce(Note.NONE, Note::and);
+    Note note = Note.of(united.at(0, 1));
 
+    assertThat(note).isEqualTo(noteOf(refused));
     assertThat(refused).allMatch(note::covers);
     assertThat(records(500, 1_001)).noneMatch(note::covers);
   }

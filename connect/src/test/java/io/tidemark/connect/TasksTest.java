@@ -463,7 +463,7 @@ class TasksTest {
     EventsTask crashed = sink(0, HOLD, 0);
     put(crashed, plain(0, now()));
     unread.add(partition(0));
-    long soon = now() + 5 * SECOND;
+    long soon = now() + 150 * SECOND;
     // The note covers the second too, which the node stamps and saves.
     SinkRecord[] poll = {stamped(0, soon), plain(0, soon), stamped(0, soon + MILLI)};
     put(crashed, poll);
@@ -473,7 +473,7 @@ class TasksTest {
 
     // A task that commits before it has had those records must keep the note.
     committed.putAll(sink(0, HOLD, 0).preCommit(Map.of(partition(0), new OffsetAndMetadata(1))));
-    Thread.sleep(5_500);
+    stepTheClockOnTo(soon + MILLI);
     deadLetters.clear();
     EventsTask next = sink(0, HOLD, 0);
     put(next, poll);
@@ -482,7 +482,7 @@ class TasksTest {
 
     assertThat(deadLettersOnceCommitted(next)).hasSize(2);
     Event first = EventRecords.toEvent(poll[0], client().layout().settings(), List.of());
-    assertThat(lookUp(first)).isInstanceOf(Answer.NotFound.class);
+    assertThat(isSaved(first)).isFalse();
   }
 
   @Test
@@ -585,16 +585,16 @@ class TasksTest {
 
   @Test
   void aRecordDoesNotCountAgainByALaterTimeThatWasIgnored() throws Exception {
-    cluster = LocalCluster.start(spec(1).settings(Map.of("horizon", "25s"))).awaitReady();
+    startCluster(1);
     EventsTask before = sink(0, Map.of("tidemark.ignore", "sent"), 0);
     put(before, plain(0, now()));
-    long ahead = now() + 70 * SECOND;
+    long ahead = now() + 900 * SECOND;
     SinkRecord record = record(0, now(), Map.of("kind", "signal", "sent", ahead));
     put(before, record);
-    Thread.sleep(52_000);
+    skipSeconds(700);
 
     EventsTask after = sink(0, Map.of(), 0);
-    SinkRecord unsent = record(0, ahead - 70 * SECOND, Map.of("kind", "signal", "sent", ahead));
+    SinkRecord unsent = record(0, ahead - 900 * SECOND, Map.of("kind", "signal", "sent", ahead));
     put(after, record, unsent);
 
     var settings = client().layout().settings();
@@ -602,6 +602,18 @@ class TasksTest {
     assertThat(isSaved(EventRecords.toEvent(record, settings, List.of()))).isFalse();
     assertThat(isSaved(EventRecords.toEvent(unsent, settings, List.of()))).isTrue();
     assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  /** Moves the only node's clock on, and returns once the node stamps events by it. */
+  private void skipSeconds(long seconds) throws Exception {
+    TidemarkClient client = client();
+    long timeMicros = readLatest(client) + seconds * SECOND;
+    Event probe = Event.signal("probe" + timeMicros, "other").withSent(timeMicros);
+    cluster.faults().jumpClock(0, seconds * 1_000);
+    do {
+      Thread.sleep(100);
+      call("POST", "/v1/clock/accept");
+    } while (!(client.send(0, probe).get() instanceof Receipt.Saved));
   }
 
   /** To Kafka and the nodes, that is the same as a task whose copy is held up on its way. */
@@ -639,14 +651,15 @@ class TasksTest {
   void theCommitThatFencesATaskKeepsTheNote() throws Exception {
     startCluster(1);
     put(sink(0, Map.of(), 0), withTill());
-    Note noted = Note.of(committed.get(partition(0)));
-    assertThat(noted).isNotEqualTo(Note.NONE);
-    List<Note> fences = new ArrayList<>();
-    afterNextCommit = () -> fences.add(Note.of(committed.get(partition(0))));
+    OffsetAndMetadata noted = committed.get(partition(0));
+    assertThat(Note.of(noted)).isNotEqualTo(Note.NONE);
+    List<OffsetAndMetadata> fences = new ArrayList<>();
+    afterNextCommit = () -> fences.add(committed.get(partition(0)));
 
     put(sink(0, Map.of("tidemark.ignore", "till"), 0), plain(0, now()));
 
-    assertThat(fences).containsExactly(noted);
+    assertThat(fences).map(Note::of).containsExactly(Note.of(noted));
+    assertThat(fences).map(OffsetAndMetadata::offset).containsExactly(noted.offset());
   }
 
   private SinkRecord stampedOffBy(long micros) {
@@ -878,7 +891,7 @@ class TasksTest {
     assertThat(deadLettersOnceCommitted(sink))
         .hasSize(2)
         .allMatch(letter -> letter.startsWith("in-the-future"));
-    assertThat(metrics().lines().filter(line -> line.contains("in-the-future")))
+    assertThat(call("GET", "/metrics").lines().filter(line -> line.contains("in-the-future")))
         .singleElement()
         .asString()
         .endsWith(" 0.0");
@@ -977,9 +990,10 @@ class TasksTest {
     return latest.getAsLong();
   }
 
-  private String metrics() throws Exception {
+  private String call(String method, String path) throws Exception {
     var request =
-        HttpRequest.newBuilder(URI.create(cluster.address(0) + "/metrics"))
+        HttpRequest.newBuilder(URI.create(cluster.address(0) + path))
+            .method(method, HttpRequest.BodyPublishers.noBody())
             .header("Authorization", "Bearer " + cluster.token())
             .build();
     var http = HttpClient.newBuilder().sslContext(cluster.sslContext()).build();
@@ -1134,8 +1148,9 @@ class TasksTest {
 
   private static boolean mayCommit(EventsTask sink, Map<TopicPartition, OffsetAndMetadata> all) {
     Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>(sink.preCommit(new HashMap<>(all)));
+    boolean hasNoNotes = next.values().stream().map(Note::of).allMatch(Note.NONE::equals);
     next.replaceAll((partition, noted) -> new OffsetAndMetadata(noted.offset()));
-    return next.equals(all);
+    return hasNoNotes && next.equals(all);
   }
 
   private void awaitDeadLetters(EventsTask sink, int count) throws InterruptedException {
