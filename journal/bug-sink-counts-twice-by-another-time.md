@@ -14,4 +14,4 @@ Without the offset, a sink that ignores a useless time would look up every recor
 **Cost.** After a change to the list, each poll of the backlog that has such records waits for their look-ups, so also through a stall. A `SendLimit` has a fourth number.
 
 **What it can't do.** If the earlier time has been removed by `keep`, or lost, the record is sent: a useless time such as 0 looks the same, and is the usual reason to ignore one.
-Nor does the task wait for a copy on its way, since its record would grow late meanwhile. That copy would have to be held up for about a horizon to count as well. Resetting the offsets removes the limit.
+Nor does the task wait for a copy on its way, since its record would grow late meanwhile. That copy would have to be held up for about a horizon to count as well.

@@ -585,6 +585,15 @@ class TasksTest {
 
   @Test
   void aRecordDoesNotCountAgainByALaterTimeThatWasIgnored() throws Exception {
+    assertCountsOnceByALaterTimeAfter(() -> {});
+  }
+
+  @Test
+  void aRecordDoesNotCountAgainByALaterTimeWhenTheOffsetsAreResetToo() throws Exception {
+    assertCountsOnceByALaterTimeAfter(committed::clear);
+  }
+
+  private void assertCountsOnceByALaterTimeAfter(Runnable meanwhile) throws Exception {
     startCluster(1);
     EventsTask before = sink(0, Map.of("tidemark.ignore", "sent"), 0);
     put(before, plain(0, now()));
@@ -592,6 +601,7 @@ class TasksTest {
     SinkRecord record = record(0, now(), Map.of("kind", "signal", "sent", ahead));
     put(before, record);
     skipSeconds(700);
+    meanwhile.run();
 
     EventsTask after = sink(0, Map.of(), 0);
     SinkRecord unsent = record(0, ahead - 900 * SECOND, Map.of("kind", "signal", "sent", ahead));
@@ -671,11 +681,16 @@ class TasksTest {
     return record(0, now(), Map.of("kind", "signal", "till", 7));
   }
 
-  private boolean isSaved(Event event) {
+  private Answer answerFor(Event event) {
     Answer answer;
     do {
       answer = lookUp(event);
     } while (answer instanceof Answer.Unavailable);
+    return answer;
+  }
+
+  private boolean isSaved(Event event) {
+    Answer answer = answerFor(event);
     assertThat(answer).isInstanceOfAny(Answer.Found.class, Answer.NotFound.class);
     return answer instanceof Answer.Found;
   }
@@ -816,7 +831,7 @@ class TasksTest {
     TidemarkClient client = client();
     long horizon = client.layout().settings().horizonMicros();
     long sent = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from() - horizon;
-    var beforeTheOutage = SendLimit.first(List.of(), sent - 2 * horizon);
+    var beforeTheOutage = SendLimit.first(List.of(), sent - 2 * horizon, 0);
     committed.put(partition(0), beforeTheOutage.addedTo(new OffsetAndMetadata(0)));
     EventsTask sink = sink(0, Map.of(), 0);
     Thread.sleep(1_000);
