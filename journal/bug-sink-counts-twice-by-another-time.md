@@ -15,3 +15,5 @@ Without the offset, a sink that ignores a useless time would look up every recor
 
 **What it can't do.** If the earlier time has been removed by `keep`, or lost, the record is sent: a useless time such as 0 looks the same, and is the usual reason to ignore one.
 Nor does the task wait for a copy on its way, since its record would grow late meanwhile. That copy would have to be held up for about a horizon to count as well.
+
+**Still open.** `TasksTest.aRecordDoesNotCountAgainByALaterTimeOnceTheEarlierIsNoLongerKept` and `aRecordDoesNotCountAgainByACopyWithAnotherTimeThatWasHeldUp` are expected to fail. No fix for either has been built.

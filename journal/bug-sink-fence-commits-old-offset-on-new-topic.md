@@ -14,3 +14,5 @@ The worker was killed before its next commit, and 280 records neither counted no
 **Cost.** One more commit when a consumer goes back.
 
 **What it can't do.** A commit does not say which topic of that name it means. If the topic is made again just as the task or the worker commits, as any sink's does, the old offset stands until the first new record comes. A crash before then skips records.
+
+**Still open.** `RefusalNotesTest.aTopicThatIsMadeAgainDuringACommitGetsNoOffsetOfTheOldOne` is expected to fail. No fix for that has been built.

@@ -3,6 +3,7 @@ package io.tidemark.connect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connect.RefusalNotes.Note;
+import io.tidemark.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -124,12 +125,31 @@ class RefusalNotesTest {
     assertThat(kafka.committed.get(PARTITION).offset()).isEqualTo(20);
   }
 
+  @Test
+  void aTopicThatIsMadeAgainDuringACommitGetsNoOffsetOfTheOldOne() {
+    var kafka = new SmallBatches();
+    kafka.committed.put(PARTITION, new OffsetAndMetadata(300));
+    var notes = new RefusalNotes(kafka, List.of());
+    assertThat(notes.knows(Set.of(PARTITION))).isTrue();
+    notes.delivered(PARTITION, 300);
+
+    kafka.beforeCommit = kafka.committed::clear;
+    notes.raiseLimits(Set.of(PARTITION), 5);
+
+    // The worker crashes now, so the next task begins here.
+    long next = kafka.committed.getOrDefault(PARTITION, new OffsetAndMetadata(0)).offset();
+    KnownBug.expectFailure(
+        "sink-fence-commits-old-offset-on-new-topic", () -> assertThat(next).isZero());
+  }
+
   /** A group's coordinator with Kafka's default {@code message.max.bytes}. */
   private static final class SmallBatches implements KafkaOffsets {
     final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
+    Runnable beforeCommit = () -> {};
 
     @Override
     public void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+      beforeCommit.run();
       if (offsets.values().stream().mapToInt(each -> 100 + each.metadata().length()).sum()
           > 1 << 20) {
         throw new RecordTooLargeException();

@@ -19,6 +19,7 @@ import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Stamp;
 import java.lang.reflect.Proxy;
 import java.net.URI;
@@ -612,6 +613,59 @@ class TasksTest {
     assertThat(isSaved(EventRecords.toEvent(record, settings, List.of()))).isFalse();
     assertThat(isSaved(EventRecords.toEvent(unsent, settings, List.of()))).isTrue();
     assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  @Test
+  void aRecordDoesNotCountAgainByALaterTimeOnceTheEarlierIsNoLongerKept() throws Exception {
+    cluster =
+        LocalCluster.start(spec(1).settings(Map.of("horizon", "5m", "keep", "5s"))).awaitReady();
+    var settings = client().layout().settings();
+    SinkRecord record = record(0, now(), Map.of("kind", "signal", "sent", now() + 1_500 * SECOND));
+    EventsTask before = sink(0, Map.of("tidemark.ignore", "sent"), 0);
+    put(before, record);
+    assertThat(deadLettersOnceCommitted(before)).isEmpty();
+    skipSeconds(1_300);
+    Event first = EventRecords.toEvent(record, settings, List.of("sent"));
+    while (!(answerFor(first) instanceof Answer.Removed)) {
+      Thread.sleep(500);
+    }
+
+    put(sink(0, Map.of(), 0), record);
+
+    Answer second = answerFor(EventRecords.toEvent(record, settings, List.of()));
+    KnownBug.expectFailure(
+        "sink-counts-twice-by-another-time",
+        () -> assertThat(second).isInstanceOf(Answer.NotFound.class));
+  }
+
+  /** Another's hold lets the record's own stamp count, and its Kafka timestamp is fast. */
+  @Test
+  void aRecordDoesNotCountAgainByACopyWithAnotherTimeThatWasHeldUp() throws Exception {
+    startCluster(1);
+    TidemarkClient client = client();
+    long time = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from();
+    stepTheClockOnTo(time + 150 * SECOND);
+    SinkRecord record =
+        record(0, time + 440 * SECOND, Map.of("kind", "signal", "earliest", time, "latest", time));
+    dieJustBeforeSending(sink(0, Map.of("tidemark.ignore", "earliest,latest"), 0), record);
+    put(sink(0, Map.of(), 0), record);
+
+    var settings = client.layout().settings();
+    Event heldUp = EventRecords.toEvent(record, settings, List.of("earliest", "latest"));
+    skipSeconds(460);
+    assertThat(client.send(0, heldUp).get()).isInstanceOf(Receipt.Saved.class);
+
+    // A look-up of a repeat gives the copy that counts in its place.
+    List<Stamp> counted =
+        Stream.of(heldUp, EventRecords.toEvent(record, settings, List.of()))
+            .map(this::answerFor)
+            .filter(Answer.Found.class::isInstance)
+            .map(answer -> ((Answer.Found) answer).event().savedStamp())
+            .distinct()
+            .toList();
+    assertThat(counted).isNotEmpty();
+    KnownBug.expectFailure(
+        "sink-counts-twice-by-another-time", () -> assertThat(counted).hasSize(1));
   }
 
   /** Moves the only node's clock on, and returns once the node stamps events by it. */
