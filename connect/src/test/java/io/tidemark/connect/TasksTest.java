@@ -711,6 +711,33 @@ class TasksTest {
         .isTrue();
   }
 
+  /** The worker drops the records, but after the next poll it takes them for delivered. */
+  @Test
+  void noOffsetIsCommittedPastRecordsThatWereBeingRetriedAtARebalance() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0, 1);
+    SinkRecord refused = stampedOffBy(3_600 * SECOND);
+    put(sink, refused);
+    SinkRecord retried = plain(0, now() + 3_600 * SECOND);
+    isThrownOut = true;
+    putUntilKafkaRefuses(sink, retried);
+    isThrownOut = false;
+
+    sink.close(List.of(partition(0), partition(1)));
+    sink.open(List.of(partition(0), partition(1)));
+    put(sink);
+    put(sink, plain(1, now()));
+    delivered.put(partition(0), new OffsetAndMetadata(2));
+
+    Map<TopicPartition, OffsetAndMetadata> next = sink.preCommit(new HashMap<>(delivered));
+    assertThat(next.get(partition(0)).offset()).isZero();
+    assertThat(Note.of(next.get(partition(0))).covers(refused)).isTrue();
+    assertThat(next.get(partition(1)).offset()).isEqualTo(3);
+
+    put(sink, refused, retried);
+    assertThat(deadLettersOnceCommitted(sink)).hasSizeGreaterThanOrEqualTo(2);
+  }
+
   @Test
   void theCommitThatFencesATaskKeepsTheNote() throws Exception {
     startCluster(1);
