@@ -10,10 +10,8 @@ even an empty one before the records have been fetched again. `preCommit` truste
 
 **Fix.** If a partition is opened while the task is retrying, the task notes where the consumer stands. It commits no more than that until a `put` with records of that partition has returned.
 The first retried record would be no safe limit, since late records before it are fetched again too. Leaving the partition out would let the worker commit it without its notes.
+The worker does that too if it is given an offset beyond its own, as when another task has gone further meanwhile. Then the task gives no offsets at all, nor if it can't tell where the consumer stands.
 
-**Test.** `TasksTest.noOffsetIsCommittedPastRecordsThatWereBeingRetriedAtARebalance`.
+**Tests.** In `TasksTest`, `noOffsetIsCommittedPastRecordsThatWereBeingRetriedAtARebalance` and `theOffsetOfARetryDoesNotUndoWhatAnotherTaskHasCommittedMeanwhile`.
 
-**Cost.** If a transform or the converter drops all records of such a partition, its offset stands until one gets through, or until the next rebalance.
-
-**What it can't do.** A task can't give an offset beyond the worker's. If another task has gone further with the partition while this one kept retrying, the worker's old offset
-may be committed until the next record comes. That skips nothing, but a crash then has records delivered again whose notes of refusal are gone. This is by reading, and has no test.
+**Cost.** Such a partition's offset stands until the task gets a record of it, or until the next rebalance. In the last two cases all of the task's offsets do. Records are saved meanwhile.

@@ -71,6 +71,7 @@ class TasksTest {
   private final Map<TopicPartition, OffsetAndMetadata> delivered = new HashMap<>();
   private final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
   private long offset;
+  private long position;
 
   /** The partitions that have a record waiting. The task has read all others to their ends. */
   private final Set<TopicPartition> unread = new HashSet<>();
@@ -115,7 +116,7 @@ class TasksTest {
 
         @Override
         public long position(TopicPartition partition) {
-          return 0;
+          return position;
         }
 
         @Override
@@ -736,6 +737,26 @@ class TasksTest {
 
     put(sink, refused, retried);
     assertThat(deadLettersOnceCommitted(sink)).hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  /** Going back would have dead letters delivered again whose notes are gone. */
+  @Test
+  void theOffsetOfARetryDoesNotUndoWhatAnotherTaskHasCommittedMeanwhile() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0);
+    isThrownOut = true;
+    putUntilKafkaRefuses(sink, plain(0, now()));
+    isThrownOut = false;
+    sink.close(List.of(partition(0)));
+
+    position = offset = 5;
+    committed.put(partition(0), new OffsetAndMetadata(5));
+    sink.open(List.of(partition(0)));
+    put(sink);
+
+    assertThat(sink.preCommit(Map.of(partition(0), new OffsetAndMetadata(1)))).isEmpty();
+    put(sink, plain(0, now()));
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
   }
 
   @Test
