@@ -645,7 +645,9 @@ class GoneDisksTest {
     loseHealAndAccept(0, 1);
 
     assertThat(finalSum(before)).isEqualTo(6);
-    assertThat(finalSum(world.layout().settings().windowOf(emptiedAtMicros + SECOND))).isZero();
+    Settings settings = world.layout().settings();
+    long doubtful = settings.windowOf(emptiedAtMicros + 5 * settings.maxUncertaintyMicros() / 2);
+    assertThat(finalSum(doubtful + SECOND)).isZero();
     assertThat(result(old)).isInstanceOf(Answer.Missing.class);
     assertThat(result(recent)).isInstanceOf(Answer.Missing.class);
     long after = save(0, "after", 9);
@@ -1018,6 +1020,26 @@ class GoneDisksTest {
       world.machines().forEach(SimulatedMachine::start);
       awaitWhole();
     }
+  }
+
+  @Test
+  void theTotalsOfAWindowWhosePairsAreInDoubtAreStillServed() {
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("within", "10s"));
+    world.runFor(20 * SECOND);
+    long window = save(0, "unpaired", 6);
+    world.runFor(5 * SECOND);
+    world.network().isolate(2);
+
+    loseHealAndAccept(0, 1);
+
+    world.runFor(60 * SECOND);
+    world.machines().forEach(SimulatedMachine::crash);
+    world.machines().forEach(SimulatedMachine::start);
+    awaitWhole();
+    Answer answer = result(window);
+    KnownBug.expectFailure(
+        "loss-withholds-windows-before-it",
+        () -> assertThat(answer).isInstanceOf(Answer.OneResult.class));
   }
 
   /** Node 2 gets no entries and no finals, but hears how far the others have come. */
