@@ -19,6 +19,7 @@ import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Stamp;
 import java.lang.reflect.Proxy;
 import java.net.URI;
@@ -70,6 +71,7 @@ class TasksTest {
   private final Map<TopicPartition, OffsetAndMetadata> delivered = new HashMap<>();
   private final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
   private long offset;
+  private long position;
 
   /** The partitions that have a record waiting. The task has read all others to their ends. */
   private final Set<TopicPartition> unread = new HashSet<>();
@@ -114,7 +116,7 @@ class TasksTest {
 
         @Override
         public long position(TopicPartition partition) {
-          return 0;
+          return position;
         }
 
         @Override
@@ -463,7 +465,7 @@ class TasksTest {
     EventsTask crashed = sink(0, HOLD, 0);
     put(crashed, plain(0, now()));
     unread.add(partition(0));
-    long soon = now() + 5 * SECOND;
+    long soon = now() + 150 * SECOND;
     // The note covers the second too, which the node stamps and saves.
     SinkRecord[] poll = {stamped(0, soon), plain(0, soon), stamped(0, soon + MILLI)};
     put(crashed, poll);
@@ -473,7 +475,7 @@ class TasksTest {
 
     // A task that commits before it has had those records must keep the note.
     committed.putAll(sink(0, HOLD, 0).preCommit(Map.of(partition(0), new OffsetAndMetadata(1))));
-    Thread.sleep(5_500);
+    stepTheClockOnTo(soon + MILLI);
     deadLetters.clear();
     EventsTask next = sink(0, HOLD, 0);
     put(next, poll);
@@ -482,7 +484,7 @@ class TasksTest {
 
     assertThat(deadLettersOnceCommitted(next)).hasSize(2);
     Event first = EventRecords.toEvent(poll[0], client().layout().settings(), List.of());
-    assertThat(lookUp(first)).isInstanceOf(Answer.NotFound.class);
+    assertThat(isSaved(first)).isFalse();
   }
 
   @Test
@@ -585,16 +587,26 @@ class TasksTest {
 
   @Test
   void aRecordDoesNotCountAgainByALaterTimeThatWasIgnored() throws Exception {
-    cluster = LocalCluster.start(spec(1).settings(Map.of("horizon", "25s"))).awaitReady();
+    assertCountsOnceByALaterTimeAfter(() -> {});
+  }
+
+  @Test
+  void aRecordDoesNotCountAgainByALaterTimeWhenTheOffsetsAreResetToo() throws Exception {
+    assertCountsOnceByALaterTimeAfter(committed::clear);
+  }
+
+  private void assertCountsOnceByALaterTimeAfter(Runnable meanwhile) throws Exception {
+    startCluster(1);
     EventsTask before = sink(0, Map.of("tidemark.ignore", "sent"), 0);
     put(before, plain(0, now()));
-    long ahead = now() + 70 * SECOND;
+    long ahead = now() + 900 * SECOND;
     SinkRecord record = record(0, now(), Map.of("kind", "signal", "sent", ahead));
     put(before, record);
-    Thread.sleep(52_000);
+    skipSeconds(700);
+    meanwhile.run();
 
     EventsTask after = sink(0, Map.of(), 0);
-    SinkRecord unsent = record(0, ahead - 70 * SECOND, Map.of("kind", "signal", "sent", ahead));
+    SinkRecord unsent = record(0, ahead - 900 * SECOND, Map.of("kind", "signal", "sent", ahead));
     put(after, record, unsent);
 
     var settings = client().layout().settings();
@@ -602,6 +614,71 @@ class TasksTest {
     assertThat(isSaved(EventRecords.toEvent(record, settings, List.of()))).isFalse();
     assertThat(isSaved(EventRecords.toEvent(unsent, settings, List.of()))).isTrue();
     assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  @Test
+  void aRecordDoesNotCountAgainByALaterTimeOnceTheEarlierIsNoLongerKept() throws Exception {
+    cluster =
+        LocalCluster.start(spec(1).settings(Map.of("horizon", "5m", "keep", "5s"))).awaitReady();
+    var settings = client().layout().settings();
+    SinkRecord record = record(0, now(), Map.of("kind", "signal", "sent", now() + 1_500 * SECOND));
+    EventsTask before = sink(0, Map.of("tidemark.ignore", "sent"), 0);
+    put(before, record);
+    assertThat(deadLettersOnceCommitted(before)).isEmpty();
+    skipSeconds(1_300);
+    Event first = EventRecords.toEvent(record, settings, List.of("sent"));
+    while (!(answerFor(first) instanceof Answer.Removed)) {
+      Thread.sleep(500);
+    }
+
+    put(sink(0, Map.of(), 0), record);
+
+    Answer second = answerFor(EventRecords.toEvent(record, settings, List.of()));
+    KnownBug.expectFailure(
+        "sink-counts-twice-by-another-time",
+        () -> assertThat(second).isInstanceOf(Answer.NotFound.class));
+  }
+
+  /** Another's hold lets the record's own stamp count, and its Kafka timestamp is fast. */
+  @Test
+  void aRecordDoesNotCountAgainByACopyWithAnotherTimeThatWasHeldUp() throws Exception {
+    startCluster(1);
+    TidemarkClient client = client();
+    long time = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from();
+    stepTheClockOnTo(time + 150 * SECOND);
+    SinkRecord record =
+        record(0, time + 440 * SECOND, Map.of("kind", "signal", "earliest", time, "latest", time));
+    dieJustBeforeSending(sink(0, Map.of("tidemark.ignore", "earliest,latest"), 0), record);
+    put(sink(0, Map.of(), 0), record);
+
+    var settings = client.layout().settings();
+    Event heldUp = EventRecords.toEvent(record, settings, List.of("earliest", "latest"));
+    skipSeconds(460);
+    assertThat(client.send(0, heldUp).get()).isInstanceOf(Receipt.Saved.class);
+
+    // A look-up of a repeat gives the copy that counts in its place.
+    List<Stamp> counted =
+        Stream.of(heldUp, EventRecords.toEvent(record, settings, List.of()))
+            .map(this::answerFor)
+            .filter(Answer.Found.class::isInstance)
+            .map(answer -> ((Answer.Found) answer).event().savedStamp())
+            .distinct()
+            .toList();
+    assertThat(counted).isNotEmpty();
+    KnownBug.expectFailure(
+        "sink-counts-twice-by-another-time", () -> assertThat(counted).hasSize(1));
+  }
+
+  /** Moves the only node's clock on, and returns once the node stamps events by it. */
+  private void skipSeconds(long seconds) throws Exception {
+    TidemarkClient client = client();
+    long timeMicros = readLatest(client) + seconds * SECOND;
+    Event probe = Event.signal("probe" + timeMicros, "other").withSent(timeMicros);
+    cluster.faults().jumpClock(0, seconds * 1_000);
+    do {
+      Thread.sleep(100);
+      call("POST", "/v1/clock/accept");
+    } while (!(client.send(0, probe).get() instanceof Receipt.Saved));
   }
 
   /** To Kafka and the nodes, that is the same as a task whose copy is held up on its way. */
@@ -635,18 +712,66 @@ class TasksTest {
         .isTrue();
   }
 
+  /** The worker drops the records, but after the next poll it takes them for delivered. */
+  @Test
+  void noOffsetIsCommittedPastRecordsThatWereBeingRetriedAtARebalance() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0, 1);
+    SinkRecord refused = stampedOffBy(3_600 * SECOND);
+    put(sink, refused);
+    SinkRecord retried = plain(0, now() + 3_600 * SECOND);
+    isThrownOut = true;
+    putUntilKafkaRefuses(sink, retried);
+    isThrownOut = false;
+
+    sink.close(List.of(partition(0), partition(1)));
+    sink.open(List.of(partition(0), partition(1)));
+    put(sink);
+    put(sink, plain(1, now()));
+    delivered.put(partition(0), new OffsetAndMetadata(2));
+
+    Map<TopicPartition, OffsetAndMetadata> next = sink.preCommit(new HashMap<>(delivered));
+    assertThat(next.get(partition(0)).offset()).isZero();
+    assertThat(Note.of(next.get(partition(0))).covers(refused)).isTrue();
+    assertThat(next.get(partition(1)).offset()).isEqualTo(3);
+
+    put(sink, refused, retried);
+    assertThat(deadLettersOnceCommitted(sink)).hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  /** Going back would have dead letters delivered again whose notes are gone. */
+  @Test
+  void theOffsetOfARetryDoesNotUndoWhatAnotherTaskHasCommittedMeanwhile() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0);
+    isThrownOut = true;
+    putUntilKafkaRefuses(sink, plain(0, now()));
+    isThrownOut = false;
+    sink.close(List.of(partition(0)));
+
+    position = offset = 5;
+    committed.put(partition(0), new OffsetAndMetadata(5));
+    sink.open(List.of(partition(0)));
+    put(sink);
+
+    assertThat(sink.preCommit(Map.of(partition(0), new OffsetAndMetadata(1)))).isEmpty();
+    put(sink, plain(0, now()));
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
+  }
+
   @Test
   void theCommitThatFencesATaskKeepsTheNote() throws Exception {
     startCluster(1);
     put(sink(0, Map.of(), 0), withTill());
-    Note noted = Note.of(committed.get(partition(0)));
-    assertThat(noted).isNotEqualTo(Note.NONE);
-    List<Note> fences = new ArrayList<>();
-    afterNextCommit = () -> fences.add(Note.of(committed.get(partition(0))));
+    OffsetAndMetadata noted = committed.get(partition(0));
+    assertThat(Note.of(noted)).isNotEqualTo(Note.NONE);
+    List<OffsetAndMetadata> fences = new ArrayList<>();
+    afterNextCommit = () -> fences.add(committed.get(partition(0)));
 
     put(sink(0, Map.of("tidemark.ignore", "till"), 0), plain(0, now()));
 
-    assertThat(fences).containsExactly(noted);
+    assertThat(fences).map(Note::of).containsExactly(Note.of(noted));
+    assertThat(fences).map(OffsetAndMetadata::offset).containsExactly(noted.offset());
   }
 
   private SinkRecord stampedOffBy(long micros) {
@@ -658,11 +783,16 @@ class TasksTest {
     return record(0, now(), Map.of("kind", "signal", "till", 7));
   }
 
-  private boolean isSaved(Event event) {
+  private Answer answerFor(Event event) {
     Answer answer;
     do {
       answer = lookUp(event);
     } while (answer instanceof Answer.Unavailable);
+    return answer;
+  }
+
+  private boolean isSaved(Event event) {
+    Answer answer = answerFor(event);
     assertThat(answer).isInstanceOfAny(Answer.Found.class, Answer.NotFound.class);
     return answer instanceof Answer.Found;
   }
@@ -803,7 +933,7 @@ class TasksTest {
     TidemarkClient client = client();
     long horizon = client.layout().settings().horizonMicros();
     long sent = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from() - horizon;
-    var beforeTheOutage = SendLimit.first(List.of(), sent - 2 * horizon);
+    var beforeTheOutage = SendLimit.first(List.of(), sent - 2 * horizon, 0);
     committed.put(partition(0), beforeTheOutage.addedTo(new OffsetAndMetadata(0)));
     EventsTask sink = sink(0, Map.of(), 0);
     Thread.sleep(1_000);
@@ -878,7 +1008,7 @@ class TasksTest {
     assertThat(deadLettersOnceCommitted(sink))
         .hasSize(2)
         .allMatch(letter -> letter.startsWith("in-the-future"));
-    assertThat(metrics().lines().filter(line -> line.contains("in-the-future")))
+    assertThat(call("GET", "/metrics").lines().filter(line -> line.contains("in-the-future")))
         .singleElement()
         .asString()
         .endsWith(" 0.0");
@@ -977,9 +1107,10 @@ class TasksTest {
     return latest.getAsLong();
   }
 
-  private String metrics() throws Exception {
+  private String call(String method, String path) throws Exception {
     var request =
-        HttpRequest.newBuilder(URI.create(cluster.address(0) + "/metrics"))
+        HttpRequest.newBuilder(URI.create(cluster.address(0) + path))
+            .method(method, HttpRequest.BodyPublishers.noBody())
             .header("Authorization", "Bearer " + cluster.token())
             .build();
     var http = HttpClient.newBuilder().sslContext(cluster.sslContext()).build();
@@ -1134,8 +1265,9 @@ class TasksTest {
 
   private static boolean mayCommit(EventsTask sink, Map<TopicPartition, OffsetAndMetadata> all) {
     Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>(sink.preCommit(new HashMap<>(all)));
+    boolean hasNoNotes = next.values().stream().map(Note::of).allMatch(Note.NONE::equals);
     next.replaceAll((partition, noted) -> new OffsetAndMetadata(noted.offset()));
-    return next.equals(all);
+    return hasNoNotes && next.equals(all);
   }
 
   private void awaitDeadLetters(EventsTask sink, int count) throws InterruptedException {
