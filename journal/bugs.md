@@ -274,6 +274,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [client-keeps-dead-connections](bug-client-keeps-dead-connections.md): The Java client's reads never gave up a connection that had silently died
 - [client-refuses-file-with-key](bug-client-refuses-file-with-key.md): The Java client refused a file with a certificate and a private key
 - [client-seldom-tries-its-seeds](bug-client-seldom-tries-its-seeds.md): A client was slow to find a cluster whose addresses had all changed
+- [commented-out-authority-trusted-on-jdk-25](bug-commented-out-authority-trusted-on-jdk-25.md): On JDK 25, an authority that was commented out was still trusted
 - [cut-off-survivor-gives-final-zeros](bug-cut-off-survivor-gives-final-zeros.md): After an accepted loss, all that a cut-off survivor had missed was read as final zeros
 - [damage-in-the-last-write](bug-damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
 - [damaged-start-loses-votes](bug-damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
@@ -288,6 +289,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [failed-access-stops-node](bug-failed-access-stops-node.md): One passing error from `access(2)` stopped a node
 - [failure-cost-counts-scrubbing](bug-failure-cost-counts-scrubbing.md): `FailureCostTest` measured the phase of the scrubbers
 - [files-readable-by-others](bug-files-readable-by-others.md): Two files in a data folder could be read by other users
+- [final-pair-list-turns-provisional](bug-final-pair-list-turns-provisional.md): An owner that parked windows called a final list of pairs provisional again
+- [final-pairs-change-before-named-times](bug-final-pairs-change-before-named-times.md): After an accepted loss, final pairs changed in a window that ends before the named times
 - [final-window-lists-a-repeat](bug-final-window-lists-a-repeat.md): During a preview, a final window listed a repeat as a counted event
 - [finals-in-parts-slow-a-subscriber](bug-finals-in-parts-slow-a-subscriber.md): A distant subscriber fell behind when finals were in parts
 - [finals-of-one-window-exhaust-heap](bug-finals-of-one-window-exhaust-heap.md): The finals of one window could run a partition's owners out of memory
@@ -356,7 +359,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [look-up-of-event-left-in-lanes](bug-look-up-of-event-left-in-lanes.md): The look-up of a saved event that an owner has left in the lanes gives 503
 - [lookup-404-after-late-repeat](bug-lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
 - [lookup-gives-another-event](bug-lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
-- [loss-withholds-windows-before-it](bug-loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names
+- [loss-withholds-windows-before-it](bug-loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names (partly open)
+- [lost-event-read-as-zero-in-open-window](bug-lost-event-read-as-zero-in-open-window.md): After an accepted loss, a key whose event was lost was a final zero if its window was still open
 - [lost-lane-read-as-final-zeros](bug-lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
 - [many-key-asks](bug-many-key-asks.md): One ask that named very many keys held a node's loop for 50 to 120 ms
 - [many-open-windows-exhaust-heap](bug-many-open-windows-exhaust-heap.md): Very many open windows ran an owner out of memory
@@ -420,9 +424,11 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [short-horizon-shuts-clients-out](bug-short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
 - [simulated-loss-had-no-bound](bug-simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
 - [sink-bad-name-blocks-offsets](bug-sink-bad-name-blocks-offsets.md): One record with a bad name stopped the Kafka sink's offsets for good
+- [sink-commits-past-unsaved-records-after-rebalance](bug-sink-commits-past-unsaved-records-after-rebalance.md): The Kafka sink committed past records that it never saved, if a rebalance came while it retried them
 - [sink-copy-follows-dead-letter-after-clock-step](bug-sink-copy-follows-dead-letter-after-clock-step.md): After the clocks stepped back, a held-up copy could follow the Kafka sink's dead letter
 - [sink-counts-aborted-records](bug-sink-counts-aborted-records.md): The Kafka sink counted the records of aborted transactions
 - [sink-counts-twice-after-ignore-changes](bug-sink-counts-twice-after-ignore-changes.md): The Kafka sink counted records twice after `tidemark.ignore` was changed
+- [sink-counts-twice-after-reset-and-changed-list](bug-sink-counts-twice-after-reset-and-changed-list.md): The Kafka sink counted records twice if `tidemark.ignore` was changed and the offsets were reset
 - [sink-counts-twice-by-another-time](bug-sink-counts-twice-by-another-time.md): After a change to `tidemark.ignore`, the Kafka sink counted a record again by another of its times
 - [sink-counts-wrapped-amount](bug-sink-counts-wrapped-amount.md): The Kafka sink counted an amount of 2^64 + 5 as 5
 - [sink-dead-letter-also-counts](bug-sink-dead-letter-also-counts.md): A record that the Kafka sink had dead-lettered as `in-the-future` counted after a crash

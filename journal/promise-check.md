@@ -5,7 +5,7 @@ No saved event was lost, and no final was wrong. "Kept" means only that the evid
 The checker wrote none of the code. Fixes were still coming in, so most of this ran at 95de744a and some at 13d03029. **Neither is the final code.**
 **A [later, partial check](#a-later-check) found P14 and P115 broken too.** P38's fault has since been [fixed](bug-pause-loses-hold.md), and its reproduction passes.
 So have [P42's](bug-ready-before-finals-are-counted.md) and [P115's](bug-rolled-back-lane-commits-before-it-stops.md). Clauses 124 and 110 then held with their seeds, once each, run by the fixes' authors.
-[A third](#a-third-check) and [a fourth](#a-fourth-check) found more, mostly through testers who read the code first.
+[A third](#a-third-check), [a fourth](#a-fourth-check) and [a fifth](#a-fifth-check) found more, mostly through testers who read the code first.
 
 ## What ran
 
@@ -116,6 +116,20 @@ The first held its records against every promise, with seeds from 31001, on four
 
 One of its own runs broke that checker's rule of no 503 in a calm cluster, with reads of parked windows under `memory_mb=1`. guarantees.md allows that, so P42 was ruled kept, and the rule was not changed.
 The other testers broke P2 and P101 in the Kafka sink, and P57, P74, P81 and P88 with the operator's tools. The attacks on the fixes broke P41, P80, P88, P101 and P110. Each has [its file](bugs.md#one-file-for-each-later-bug).
+
+## A fifth check
+
+Three more new testers attacked af86f68c, and others then attacked the fixes. Again, **that was not the final code.**
+The first held its records against every promise, with seeds from 11000, on four overloaded cores and without `--timed`: five trials of `check/run`, two of them in part and with a lighter load, and all clauses but seven (466,042 saved copies),
+seven outside scenarios (586,066 copies and 813 faults, 221 of them power cuts), and 13 runs with a checker of its own.
+107 promises were kept in those records, and 7 were not judged (P10, P69, P76, P101, P102, P106, P109). P1, P2, P3, P45, P46 and P80 were broken by six known issues, which it showed on real processes.
+
+The other testers broke P3, P4, P13, P31, P41, P47, P54, P80, P81, P91, P98, P101, P102, P103 and P110. The worst was [a silent loss in the Kafka sink](bug-sink-commits-past-unsaved-records-after-rebalance.md).
+Each has [its file](bugs.md#one-file-for-each-later-bug).
+
+Three of the checker's own forgeries could not be noticed as they were written, one of them in `check/doctor.py`. They were mended.
+A new rule of its own wanted `malformed` for an event without a time, in a batch that was refused whole as `overloaded`. The checker narrowed that rule, and judged the same record again.
+[The check now allows more after an accepted loss](bug-check-demands-withheld-windows.md). Two readers forged histories against those changes, and each found them too loose in places.
 
 ## Each promise
 
