@@ -303,6 +303,7 @@ final class PartitionGroup extends ShardGroup {
     return Math.max(super.passedBarrier(), preview == null ? 0 : preview.passedBarrier());
   }
 
+  @Override
   boolean caughtUp() {
     return feedsCaughtUp() || (preview != null && preview.feedsCaughtUp());
   }

@@ -100,7 +100,7 @@ final class ShardHandle {
 
   /** Until then it may not have been told of a loss that it knew of before a restart. */
   boolean hasHeardItsFeeds() {
-    return shardGroup.feedsCaughtUp();
+    return shardGroup.caughtUp();
   }
 
   /** Whoever gives the shard a frontier must first tell it of the lost windows before that. */
