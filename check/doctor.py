@@ -104,6 +104,11 @@ def never_in_doubt(history):
     return lambda line: stamped_by_node(line) and identity(line["events"][0]) not in doubtful
 
 
+def never_withheld(history):
+    """A look-up that needs a withheld window may rightly be called lost."""
+    return lambda line: saved(line) and not history.needs_unpaired(line)
+
+
 def call_lost(history):
     """With windows that may really be withheld, if there are any."""
     window = next(filter(history.may_withhold, history.given_up), history.cluster["first_window"])
@@ -184,7 +189,7 @@ FORGERIES = [
     (63, "kept a stand-in for ever", *fails("work returns")),
     (64, "never became whole", *fails("whole")),
     (64, "deleted a window", "window", lambda line: line.get("settled"), lambda line: line.update(status=410)),
-    (64, "called a saved event lost", "event", saved, WithHistory(call_lost)),
+    (64, "called a saved event lost", "event", WithHistory(never_withheld), WithHistory(call_lost)),
     (64, "called a key's result lost", "result", saved, WithHistory(call_lost)),
     (65, "let a replaced process run on", *ruins("woke", code=None)),
     (65, "let a replaced process save", "post", lambda line: line.get("replaced"), saves_after_all),

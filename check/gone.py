@@ -1,5 +1,6 @@
 """What `members remove --gone` must refuse, and the stalls that an operator must be able to end with it."""
 import itertools
+import math
 import re
 import signal
 import subprocess
@@ -128,11 +129,23 @@ def names_as_at_risk(said, home, window, length):
     return any((start or end) and micros(start, 0) < window + length and window <= micros(end, window) for start, end in spans)
 
 
+def exact_micros(text):
+    return round(datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp() * web.SECOND)
+
+
+def withheld_from(said):
+    """The times from which a refusal says that (results, look-ups) may be withheld. Infinite if it does not say."""
+    found = re.search(rf"as far back as (?:the beginning|({TIME})), and look-ups and lists of pairs as far back as (?:the beginning|({TIME}))", said)
+    return [exact_micros(text) if text else 0 for text in found.groups()] if found else [math.inf, math.inf]
+
+
 def reaching(said, rules):
-    """The windows that end by a time that a refusal names, but so near it that their pairs may have had a lost signal."""
-    times = [round(datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp() * web.SECOND) for text in re.findall(rf"from ({TIME}) on", said)]
-    reach = rules.max_uncertainty // 2 + rules.within
-    return sorted({window for at in times for window in range(rules.start(at - reach - 1), rules.start(at), rules.window)})
+    """The windows that end by a lane's named time, but so near it that their pairs may have had a lost signal; and whether the refusal names them all."""
+    times = map(exact_micros, re.findall(rf"from ({TIME}) on", said))
+    reach = (rules.max_uncertainty + 1) // 2 + rules.within
+    windows = sorted({window for at in times for window in range(rules.start(at - reach), rules.start(at), rules.window)})
+    named = [window for window in windows if window >= withheld_from(said)[0]]
+    return named, named == windows
 
 
 def only_copies(faults):
@@ -197,7 +210,7 @@ def accept_loss(faults, machines_first):
 
     The second dies a little after the first. So the third has every saved event, and each must be in every answer as ever.
     But the cluster can't know that. In the times that the command names, it may refuse to say that there was nothing.
-    It may also withhold a window whose pairs can reach into those times.
+    It may also withhold a window whose pairs can reach into those times, and must name that too.
     """
     cluster, before = faults.cluster, faults.cluster.nodes()
     names, victims = cluster.names, faults.random.sample(faults.holders()[faults.one()[0]], 2)
@@ -215,6 +228,7 @@ def accept_loss(faults, machines_first):
     code, said = declare(faults, victims)
     faults.saw("waits to be forced", code == 1 and "--accept-loss" in said, [victims, code, said[-600:]])
     faults.stalls("waits to be forced", running, saving)
+    accepted = web.now()
     refusal, command = said, cluster.begin("members remove", "--gone", "--accept-loss", *victims)
     if not machines_first:
         faults.stalls("waits to be forced", running, saving)
@@ -222,9 +236,10 @@ def accept_loss(faults, machines_first):
     code, said = finish(command)
     windows = range(faults.rules.start(began), web.now(), faults.rules.window)
     named = [window for window in windows if any(names_as_at_risk(refusal, home, window, faults.rules.window) for home in names)]
-    unpaired = reaching(refusal, faults.rules)
+    unpaired, all_named = reaching(refusal, faults.rules)
+    faults.saw("waits to be forced", all_named, ["it must name the earlier windows that may be withheld", refusal[-600:]])
     faults.given_up.update(named, unpaired)
-    faults.client.note("given up", windows=named, unpaired=unpaired)
+    faults.client.note("given up", windows=named, unpaired=unpaired, began=accepted, lookups_from=min(withheld_from(refusal)[1], web.now()))
     faults.saw("forced", code == 0, [victims, code, said[-600:]])
     faults.saw("forced", cluster.names == names, ["the empty machines stay members", cluster.names])
     all_serve(faults, "forced", cluster.names, said[-600:])

@@ -110,11 +110,12 @@ class History:
         """The windows whose pairs can reach a time that `--accept-loss` named."""
         return {window for line in self.of["given up"] for window in line.get("unpaired", ())}
 
-    def needs_unpaired(self, event):
-        """Whether a saved copy of the event lies in such a window, or may pair with an event there."""
-        reach = self.rules.max_uncertainty // 2 + self.rules.within
-        return any(window in self.unpaired for copy in self.truth.counted[identity(event)]
-                   for window in ([self.rules.reference.window_of(copy)] if copy["kind"] == "signal" else self.rules.touched(copy, reach)))
+    def needs_unpaired(self, lookup):
+        """Whether a saved copy of its event lies in such a window, or may pair with an event there, by a command that had begun and named its time."""
+        reach, window_of = self.rules.max_uncertainty // 2 + self.rules.within, self.rules.reference.window_of
+        return any(window in loss["unpaired"] for loss in self.of["given up"] if loss["began"] < lookup["at"]
+                   for copy in self.truth.counted[identity(lookup["event"])] if window_of(copy) >= loss["lookups_from"]
+                   for window in ([window_of(copy)] if copy["kind"] == "signal" else self.rules.touched(copy, reach)))
 
     def may_withhold(self, window, key=None):
         """Whether it is such a window, or `--accept-loss` named it, and no event of that key, or of any, lies in it."""

@@ -173,7 +173,7 @@ def lookups_are_right(history):
                 right = right and (found["kind"] == "signal" or values(line["body"]["pairs"]) == history.truth.own_pairs(found))
             yield right, (line, history.truth.counted[identity(found)])
         elif line.get("settled"):
-            yield line["status"] == 410 and history.needs_unpaired(line["event"]), line
+            yield line["status"] == 410 and history.needs_unpaired(line), line
 
 
 @promise(14, "A subscriber misses and repeats no final, wherever it resumes")
@@ -267,8 +267,9 @@ def replay_agrees(history):
     findings = history.audit.get("findings")
 
     def is_loss(finding):
-        if lacking := re.search(r"its finals for \d+ windows with results, from (\d+) to (\d+)", finding):
-            return set(range(int(lacking[1]), int(lacking[2]) + 1, history.rules.window)) <= history.unpaired
+        if lacking := re.search(r"its finals for (\d+) windows with results, from (\d+) to (\d+)", finding):
+            count, first, last = map(int, lacking.groups())  # one finding spans all of a partition's losses
+            return {first, last} <= history.unpaired and count <= sum(first <= window <= last for window in history.unpaired)
         return "after an accepted loss" in finding and history.may_withhold_all(finding)
 
     only_losses = findings and all(map(is_loss, findings))
@@ -391,7 +392,7 @@ def history_stays(history):
     for kind in ("result", "window", "page", "event", "ended"):
         for line in history.of[kind]:
             if line["status"] == 410:
-                may_be_lost = kind == "ended" or kind == "event" and (identity(line["event"]) not in logged or history.needs_unpaired(line["event"]))
+                may_be_lost = kind == "ended" or kind == "event" and (identity(line["event"]) not in logged or history.needs_unpaired(line))
                 lost = may_be_lost and line["body"].get("code") == "lost" and history.may_withhold_all(line["body"]["detail"])
                 yield history.had_short_keep(line) or lost, line
 

@@ -10,6 +10,10 @@
 **Fix.** The fault notes the windows that the command named, up to its end. Promises 12, 14, 15, 24 and 64 allow a 503, a `lost` or the audit's finding only there, and only if no event of the window, or of the key that was read, lies in it.
 All owners of a key must then say 503. Subscribers go on after lost windows. Every saved event must be in every answer, as before.
 
+**Loosened later, for another reason.** Commit 881f0df1 let 12, 13, 14, 15, 24, 27 and 64 excuse withheld windows that do hold events, shortly before the named times.
+It loosened the check because [the system now withholds more](bug-final-pairs-change-before-named-times.md), not because the check was wrong. By P80 the check was right to fail there,
+until [the command named those times](bug-refusal-omits-withheld-times.md).
+
 **Test.** `check/run --trial stalls`.
 
 **Cost.** None to the system.

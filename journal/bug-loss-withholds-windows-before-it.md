@@ -16,7 +16,7 @@ The node then counts that window of that partition as lost. It keeps that only i
 
 **Tests.** In `GoneDisksTest`: `aWindowThatEndsBeforeTheNamedTimesIsStillServed`, and `butNotOneWhoseFinalPairsHadALostSignal`, which also requires the windows on both sides of the one that is left out.
 
-**Still open.** A survivor can't know the pairs of a window that reach the named times, but it does know its totals. Withholding those too breaks P80.
+**Still open.** A survivor can't know the pairs of a window that reach the named times, but it does know its totals. They are still withheld. The command [now names those windows](bug-refusal-omits-withheld-times.md), as P80 requires, but more is given up than need be.
 Serving them needs an archive, and answers, that have totals and no pairs. That was not built. `theTotalsOfAWindowWhosePairsAreInDoubtAreStillServed` is expected to fail.
 
 **Cost.** A window with a stamp that comes within `within` of the named times is still withheld whole, in that stamp's partition, though its totals are known: an archive can't hold totals without pairs.

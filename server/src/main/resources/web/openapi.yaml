@@ -347,6 +347,12 @@ paths:
                       type: object
                       required: [lane, from]
                       properties: {lane: {type: string}, from: {$ref: "#/components/schemas/Time"}, until: {$ref: "#/components/schemas/Time"}}
+                  results_withheld_from:
+                    $ref: "#/components/schemas/Time"
+                    description: The first window whose results may be withheld, for any key. Only if a lane without a majority may have lost events.
+                  lookups_withheld_from:
+                    $ref: "#/components/schemas/Time"
+                    description: The same for look-ups of saved events, and for lists of pairs.
                   unheard: {type: array, items: {type: string}, description: The members that were not named and did not answer. No loss is acted on until they do.}
         default: {$ref: "#/components/responses/Problem"}
 

@@ -1,6 +1,7 @@
 package io.tidemark.node;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.membership.LostHistory;
@@ -29,7 +30,19 @@ public record DiskLoss(
     List<Integer> intact, List<Integer> unheard, List<Tail> tails, List<LostHistory.Item> history) {
 
   /** Events with an {@code earliest} from that time on may have been on the lost disks alone. */
-  public record Tail(int lane, long fromMicros) {}
+  public record Tail(int lane, long fromMicros) {
+    /** The first window with an authorization that a lost signal may have paired with. */
+    public long resultsWithheldFromMicros(Settings settings) {
+      long reachMicros = (settings.maxUncertaintyMicros() + 1) / 2 + settings.withinMicros();
+      return settings.windowOf(Math.max(0, fromMicros) - reachMicros);
+    }
+
+    /** No authorization of an earlier window needs a withheld one for its pairs. */
+    public long lookupsWithheldFromMicros(Settings settings) {
+      long reachMicros = 2 * settings.maxUncertaintyMicros() + settings.withinMicros();
+      return settings.windowOf(resultsWithheldFromMicros(settings) - reachMicros);
+    }
+  }
 
   /** How far an operator's word goes. */
   public enum Declaration {

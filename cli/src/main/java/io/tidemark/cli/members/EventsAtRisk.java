@@ -26,6 +26,11 @@ final class EventsAtRisk {
 
   private final Set<Span> history = new TreeSet<>(order());
 
+  /** These lie before the tails, since a lost signal may have paired with earlier events. */
+  private long resultsWithheldFromMicros = Micros.NEVER;
+
+  private long lookupsWithheldFromMicros = Micros.NEVER;
+
   /**
    * Only its holders know that a lane has no majority, so all answers count for that. Every node
    * judges older history, and the one that heard most of the others knows best.
@@ -40,12 +45,23 @@ final class EventsAtRisk {
         .flatMap(EventsAtRisk::spans)
         .filter(span -> span.untilMicros() != OPEN)
         .forEach(risk.history::add);
+    for (JsonNode answer : answers) {
+      risk.withholdFrom(
+          answer.path("results_withheld_from").asLong(Micros.NEVER),
+          answer.path("lookups_withheld_from").asLong(Micros.NEVER));
+    }
     return risk;
+  }
+
+  private void withholdFrom(long resultsMicros, long lookupsMicros) {
+    resultsWithheldFromMicros = Math.min(resultsWithheldFromMicros, resultsMicros);
+    lookupsWithheldFromMicros = Math.min(lookupsWithheldFromMicros, lookupsMicros);
   }
 
   void addAll(EventsAtRisk other) {
     other.tails.forEach((lane, fromMicros) -> tails.merge(lane, fromMicros, Math::min));
     history.addAll(other.history);
+    withholdFrom(other.resultsWithheldFromMicros, other.lookupsWithheldFromMicros);
   }
 
   boolean isEmpty() {
@@ -56,12 +72,27 @@ final class EventsAtRisk {
     return tails.keySet();
   }
 
-  /** A line for each lane and span of time, each after a line break. */
+  /**
+   * A line for each lane and span of time, and one for what may be withheld, each after a line
+   * break.
+   */
   String describe() {
     return all()
-        .map(span -> "%n  the lane of %s, %s".formatted(span.lane(), times(span)))
-        .distinct()
-        .collect(Collectors.joining());
+            .map(span -> "%n  the lane of %s, %s".formatted(span.lane(), times(span)))
+            .distinct()
+            .collect(Collectors.joining())
+        + withheld();
+  }
+
+  private String withheld() {
+    return resultsWithheldFromMicros == Micros.NEVER
+        ? ""
+        : "%nResults may be withheld, for any key, as far back as %s, and look-ups and lists of pairs as far back as %s."
+            .formatted(start(resultsWithheldFromMicros), start(lookupsWithheldFromMicros));
+  }
+
+  private static String start(long micros) {
+    return micros == 0 ? "the beginning" : time(micros).toString();
   }
 
   /** A span ends with the lane's latest event up to there, which may be earlier, or none. */
@@ -85,6 +116,10 @@ final class EventsAtRisk {
       if (span.untilMicros() != OPEN) {
         json.put("until", span.untilMicros());
       }
+    }
+    if (resultsWithheldFromMicros != Micros.NEVER) {
+      outcome.put("results_withheld_from", resultsWithheldFromMicros);
+      outcome.put("lookups_withheld_from", lookupsWithheldFromMicros);
     }
     return outcome;
   }

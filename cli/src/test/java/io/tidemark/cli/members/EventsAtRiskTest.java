@@ -28,6 +28,26 @@ class EventsAtRiskTest {
   }
 
   @Test
+  void theEarliestTimesThatAnyNodeMayWithholdAreNamed() throws IOException {
+    String answer =
+        """
+        {"unheard": [], "at_risk": [{"lane": "%s", "from": 1800000030000000}],
+         "results_withheld_from": %d, "lookups_withheld_from": %d}
+        """;
+    var first =
+        MembersClient.JSON.readTree(answer.formatted("a", 1800000020000000L, 1800000010000000L));
+    var second =
+        MembersClient.JSON.readTree(answer.formatted("b", 1800000021000000L, 1800000011000000L));
+
+    var risk = EventsAtRisk.of(List.of());
+    risk.addAll(EventsAtRisk.of(List.of(first, second)));
+
+    assertThat(risk.describe())
+        .endsWith(
+            "Results may be withheld, for any key, as far back as 2027-01-15T08:00:20Z, and look-ups and lists of pairs as far back as 2027-01-15T08:00:10Z.");
+  }
+
+  @Test
   void aClosedLaneIsGivenNoTime() throws IOException {
     String answer =
         "{\"unheard\": [], \"at_risk\": [{\"lane\": \"a\", \"from\": " + Micros.NEVER + "}]}";

@@ -27,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** {@code members remove --gone}, on real processes. */
 @Timeout(300)
 class LostDisksTest {
+  private static final String WITHHELD =
+      "as far back as 2\\S+Z, and look-ups .* as far back as 2\\S+Z";
+
   @TempDir private Path dir;
   private final OperatorCalls calls = new OperatorCalls(null, null);
 
@@ -55,14 +58,16 @@ class LostDisksTest {
       assertThat(refused.exit()).isEqualTo(1);
       assertThat(refused.err())
           .contains("london-0, us-west-0, virginia-0 have lost a majority", "--accept-loss")
-          .containsPattern("the lane of london-0, from 2\\S+Z on");
+          .containsPattern("the lane of london-0, from 2\\S+Z on")
+          .containsPattern(WITHHELD);
       assertThat(calls.send(cluster.address(2), "early", 1).path("status").asText())
           .isNotEqualTo("saved");
 
       OperatorCalls.Outcome accepted = gone("virginia-0", "us-west-0", "--accept-loss");
       assertThat(accepted.exit()).as(accepted.err()).isZero();
       assertThat(accepted.err())
-          .contains("may have lost saved events", "virginia-0 runs again, and stays a member");
+          .contains("may have lost saved events", "virginia-0 runs again, and stays a member")
+          .containsPattern(WITHHELD);
       cluster.awaitReady();
       calls.awaitFinalSum(cluster.address(0), calls.save(cluster.address(0), "a1", 100), 100);
       calls.awaitFinalSum(cluster.address(0), before, 7);

@@ -8,6 +8,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.cluster.Settings;
 import io.tidemark.event.Refusal;
 import io.tidemark.membership.LostHistory;
 import io.tidemark.node.DiskLoss;
@@ -21,6 +22,8 @@ import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeAddresses;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.SystemTime;
+import io.tidemark.time.Micros;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +131,18 @@ public final class MemberCalls {
           toJson(item.lane(), item.entries().fromMicros())
               .put("until", Math.max(0, item.entries().untilMicros())));
     }
+    Settings settings = engine.layout().settings();
+    loss.tails().stream()
+        .filter(tail -> tail.fromMicros() < Micros.NEVER)
+        .min(Comparator.comparingLong(DiskLoss.Tail::fromMicros))
+        .ifPresent(
+            first ->
+                json.put(
+                        "results_withheld_from",
+                        Math.max(0, first.resultsWithheldFromMicros(settings)))
+                    .put(
+                        "lookups_withheld_from",
+                        Math.max(0, first.lookupsWithheldFromMicros(settings))));
     return json;
   }
 
