@@ -398,6 +398,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [python-example-replaces-sent](bug-python-example-replaces-sent.md): The Python example replaced an event's `sent`, and kept the new one to itself
 - [reads-of-open-window-exhaust-heap](bug-reads-of-open-window-exhaust-heap.md): Eight reads at once of an open window ran an owner out of memory
 - [ready-before-finals-are-counted](bug-ready-before-finals-are-counted.md): A restarted node said `ready` and `whole` while it counted a final again, for minutes
+- [ready-owner-refuses-empty-finals-under-hold](bug-ready-owner-refuses-empty-finals-under-hold.md): After a restart under a hold, a ready owner refused old empty finals
+- [refusal-omits-withheld-times](bug-refusal-omits-withheld-times.md): `--gone` did not name the earlier times that an accepted loss withholds
 - [relay-spins-at-holders-gap](bug-relay-spins-at-holders-gap.md): A relay asked one holder for ever for what it lacked
 - [removal-stops-stream-watchdog](bug-removal-stops-stream-watchdog.md): Once a row had closed, a stream on a node that had fallen behind never ended
 - [remove-blames-absent-node](bug-remove-blames-absent-node.md): `members remove` named an absent node, and hid what it waited for
@@ -428,7 +430,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-copy-follows-dead-letter-after-clock-step](bug-sink-copy-follows-dead-letter-after-clock-step.md): After the clocks stepped back, a held-up copy could follow the Kafka sink's dead letter
 - [sink-counts-aborted-records](bug-sink-counts-aborted-records.md): The Kafka sink counted the records of aborted transactions
 - [sink-counts-twice-after-ignore-changes](bug-sink-counts-twice-after-ignore-changes.md): The Kafka sink counted records twice after `tidemark.ignore` was changed
-- [sink-counts-twice-after-reset-and-changed-list](bug-sink-counts-twice-after-reset-and-changed-list.md): The Kafka sink counted records twice if `tidemark.ignore` was changed and the offsets were reset
+- [sink-counts-twice-after-reset-and-changed-list](bug-sink-counts-twice-after-reset-and-changed-list.md): The Kafka sink can count records twice if `tidemark.ignore` is changed and the offsets are reset (open)
 - [sink-counts-twice-by-another-time](bug-sink-counts-twice-by-another-time.md): After a change to `tidemark.ignore`, the Kafka sink counted a record again by another of its times
 - [sink-counts-wrapped-amount](bug-sink-counts-wrapped-amount.md): The Kafka sink counted an amount of 2^64 + 5 as 5
 - [sink-dead-letter-also-counts](bug-sink-dead-letter-also-counts.md): A record that the Kafka sink had dead-lettered as `in-the-future` counted after a crash
