@@ -16,3 +16,6 @@ They are not computed again for their own sake, so it would otherwise wait for a
 
 **Still open.** If no node offers them, a query that needs them gets a 503 from a `whole` node, until `keep` moves on. `OwnerStorageTest.aWholeNodeAnswersForThePairsOfItsOldestWindow` is expected to fail.
 A 410 would not be true: the window that is asked for is kept, and a member that is away may have its neighbours. Nor can they usually be computed again, since `keep` has removed the two horizons of events before them.
+
+Seed 12101582 fails at af86f68c and at 01e4f584, with the same symptom: after a long stall with `keep=5s`, a `whole` owner gives 503 for one look-up, and 410 three seconds later.
+That it has this cause was not shown. It was the only failure among 4,000 new seeds.
