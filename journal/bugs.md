@@ -426,6 +426,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [short-horizon-shuts-clients-out](bug-short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
 - [simulated-loss-had-no-bound](bug-simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
 - [sink-bad-name-blocks-offsets](bug-sink-bad-name-blocks-offsets.md): One record with a bad name stopped the Kafka sink's offsets for good
+- [sink-changed-list-look-ups-make-backlog-late](bug-sink-changed-list-look-ups-make-backlog-late.md): After a change to `tidemark.ignore`, the Kafka sink's backlog may grow late (open)
 - [sink-commits-past-unsaved-records-after-rebalance](bug-sink-commits-past-unsaved-records-after-rebalance.md): The Kafka sink committed past records that it never saved, if a rebalance came while it retried them
 - [sink-copy-follows-dead-letter-after-clock-step](bug-sink-copy-follows-dead-letter-after-clock-step.md): After the clocks stepped back, a held-up copy could follow the Kafka sink's dead letter
 - [sink-counts-aborted-records](bug-sink-counts-aborted-records.md): The Kafka sink counted the records of aborted transactions
