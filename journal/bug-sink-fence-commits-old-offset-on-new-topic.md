@@ -13,6 +13,19 @@ The worker was killed before its next commit, and 280 records neither counted no
 
 **Cost.** One more commit when a consumer goes back.
 
-**What it can't do.** A commit does not say which topic of that name it means. If the topic is made again just as the task or the worker commits, as any sink's does, the old offset stands until the first new record comes. A crash before then skips records.
+## What that left open
 
-**Still open.** `RefusalNotesTest.aTopicThatIsMadeAgainDuringACommitGetsNoOffsetOfTheOldOne` is expected to fail. No fix for that has been built.
+**How it showed.** The worker's own commit landed on the empty new topic, and the worker was killed before the first new record: 160 of 600 records counted.
+It did not even take a crash. If the new topic had grown past the consumer's position while the worker stood still, the consumer read on from there: 120 of 420 counted.
+
+**Cause.** Neither a commit nor a consumer's position says which topic of that name it means.
+
+**Fix.** The task keeps the id of the topic that each partition's offsets belong to, and writes it into the metadata of every commit, the worker's too. It begins with the id in the committed offset.
+Before it uses a poll, it compares that with the id by which the consumer fetches. If they differ, it drops the poll's records of that partition, has the worker seek to 0, and commits 0 until records come from there.
+An offset without an id stands, as an operator's does. So does one from another Kafka cluster, since MirrorMaker copies the metadata with an offset that it translates.
+
+**Tests.** `ReplacedTopicTest`, on a real worker. `TasksTest.noOffsetIsCommittedPastTheStartOfANewTopicUntilItIsReadFromThere`. In `RefusalNotesTest`, `anOffsetThatLandsOnATopicThatWasMadeAgainSendsTheNextTaskToItsStart`
+takes the place of the test that was expected to fail. That one required that the old offset never lands, which only the broker could ensure.
+
+**Cost.** About 65 more bytes in each offset's metadata, which earlier versions overlook. The id comes from the consumer's own metadata, so it needs no request and no right.
+Records of the deleted topic that were polled but not yet sent are dropped with it. A broker that still gives the old id has the partition read once more, and those records count once.

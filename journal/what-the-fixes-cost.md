@@ -58,7 +58,7 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 - The sink [refuses to start without `read_committed`](bug-sink-counts-aborted-records.md). With a hold it [needs the right `DescribeConfigs`](bug-sink-takes-stuck-watermark-for-silence.md), and uses [a private method of Kafka's admin client](bug-sink-trusts-deposed-leader.md).
 - Java's `findEvent` is empty only [once the event can no longer be saved](bug-unknown-then-not-found-then-counts.md), and fails until then. A signal [with an amount](bug-java-client-drops-signals-amount.md) is refused there too.
 - The sink [refuses `id` and `key` in `tidemark.ignore`](bug-sink-counts-twice-after-ignore-changes.md), reads [a third private field](bug-sink-misses-added-partition.md) and [each record's bytes](bug-sink-counts-wrapped-amount.md), and needs `jackson-core`.
-  Its notes in committed offsets [take up to 3,300 bytes](bug-sink-note-written-to-new-topic.md).
+  Its notes in committed offsets [take up to 3,300 bytes](bug-sink-note-written-to-new-topic.md), and each such offset [names its topic's id](bug-sink-fence-commits-old-offset-on-new-topic.md).
 - A sink [commits how far it may send](bug-sink-dead-letter-counts-after-field-is-read-again.md) before it sends, up to once a poll, which was not timed. Finals [wait for a sink that has no partition yet](bug-sink-first-topic-has-no-hold.md).
   A new source [reads six private fields of the worker](bug-source-hides-gap-after-early-crash.md). A cluster that is started anew [needs a new `id`](bug-backup-of-earlier-cluster-is-accepted.md).
 - A look-up that needs lost windows [gives 410 `lost`](bug-sink-stuck-at-lost-windows.md), where it gave 503. A Java subscriber goes on after them [with `Position.skipTo`](bug-subscriber-gets-finals-twice-after-lost.md).

@@ -28,6 +28,11 @@ interface KafkaOffsets {
   /** The first offset that no poll has passed yet, or -1 if that is not known. */
   long position(TopicPartition partition);
 
+  /** Of the topic that the consumer fetches from now, if it knows one. It does not wait. */
+  default @Nullable TopicId topicId(TopicPartition partition) {
+    return null;
+  }
+
   /** The group's, where it has any. Throws a {@code KafkaException} if no answer comes in time. */
   Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions);
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a dead letter from counting when it is delivered again, and its time has come or the
  * settings have changed. Before the letter is written, a note goes into the metadata of the
  * partition's committed offset. No task sends a record that the note covers. The same metadata has
- * the partition's {@link SendLimit}.
+ * the partition's {@link SendLimit} and {@link TopicId}.
  */
 final class RefusalNotes {
   private static final Pattern FORMAT =
@@ -149,9 +149,40 @@ final class RefusalNotes {
   /** What the tasks before this one may have sent. */
   private final Map<TopicPartition, SendLimit> inherited = new HashMap<>();
 
+  /** The topic that the partition's offsets belong to, which need not exist any more. */
+  private final Map<TopicPartition, TopicId> topics = new HashMap<>();
+
   RefusalNotes(KafkaOffsets offsets, List<String> ignored) {
     this.offsets = offsets;
     this.ignored = ignored;
+  }
+
+  /** Unless its committed offset names another, it is of the topic that has the name now. */
+  void opened(TopicPartition partition) {
+    topics.compute(partition, (same, none) -> offsets.topicId(partition));
+  }
+
+  /**
+   * Whether the consumer's position belongs to another topic than the one that it fetches from. The
+   * caller must then send it back to 0, and use no record that it has polled. Only after {@link
+   * #knows}.
+   */
+  boolean startsOver(TopicPartition partition) {
+    TopicId current = offsets.topicId(partition);
+    if (current == null) {
+      return false;
+    }
+    boolean isReplaced = current.replaces(topics.get(partition));
+    if (isReplaced) {
+      if (offsets.position(partition) == 0) {
+        // Not yet: a seek to where it is would not discard what it has fetched of the old topic.
+        return false;
+      }
+      committedOffsets.put(partition, 0L);
+      rewoundOffsets.put(partition, 0L);
+    }
+    topics.put(partition, current);
+    return isReplaced;
   }
 
   /** Reads the notes that it lacks. False if Kafka does not give them now. */
@@ -166,6 +197,11 @@ final class RefusalNotes {
           notes.put(partition, Note.of(last));
           limits.compute(partition, (same, before) -> SendLimit.of(last));
           if (last != null) {
+            TopicId named = TopicId.of(last);
+            // Only the first says where the consumer began.
+            if (named != null && !committedOffsets.containsKey(partition)) {
+              topics.put(partition, named);
+            }
             committedOffsets.put(partition, last.offset());
           }
         }
@@ -204,7 +240,7 @@ final class RefusalNotes {
             long offset = offsetToKeep(partition, committed.get(partition));
             Note before = notes.getOrDefault(partition, Note.NONE);
             Note both = offset < before.untilOffset() ? note.and(before) : note;
-            noted.put(partition, withLimit(partition, both.at(offset, more.size())));
+            noted.put(partition, withTopicAndLimit(partition, both.at(offset, more.size())));
           });
       commit(noted);
     } catch (KafkaException e) {
@@ -242,7 +278,8 @@ final class RefusalNotes {
           (partition, limit) -> {
             OffsetAndMetadata last = committed.get(partition);
             var plain = new OffsetAndMetadata(offsetToKeep(partition, last));
-            next.put(partition, limit.addedTo(Note.of(last).keptIn(plain, raised.size())));
+            OffsetAndMetadata noted = Note.of(last).keptIn(plain, raised.size());
+            next.put(partition, limit.addedTo(withTopic(partition, noted)));
           });
       commit(next);
     } catch (KafkaException e) {
@@ -272,9 +309,15 @@ final class RefusalNotes {
     return requireNonNull(inherited.get(partition));
   }
 
-  private OffsetAndMetadata withLimit(TopicPartition partition, OffsetAndMetadata next) {
+  private OffsetAndMetadata withTopic(TopicPartition partition, OffsetAndMetadata next) {
+    TopicId topic = topics.get(partition);
+    return topic == null ? next : topic.addedTo(next);
+  }
+
+  private OffsetAndMetadata withTopicAndLimit(TopicPartition partition, OffsetAndMetadata next) {
     SendLimit limit = limits.get(partition);
-    return limit == null ? next : limit.addedTo(next);
+    OffsetAndMetadata named = withTopic(partition, next);
+    return limit == null ? named : limit.addedTo(named);
   }
 
   /** The same offsets, with the notes that they have not passed. None if it lacks some notes. */
@@ -285,7 +328,7 @@ final class RefusalNotes {
           (partition, plain) -> {
             committedOffsets.replace(partition, plain.offset());
             Note note = notes.getOrDefault(partition, Note.NONE);
-            noted.put(partition, withLimit(partition, note.keptIn(plain, next.size())));
+            noted.put(partition, withTopicAndLimit(partition, note.keptIn(plain, next.size())));
           });
     }
     return noted;
@@ -298,5 +341,6 @@ final class RefusalNotes {
     partitions.forEach(rewoundOffsets::remove);
     partitions.forEach(limits::remove);
     partitions.forEach(inherited::remove);
+    partitions.forEach(topics::remove);
   }
 }

@@ -18,6 +18,7 @@ import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.WakeupException;
@@ -159,6 +160,13 @@ final class WorkerOffsets implements KafkaOffsets {
     } catch (TimeoutException | IllegalStateException beingResetOrRevoked) {
       return -1;
     }
+  }
+
+  @Override
+  public @Nullable TopicId topicId(TopicPartition partition) {
+    Uuid id = metadata.topicIds().get(partition.topic());
+    String cluster = metadata.fetch().clusterResource().clusterId();
+    return id == null || cluster == null ? null : new TopicId(cluster, id.toString());
   }
 
   @Override

@@ -3,12 +3,12 @@ package io.tidemark.connect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connect.RefusalNotes.Note;
-import io.tidemark.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -20,6 +20,9 @@ import org.junit.jupiter.api.Test;
 
 class RefusalNotesTest {
   private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+  private static final TopicId OLD =
+      new TopicId("q1Sh-9_ISia_zwGINzRvyQ", "b2xkLW9sZC1vbGQtb2xkLQ");
+  private static final TopicId NEW = new TopicId(OLD.cluster(), "bmV3LW5ldy1uZXctbmV3LQ");
 
   @Test
   void aNoteOfAWholePollCoversAllOfItAndNoOtherRecordsInTheSamePlaces() {
@@ -39,11 +42,12 @@ class RefusalNotesTest {
     Note note = noteOf(records(20_000, 1_000));
     var limit = new SendLimit(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MAX_VALUE);
 
-    OffsetAndMetadata both = limit.addedTo(note.at(0, 1));
+    OffsetAndMetadata both = limit.addedTo(OLD.addedTo(note.at(0, 1)));
 
     assertThat(both.metadata()).hasSizeLessThan(3_400);
     assertThat(Note.of(both)).isEqualTo(note);
     assertThat(SendLimit.of(both)).isEqualTo(limit);
+    assertThat(TopicId.of(both)).isEqualTo(OLD);
   }
 
   @Test
@@ -126,26 +130,91 @@ class RefusalNotesTest {
   }
 
   @Test
-  void aTopicThatIsMadeAgainDuringACommitGetsNoOffsetOfTheOldOne() {
+  void anOffsetThatLandsOnATopicThatWasMadeAgainSendsTheNextTaskToItsStart() {
+    List<BiConsumer<SmallBatches, RefusalNotes>> commits =
+        List.of(
+            (kafka, notes) -> notes.raiseLimits(Set.of(PARTITION), 5),
+            (kafka, notes) -> notes.add(Map.of(PARTITION, noteOf(records(301, 1_000)))),
+            (kafka, notes) ->
+                kafka.commit(notes.keptIn(Map.of(PARTITION, new OffsetAndMetadata(300)))));
+    for (var commit : commits) {
+      var kafka = new SmallBatches();
+      kafka.committed.put(PARTITION, new OffsetAndMetadata(300));
+      RefusalNotes notes = open(kafka);
+      assertThat(notes.startsOver(PARTITION)).isFalse();
+      notes.delivered(PARTITION, 300);
+
+      kafka.beforeCommit =
+          () -> {
+            kafka.committed.clear();
+            kafka.topic = NEW;
+          };
+      commit.accept(kafka, notes);
+      kafka.beforeCommit = () -> {};
+
+      // The worker crashes now. So does the next, once it has committed where it stands.
+      kafka.commit(open(kafka).keptIn(Map.of(PARTITION, new OffsetAndMetadata(300))));
+      RefusalNotes next = open(kafka);
+      assertThat(next.startsOver(PARTITION)).isTrue();
+
+      next.delivered(PARTITION, 0);
+      assertThat(next.knows(Set.of(PARTITION))).isTrue();
+      next.raiseLimits(Set.of(PARTITION), 5);
+      assertThat(kafka.committed.get(PARTITION).offset()).isZero();
+      assertThat(next.startsOver(PARTITION)).isFalse();
+      assertThat(open(kafka).startsOver(PARTITION)).isFalse();
+    }
+  }
+
+  @Test
+  void anOffsetThatNamesNoOtherTopicOfThisClusterStands() {
+    var plain = new OffsetAndMetadata(300);
+    for (OffsetAndMetadata committed :
+        List.of(
+            plain,
+            SendLimit.first(List.of(), 5).addedTo(plain),
+            OLD.addedTo(plain),
+            new TopicId("mirrored", "other").addedTo(plain))) {
+      var kafka = new SmallBatches();
+      kafka.committed.put(PARTITION, committed);
+      RefusalNotes notes = open(kafka);
+
+      assertThat(notes.startsOver(PARTITION)).isFalse();
+      assertThat(TopicId.of(notes.keptIn(Map.of(PARTITION, plain)).get(PARTITION))).isEqualTo(OLD);
+    }
+  }
+
+  @Test
+  void whatWasFetchedFromTheOldTopicsStartIsNotTakenForTheNewOnes() {
     var kafka = new SmallBatches();
-    kafka.committed.put(PARTITION, new OffsetAndMetadata(300));
+    RefusalNotes notes = open(kafka);
+    kafka.topic = NEW;
+    assertThat(notes.startsOver(PARTITION)).isFalse();
+
+    kafka.position = 500;
+    assertThat(notes.startsOver(PARTITION)).isTrue();
+  }
+
+  /** As a new task does. */
+  private static RefusalNotes open(SmallBatches kafka) {
+    kafka.position = kafka.committed.getOrDefault(PARTITION, new OffsetAndMetadata(0)).offset();
     var notes = new RefusalNotes(kafka, List.of());
+    notes.opened(PARTITION);
     assertThat(notes.knows(Set.of(PARTITION))).isTrue();
-    notes.delivered(PARTITION, 300);
-
-    kafka.beforeCommit = kafka.committed::clear;
-    notes.raiseLimits(Set.of(PARTITION), 5);
-
-    // The worker crashes now, so the next task begins here.
-    long next = kafka.committed.getOrDefault(PARTITION, new OffsetAndMetadata(0)).offset();
-    KnownBug.expectFailure(
-        "sink-fence-commits-old-offset-on-new-topic", () -> assertThat(next).isZero());
+    return notes;
   }
 
   /** A group's coordinator with Kafka's default {@code message.max.bytes}. */
   private static final class SmallBatches implements KafkaOffsets {
     final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
     Runnable beforeCommit = () -> {};
+    TopicId topic = OLD;
+    long position = -1;
+
+    @Override
+    public TopicId topicId(TopicPartition partition) {
+      return topic;
+    }
 
     @Override
     public void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
@@ -185,7 +254,7 @@ class RefusalNotesTest {
 
     @Override
     public long position(TopicPartition partition) {
-      return -1;
+      return position;
     }
   }
 

@@ -81,6 +81,8 @@ class TasksTest {
 
   private boolean hasUnassignedPartition;
 
+  private TopicId topicOfFirstPartition = new TopicId("kafka", "first");
+
   /** Runs once, when Kafka has taken a commit and before its answer comes. */
   private Runnable afterNextCommit = () -> {};
 
@@ -117,6 +119,11 @@ class TasksTest {
         @Override
         public long position(TopicPartition partition) {
           return position;
+        }
+
+        @Override
+        public TopicId topicId(TopicPartition partition) {
+          return partition.partition() == 0 ? topicOfFirstPartition : null;
         }
 
         @Override
@@ -819,6 +826,29 @@ class TasksTest {
       answer = lookUp(event);
     } while (answer instanceof Answer.Unavailable);
     assertThat(answer).isInstanceOf(Answer.Found.class);
+  }
+
+  @Test
+  void noOffsetIsCommittedPastTheStartOfANewTopicUntilItIsReadFromThere() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0, 1);
+    offset = 300;
+    put(sink, plain(0, now()));
+
+    // The consumer has read on at its old position.
+    topicOfFirstPartition = new TopicId("kafka", "second");
+    position = 302;
+    put(sink, plain(0, now()), plain(1, now()));
+
+    Map<TopicPartition, OffsetAndMetadata> next = sink.preCommit(new HashMap<>(delivered));
+    assertThat(next.get(partition(0)).offset()).isZero();
+    assertThat(TopicId.of(next.get(partition(0)))).isEqualTo(topicOfFirstPartition);
+    assertThat(next.get(partition(1)).offset()).isEqualTo(303);
+
+    offset = 0;
+    put(sink, plain(0, now()));
+    assertThat(committed.get(partition(0)).offset()).isZero();
+    assertThat(deadLettersOnceCommitted(sink)).isEmpty();
   }
 
   @Test
