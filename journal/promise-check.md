@@ -131,6 +131,10 @@ Three of the checker's own forgeries could not be noticed as they were written, 
 A new rule of its own wanted `malformed` for an event without a time, in a batch that was refused whole as `overloaded`. The checker narrowed that rule, and judged the same record again.
 [The check now allows more after an accepted loss](bug-check-demands-withheld-windows.md). Two readers forged histories against those changes, and each found them too loose in places.
 
+After those fixes, another checker made 55 runs with seeds from 12000, at several commits up to bea6d03e: 32 of `check/run`, most with a lighter flood, 14 outside scenarios (977,464 copies and 1,558 faults,
+424 of them power cuts), 7 of its own, and two that failed through its own options. One flood was too small to make the large chunk that the trial waits for, and `within=1s` made the check send stamps that are rightly refused.
+The same seeds held with the trial's own flood, and with `within=250ms`. No promise was seen broken. P10, P101, P102, `fleet` and `--timed` were not judged.
+
 ## Each promise
 
 These are the verdicts of the whole check. The later one changes P14, P38 and P115, as above.
