@@ -24,3 +24,4 @@ rules this out. The first plant's original story also failed without any plant, 
 
 After the fixes since b356b388, the search for every plant, and nine long simulated stories, moved to the slow group unchanged.
 Ten more followed, also unchanged, when the quick group again took nearly 11 minutes on two busy cores.
+Sixteen classes followed whole, and unchanged, when it took nearly 15 minutes there. Each had taken between 13 and 62 s.

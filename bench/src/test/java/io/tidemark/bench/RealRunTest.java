@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Short runs on real processes. Each kills a paused node, which leaves copies in doubt. */
+@Tag("slow")
 class RealRunTest {
   private static final int VICTIM = 2;
 
@@ -49,7 +50,6 @@ class RealRunTest {
   }
 
   @Test
-  @Tag("slow")
   void partsMergeIntoTheSameReport() throws Exception {
     Path workload = workload("");
     List<Path> files = IntStream.range(0, 6).mapToObj(part -> dir.resolve(part + ".part")).toList();

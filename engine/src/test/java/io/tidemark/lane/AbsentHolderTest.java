@@ -12,6 +12,7 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Restarts while a holder is away and there is no spare. Lane 0 is held by nodes 0, 1 and 2. All
  * times are simulated.
  */
+@Tag("slow")
 class AbsentHolderTest {
   private static final int SEEDS = Integer.getInteger("seeds", 6);
   private static final Map<String, String> HASTY = Map.of("away_after", "1s");

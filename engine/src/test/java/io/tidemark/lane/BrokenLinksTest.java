@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Links that break, and are never repaired. All times are simulated. */
+@Tag("slow")
 class BrokenLinksTest {
   private static final int SEEDS = Integer.getInteger("seeds", 6);
 

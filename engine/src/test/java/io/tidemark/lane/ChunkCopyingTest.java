@@ -23,12 +23,14 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Journals with no replication above them, and one lane. Its entry {@code n} has the time of {@code
  * n} seconds, so of its 600 entries, about the last 90 are recent.
  */
+@Tag("slow")
 class ChunkCopyingTest {
   private static final int NODES = 12;
   private static final int LAST = 600;

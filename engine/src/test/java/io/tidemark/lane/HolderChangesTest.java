@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Lanes that move. There are six nodes in six regions. A holder counts as away after a second. All
  * times are simulated.
  */
+@Tag("slow")
 class HolderChangesTest {
   private static final int SEEDS = Integer.getInteger("seeds", 2);
   private static final Map<String, String> SETTINGS = Map.of("away_after", "1s");

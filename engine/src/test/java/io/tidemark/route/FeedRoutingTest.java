@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lags are in simulated time, so they do not depend on the machine. */
+@Tag("slow")
 class FeedRoutingTest {
   private static final int FEED = 1;
   private static final int CREDIT = 2;
@@ -56,7 +57,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void aDeadRelayIsStoodInForAndItsReturnCostsNothing() {
     start(2, 24);
     fixture.world.machine(7).crash();
@@ -119,7 +119,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void aRegionCutOffIsFollowedFromItsLanesOtherHolders() {
     start(3, 24);
     int[] region = fixture.world.layout().nodesIn(1);
@@ -131,7 +130,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void aLaneWithoutAQuorumIsNamedAndNeverSkipped() {
     start(4, 24);
     int[] holders = fixture.world.layout().holders(4);
@@ -153,7 +151,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void lostAndReorderedMessagesLeaveNoGap() {
     start(5, 13);
     fixture.world.network().setConditions(NetworkConditions.STORMY);
@@ -164,7 +161,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void aFeedThatIsOnlyQueuedIsNotAskedForAgain() {
     start(6, 24);
     int owner = 9;
@@ -186,7 +182,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void aNearestFollowerThatFallsBehindIsPassedOver() {
     start(7, 24);
     int[] holders = fixture.world.layout().holders(4);
@@ -196,7 +191,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void everyHomeHearsWhenMostOwnersOfAKeyFallBehindButNotWhenOneDoes() {
     start(8, 24);
     int[] owners = fixture.world.layout().owners(0);
@@ -229,7 +223,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void ownersInTheirSlowStartSlowNobodyWhileAWarmOneKeepsUp() {
     start(8, 12);
     int[] owners = fixture.world.layout().owners(0);
@@ -248,7 +241,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void anOwnerThatWasCutOffForSomeSecondsCatchesUpFromTheBacklogs() {
     start(9, 24);
     long before = total(Counter.FEED_REREADS);
@@ -273,7 +265,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void theHolderThatARelayWouldAskNextIsKeptConnected() {
     start(10, 48);
     Layout layout = fixture.world.layout();
@@ -296,7 +287,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void swappingHoldersThatNoRelayReadsFromOpensNoStream() {
     start(11, 24);
     Arrays.stream(fixture.world.layout().nodesIn(2))
@@ -310,7 +300,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void aRelayThatWasCutOffDoesNotReadWhatItsOwnersNoLongerNeed() {
     start(12, 6);
     long calm = laneBytesReadIn(4 * SECOND);
@@ -328,7 +317,6 @@ class FeedRoutingTest {
 
   /** The returning relay learns from its first mark that its lanes have other holders by now. */
   @ParameterizedTest
-  @Tag("slow")
   @ValueSource(ints = {1, 7, 10})
   void holdersThatHaveChangedDoNotAllSendARelayItsBacklog(int seed) {
     start(seed, 6);
@@ -345,7 +333,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void standInsThatWereAskedInAShortDelayDoNotAllSendTheBacklog() {
     long undisturbed = laneBytesReadInAReplay(0);
     assertThat(fixture.broken).isEmpty();
@@ -388,7 +375,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void emptyMessagesWaitForCreditToo() {
     start(13, 3);
     int feeds = 300;
@@ -413,7 +399,6 @@ class FeedRoutingTest {
   }
 
   @Test
-  @Tag("slow")
   void lateStreamsDoNotMultiplyWhileNoLaneCommits() {
     fixture = new RouteFixture(4, 9, Settings.of(Map.of("replicas", "5")));
     fixture.world.runFor(8 * SECOND);

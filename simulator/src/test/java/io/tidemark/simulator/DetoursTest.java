@@ -19,9 +19,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Whole nodes beside broken links. The lanes' own stories are in {@code lane.BrokenLinksTest}. */
+@Tag("slow")
 class DetoursTest {
   private World world;
   private Node[] nodes;

@@ -33,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes on disks that hang or are full. A node that halts fails the test. */
+@Tag("slow")
 class DiskTroubleTest {
   private final Node[] nodes = new Node[3];
   private World world;
@@ -133,7 +134,6 @@ class DiskTroubleTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"synced", "coverage"})
-  @Tag("slow")
   void aNodeThatCannotReadAnArchiveGoesOnWithoutItAndLeavesItAsItIs(String file) {
     boot(Map.of());
     send(0, 10, 3 * Micros.SECOND);
@@ -173,7 +173,6 @@ class DiskTroubleTest {
   }
 
   @Test
-  @Tag("slow")
   void idleNodesOnFullDisksDoNotEatTheirReserve() {
     world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
     segmentBytes = 64 << 20;
@@ -221,7 +220,6 @@ class DiskTroubleTest {
   }
 
   @Test
-  @Tag("slow")
   void aStartWithKeepDeletesOnDisksThatAreFullToTheLastByte() {
     boot(Map.of("horizon", "1s"));
     send(0, 20, 150 * Micros.SECOND);

@@ -34,6 +34,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes whose journals are harmed, though each saved event is still sound on some disk. */
+@Tag("slow")
 class JournalDamageTest {
   private static final long SECOND = Micros.SECOND;
   private static final String LOG = "lanes/0000000001.log";
@@ -82,7 +83,6 @@ class JournalDamageTest {
   }
 
   /** The power fails at each step of the start that gives the sector up. */
-  @Tag("slow")
   @Test
   void theLastReceiptOutlivesAnUnreadableSectorWhereverThePowerFails() throws IOException {
     long window = saveWithoutNodeTwoAndCutPower();
@@ -110,7 +110,6 @@ class JournalDamageTest {
   }
 
   /** For a while the disks take writes, but refuse to read all files or all of the journal. */
-  @Tag("slow")
   @ParameterizedTest
   @ValueSource(strings = {"", LOG})
   void aReadErrorThatPassesAfterSomeStartsOfAllNodesLosesNothing(String prefix) {
@@ -139,7 +138,6 @@ class JournalDamageTest {
   }
 
   /** The first error has passed by then, so that original has all that the journal had. */
-  @Tag("slow")
   @Test
   void aSecondBadSectorDoesNotReplaceTheOriginalThatWasKept() throws IOException {
     world.machine(0).kill();
@@ -158,7 +156,6 @@ class JournalDamageTest {
   }
 
   /** With no mark either, only the lack of a salt tells this from a first write that was torn. */
-  @Tag("slow")
   @Test
   void aJournalWhoseSaltIsLostInBothPlacesIsSetAsideAndNotCutOff() throws IOException {
     world.machine(0).kill();
@@ -232,7 +229,6 @@ class JournalDamageTest {
   }
 
   /** Node 2 has yet to copy what it skipped, and leads before the others have mended their logs. */
-  @Tag("slow")
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void soundEntriesAreTakenBackThoughTheLeaderHasSkippedThem(boolean restartsOnceSkipped)
@@ -313,7 +309,6 @@ class JournalDamageTest {
   }
 
   /** Only the mark tells this from a tear. */
-  @Tag("slow")
   @Test
   void theLastWriteBeforeAPowerCutIsNotSilentlyLostIfDamagedOnAllThatHadIt() throws IOException {
     long window = saveInTheLastWrite("paid")[0];
@@ -327,7 +322,6 @@ class JournalDamageTest {
   }
 
   /** With zeros there, the journal is just what it was before that write. */
-  @Tag("slow")
   @ParameterizedTest
   @CsvSource({"0, 0", "0, 85", "1, 0"})
   void finalsWaitIfThePowerFailsAndTheLastSectorAndTheOtherDiskAreLost(int damaged, byte filler)
@@ -346,7 +340,6 @@ class JournalDamageTest {
   }
 
   /** The backup has all that the third holder has, so the two agree that there was no more. */
-  @Tag("slow")
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void finalsWaitIfAnEventRotsOnOneHolderAndTheOtherIsRestored(int damaged) throws IOException {
@@ -362,7 +355,6 @@ class JournalDamageTest {
   }
 
   /** The disks are those of an entry that never left its leader, and then rotted there. */
-  @Tag("slow")
   @Test
   void anEventThatRotsIsNotSilentlyLostToABackupFromTheMomentBeforeIt() throws IOException {
     SimulatedDisk backup = disk(1).snapshot();
@@ -381,7 +373,6 @@ class JournalDamageTest {
   }
 
   /** The disk that is gone may have had the entry, so only an operator can give it up. */
-  @Tag("slow")
   @Test
   void aDamagedEntryWaitsForAHolderThatIsGoneUntilItsFileIsTakenAway() throws IOException {
     long window = saveInTheLastWrite("paid")[0];

@@ -3,10 +3,12 @@ package io.tidemark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The slowest window of a fault in Tokyo, whose lane takes longest to take over. */
+@Tag("slow")
 class MeasuredFaultTest {
   @ParameterizedTest
   @CsvSource({"KILL, 650", "REGION_CUT, 800"})

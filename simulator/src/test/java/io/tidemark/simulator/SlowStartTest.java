@@ -17,12 +17,12 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Whole nodes take their work back after an absence. All times are simulated. */
+@Tag("slow")
 class SlowStartTest {
   private World world;
   private SimulatedCluster simulatedCluster;
 
   @Test
-  @Tag("slow")
   void aNodeThatReturnsAloneTakesEventsSoon() {
     boot(6);
     killUntilReplaced(0);
@@ -53,7 +53,6 @@ class SlowStartTest {
   }
 
   @Test
-  @Tag("slow")
   void aNodeThatStaysLateGetsItsWorkBackInTheEnd() {
     boot(6);
     killUntilReplaced(0);
@@ -101,7 +100,6 @@ class SlowStartTest {
     assertThat(simulatedCluster.replication().holders(0)).containsExactly(0, replaced[1], usual[2]);
   }
 
-  @Tag("slow")
   @Test
   void aRegionTakesItsLanesBackAFewAtATimeAndNoneOfItsNodesStandsInForTheOthers() {
     boot(48);
@@ -124,7 +122,6 @@ class SlowStartTest {
     assertThat(IntStream.of(region)).allMatch(this::hasAllItsLanes);
   }
 
-  @Tag("slow")
   @Test
   void aLongAwayAfterDelaysNoReturn() {
     boot(4, Settings.of(Map.of("away_after", "36500d")));

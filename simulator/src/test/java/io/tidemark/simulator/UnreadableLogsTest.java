@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whole nodes whose logs are damaged beyond repair. Their stored finals are lost too. */
+@Tag("slow")
 class UnreadableLogsTest {
   private static final long SECOND = Micros.SECOND;
   private static final String LOG = "lanes/0000000001.log";
@@ -51,7 +52,6 @@ class UnreadableLogsTest {
 
   @ParameterizedTest
   @EnumSource
-  @Tag("slow")
   void finalsWaitThroughEveryRestartIfNoHolderCanReadALane(Damage damage) {
     saveAnEventAndStop(3);
     world.machines().forEach(machine -> inflict(damage, machine.disk()));
@@ -68,7 +68,6 @@ class UnreadableLogsTest {
 
   /** Unlike {@code MIDDLE}, this leaves enough to repair the logs from. */
   @Test
-  @Tag("slow")
   void aShortRunOfDamageOnEveryHolderLosesNothing() {
     saveAnEventAndStop(3);
     for (SimulatedMachine machine : world.machines()) {

@@ -20,10 +20,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An audit does not pass on folders that lack what it should have checked. */
+@Tag("slow")
 class IncompleteFoldersTest {
   private static final String LOG = "lanes/0000000001.log";
 

@@ -19,12 +19,14 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Audits a simulated run that is long enough for logs to roll, and for {@code keep} to remove some.
  */
+@Tag("slow")
 class TrimmedLogsTest {
   @TempDir static Path afterOneMinute;
   @TempDir static Path afterThreeMinutes;

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class LocalCommandsTest {
   @TempDir private Path dir;
   private final OperatorCalls calls = new OperatorCalls(null, null);
@@ -72,7 +73,6 @@ class LocalCommandsTest {
   }
 
   @Test
-  @Tag("slow")
   void aJumpOfMostClocksWaitsForAnOperator() throws Exception {
     succeed("up", "--dir", dir, "--nodes", 3, "--per-process", 3, "--detach");
     LocalCluster local = LocalCluster.open(dir);
