@@ -182,11 +182,10 @@ final class LocalPlan {
             : before == null
                 ? ClockSpec.standard(cluster.size()).get(node)
                 : before.node(node).simulatedClock();
-    return new NodeEntry(
-        addresses.peer(),
-        addresses.client(),
-        null,
-        dir.resolve("data").resolve(listed().name(node)),
-        clock);
+    Path data =
+        before == null
+            ? dir.resolve("data").resolve(listed().name(node))
+            : before.node(node).data();
+    return new NodeEntry(addresses.peer(), addresses.client(), null, data, clock);
   }
 }

@@ -28,6 +28,15 @@ class LocalPlanTest {
     assertThat(plan().id()).isEqualTo(first.id());
   }
 
+  @Test
+  void aFolderThatWasMovedStaysWhereTheFileSays() throws IOException {
+    plan();
+    Path file = dir.resolve(ClusterFile.NAME);
+    Files.writeString(file, Files.readString(file).replace("\"data/", "\"moved/"));
+
+    assertThat(plan().node(2).data()).hasParentRaw(dir.resolve("moved"));
+  }
+
   private ClusterFile plan() throws IOException {
     ClusterFile file = new LocalPlan(new LocalSpec(dir).nodes(3), dir).file();
     file.write(dir.resolve(ClusterFile.NAME));
