@@ -13,6 +13,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
@@ -42,6 +43,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** The cluster's own certificate authority. A node's certificate has its name as common name. */
 public final class CertificateAuthority {
   private static final Duration LIFETIME = Duration.ofDays(3_650);
+  private static final String SIGNATURE = "SHA256withECDSA";
   private static final X500Name NAME = new X500Name("CN=Tidemark cluster authority");
 
   private final SecurityConfig security;
@@ -73,13 +75,33 @@ public final class CertificateAuthority {
 
   /** Needs {@code ca.key}, which nodes never do. */
   public static CertificateAuthority load(SecurityConfig security) throws IOException {
+    List<X509Certificate> trusted = trustedBy(security);
+    PrivateKey key =
+        new JcaPEMKeyConverter().getPrivateKey(read(security.key("ca"), PrivateKeyInfo.class));
     try {
-      return new CertificateAuthority(
-          security,
-          new X509CertificateHolder(trustedBy(security).get(0).getEncoded()),
-          new JcaPEMKeyConverter().getPrivateKey(read(security.key("ca"), PrivateKeyInfo.class)));
+      for (X509Certificate authority : trusted) {
+        if (belongsTo(key, authority)) {
+          return new CertificateAuthority(
+              security, new X509CertificateHolder(authority.getEncoded()), key);
+        }
+      }
     } catch (CertificateException e) {
       throw unreadable(security, e);
+    }
+    throw new SetupException(
+        "%s belongs to no authority in %s. Copy both from `tidemark init`."
+            .formatted(security.key("ca"), security.authority()));
+  }
+
+  private static boolean belongsTo(PrivateKey key, X509Certificate authority) {
+    try {
+      Signature signature = Signature.getInstance(SIGNATURE);
+      signature.initSign(key);
+      byte[] signed = signature.sign();
+      signature.initVerify(authority.getPublicKey());
+      return signature.verify(signed);
+    } catch (GeneralSecurityException anotherKindOfKey) {
+      return false;
     }
   }
 
@@ -173,7 +195,7 @@ public final class CertificateAuthority {
 
   private static X509CertificateHolder sign(X509v3CertificateBuilder draft, PrivateKey key)
       throws OperatorCreationException {
-    return draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+    return draft.build(new JcaContentSignerBuilder(SIGNATURE).build(key));
   }
 
   private void save(String name, X509CertificateHolder signed, KeyPair keys) throws IOException {

@@ -66,6 +66,27 @@ class CredentialsTest {
   }
 
   @Test
+  void theAuthorityThatSignsIsTheOneThatTheKeyBelongsTo() throws Exception {
+    var own = new SecurityConfig(folder.resolve("own"), List.of());
+    var other = new SecurityConfig(folder.resolve("other"), List.of());
+    CertificateAuthority.create(own).issue("a", "a.example");
+    CertificateAuthority.create(other);
+    String foreign = Files.readString(other.authority());
+    Files.writeString(own.authority(), foreign + Files.readString(own.authority()));
+
+    CertificateAuthority.load(own).issue("b", "b.example");
+
+    assertThat(authorityKeyIn(own.certificate("b")))
+        .isEqualTo(authorityKeyIn(own.certificate("a")));
+    Files.writeString(own.authority(), foreign);
+    assertThatThrownBy(() -> CertificateAuthority.load(own)).hasMessageContaining("belongs to no");
+  }
+
+  private static byte[] authorityKeyIn(Path certificate) throws Exception {
+    return TrustedAuthorities.certificates(certificate).get(0).getExtensionValue("2.5.29.35");
+  }
+
+  @Test
   void aPrivateKeyBesideTheAuthoritiesIsPassedOver() throws Exception {
     var security = new SecurityConfig(folder.resolve("tls"), List.of());
     CertificateAuthority.create(security);
