@@ -24,7 +24,8 @@ public record NewNode(String name, String region, NodeAddresses addresses) {
               + "' does not describe a node. Write NAME@REGION=HOST, as in tokyo-1@tokyo=10.5.0.8.");
     }
     String host = parts.group(3);
-    HostPort client = HostPort.parse(host.matches(".*:\\d+/?") ? host : host + ":" + USUAL_PORT);
+    HostPort client =
+        HostPort.parseClient(host.matches(".*:\\d+/?") ? host : host + ":" + USUAL_PORT);
     return new NewNode(
         parts.group(1),
         parts.group(2),

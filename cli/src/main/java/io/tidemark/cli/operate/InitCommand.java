@@ -150,7 +150,7 @@ public final class InitCommand implements Callable<Integer> {
 
   /** Nodes that share a host take the next two ports each. */
   private NodeEntry entry(String host, String name, List<NodeEntry> earlier) {
-    String bare = HostPort.parse(host + ":" + port).host();
+    String bare = HostPort.parseClient(host + ":" + port).host();
     int first =
         port + 2 * (int) earlier.stream().filter(node -> node.client().host().equals(bare)).count();
     return new NodeEntry(

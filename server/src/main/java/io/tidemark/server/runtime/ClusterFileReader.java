@@ -141,7 +141,7 @@ final class ClusterFileReader {
     }
     return new NodeEntry(
         HostPort.parse(node.text("peer")),
-        HostPort.parse(node.text("client")),
+        HostPort.parseClient(node.text("client")),
         node.optionalText("listen").orElse(null),
         folder.resolve(node.text("data")).normalize(),
         simulated

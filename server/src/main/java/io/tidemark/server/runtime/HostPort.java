@@ -1,6 +1,7 @@
 package io.tidemark.server.runtime;
 
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -28,6 +29,17 @@ public record HostPort(String host, int port) {
     }
     return new HostPort(
         match.group(1) != null ? match.group(1) : match.group(2), Integer.parseInt(match.group(3)));
+  }
+
+  /** The same for a node's client address, which commands and clients put into URLs. */
+  public static HostPort parseClient(String text) {
+    HostPort address = parse(text);
+    if (URI.create(address.url(false)).getHost() == null) {
+      throw new IllegalArgumentException(
+          "'%s' can't be the host of a URL. Use an IP address, or a name of letters, digits, dots and hyphens."
+              .formatted(address.host));
+    }
+    return address;
   }
 
   /** May block. The result is unresolved if the name is unknown. */

@@ -60,6 +60,17 @@ class ClusterFileTest {
   }
 
   @Test
+  void aClientsHostThatNoUrlCanHaveIsRefused() throws IOException {
+    String text = SMALLEST.replace("[::1]", "db_1");
+    Path path = Files.writeString(folder.resolve("c.toml"), text);
+
+    assertThatThrownBy(() -> ClusterFile.read(path)).hasMessageContaining("'db_1' can't be");
+
+    Files.writeString(path, SMALLEST.replace("a.example", "db_1"));
+    assertThat(ClusterFile.read(path).node(0).peer().host()).isEqualTo("db_1");
+  }
+
+  @Test
   void aNewFileKeepsAnAbsoluteDataFolderThatLiesBesideIt() throws IOException {
     Path data = folder.resolve("data");
     var node = new NodeEntry(HostPort.parse("a:1"), HostPort.parse("a:2"), null, data, null);

@@ -254,7 +254,7 @@ public final class MemberCalls {
     try {
       var addresses =
           new NodeAddresses(
-              HostPort.parse(text(json, "peer")), HostPort.parse(text(json, "client")));
+              HostPort.parse(text(json, "peer")), HostPort.parseClient(text(json, "client")));
       return new MemberChange.Joiner(text(json, "name"), region, addresses.toDetails());
     } catch (IllegalArgumentException e) {
       throw Problem.malformed(null, String.valueOf(e.getMessage()));
