@@ -54,7 +54,7 @@ final class EventRecords {
         kind,
         amount == null ? 0 : amount,
         device,
-        sent(record, number(value, "sent"), stamp),
+        sent(timestamp(record, whole, settings), number(value, "sent"), stamp),
         stamp);
   }
 
@@ -69,7 +69,7 @@ final class EventRecords {
       return events;
     }
     Map<Object, Object> whole = members(record.value());
-    Long timestamp = record.timestamp() == null ? null : record.timestamp() * Micros.MILLI;
+    Long timestamp = timestamp(record, whole, settings);
     if (Stream.of(timestamp, asNumber(whole.get("sent")), asNumber(whole.get("earliest")))
         .allMatch(time -> time == null || time > untilMicros + settings.horizonMicros())) {
       return events;
@@ -176,17 +176,34 @@ final class EventRecords {
         + record.originalKafkaOffset();
   }
 
-  private static long sent(SinkRecord record, @Nullable Long sent, @Nullable Stamp stamp) {
+  /**
+   * Kafka's timestamp, or a {@code sent} of the same moment even if that is ignored. Copies whose
+   * times differ at all may count twice, so a change to the list would need a look-up for each.
+   */
+  private static @Nullable Long timestamp(
+      SinkRecord record, Map<Object, Object> whole, Settings settings) {
+    if (record.timestamp() == null) {
+      return null;
+    }
+    long timestamp = record.timestamp() * Micros.MILLI;
+    long momentMicros = Math.min(Micros.SECOND, settings.horizonMicros() / 30);
+    Long sent = asNumber(whole.get("sent"));
+    return sent != null && timestamp - momentMicros <= sent && sent <= timestamp + momentMicros
+        ? sent
+        : timestamp;
+  }
+
+  private static long sent(@Nullable Long timestamp, @Nullable Long sent, @Nullable Stamp stamp) {
     if (sent != null) {
       return sent;
     }
     if (stamp != null) {
       return stamp.earliest();
     }
-    if (record.timestamp() == null) {
+    if (timestamp == null) {
       throw malformed("The record has no timestamp. Give it one, or a 'sent' field.");
     }
-    return record.timestamp() * Micros.MILLI;
+    return timestamp;
   }
 
   private static Kind kind(@Nullable String name, Settings settings) {

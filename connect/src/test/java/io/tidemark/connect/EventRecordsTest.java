@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EventRecordsTest {
+  private static final long TIMESTAMP_MICROS = 1_799_070_000_000_000L;
   private static final Map<String, Object> IN_YEN =
       Map.of("id", "a1", "kind", "authorization", "amount", 5L, "sent", 9L, "currency", "JPY");
 
@@ -68,6 +69,41 @@ class EventRecordsTest {
     for (var ignored : List.of(List.of("device"), List.of("earliest", "latest"))) {
       assertThat(EventRecords.toEvent(record, Settings.DEFAULTS, ignored).id()).isEqualTo(id);
     }
+  }
+
+  /** So no change to the list needs a look-up for such a record. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1_000_000, -1, 1, 999, 1_000_000})
+  void timesOfTheSameMomentMakeTheSameEventUnderEveryList(long aheadMicros) {
+    SinkRecord record = withSent(TIMESTAMP_MICROS + aheadMicros);
+    Event event = EventRecords.toEvent(record, Settings.DEFAULTS, List.of());
+
+    assertThat(event.sent()).isEqualTo(TIMESTAMP_MICROS + aheadMicros);
+    assertThat(EventRecords.toEvent(record, Settings.DEFAULTS, List.of("sent"))).isEqualTo(event);
+    assertThat(EventRecords.underAnyList(record, Settings.DEFAULTS, TIMESTAMP_MICROS))
+        .containsExactly(event);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      longs = {
+        Long.MIN_VALUE,
+        0,
+        TIMESTAMP_MICROS - 1_000_001,
+        TIMESTAMP_MICROS + 1_000_001,
+        Long.MAX_VALUE
+      })
+  void anIgnoredSentOfAnotherMomentGivesWayToTheTimestamp(long sentMicros) {
+    Event event = EventRecords.toEvent(withSent(sentMicros), Settings.DEFAULTS, List.of("sent"));
+
+    assertThat(event.sent()).isEqualTo(TIMESTAMP_MICROS);
+  }
+
+  private static SinkRecord withSent(long sentMicros) {
+    var value = Map.of("kind", "signal", "sent", sentMicros);
+    long millis = TIMESTAMP_MICROS / 1_000;
+    return new SinkRecord(
+        "events", 0, null, "shop", null, value, 7, millis, TimestampType.CREATE_TIME);
   }
 
   @ParameterizedTest
