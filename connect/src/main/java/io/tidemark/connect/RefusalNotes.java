@@ -223,13 +223,14 @@ final class RefusalNotes {
     try {
       for (TopicPartition partition : partitions) {
         // The offsets may have been reset, so the lack of a limit does not mean that none was sent.
+        SendLimit noted = limits.get(partition);
         SendLimit before =
-            limits
-                .getOrDefault(partition, SendLimit.first(ignored, untilMicros))
-                .seenWith(ignored, () -> offsets.endOffset(partition));
+            noted == null
+                ? SendLimit.first(ignored, untilMicros, offsets.endOffset(partition))
+                : noted.seenWith(ignored, () -> offsets.endOffset(partition));
         inherited.putIfAbsent(partition, before);
         SendLimit limit = before.raisedTo(untilMicros);
-        if (!limit.equals(limits.get(partition)) || rewoundOffsets.containsKey(partition)) {
+        if (!limit.equals(noted) || rewoundOffsets.containsKey(partition)) {
           raised.put(partition, limit);
         }
       }

@@ -18,15 +18,16 @@ import org.jspecify.annotations.Nullable;
  * @param ignoredHash of the {@code tidemark.ignore} of the last task that raised it
  * @param untilMicros no task has sent an event that is due later
  * @param otherListsUntilMicros nor has any with another {@code tidemark.ignore}
- * @param otherListsUntilOffset where the partition ended when that list last changed
+ * @param otherListsUntilOffset where the partition ended when that list last changed, or else when
+ *     the first limit was noted: a reset of the offsets may have hidden a change
  */
 record SendLimit(
     long ignoredHash, long untilMicros, long otherListsUntilMicros, long otherListsUntilOffset) {
   private static final Pattern FORMAT =
       Pattern.compile("tidemark sent (-?\\d+) (-?\\d+) (-?\\d+) (\\d+)$");
 
-  static SendLimit first(List<String> ignored, long untilMicros) {
-    return new SendLimit(hash(ignored), untilMicros, Micros.BEGINNING, 0);
+  static SendLimit first(List<String> ignored, long untilMicros, long endOffset) {
+    return new SendLimit(hash(ignored), untilMicros, Micros.BEGINNING, endOffset);
   }
 
   static @Nullable SendLimit of(@Nullable OffsetAndMetadata committed) {

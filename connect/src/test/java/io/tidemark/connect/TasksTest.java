@@ -592,9 +592,7 @@ class TasksTest {
 
   @Test
   void aRecordDoesNotCountAgainByALaterTimeWhenTheOffsetsAreResetToo() throws Exception {
-    boolean countsAgain = countsAgainByALaterTimeAfter(committed::clear);
-    KnownBug.expectFailure(
-        "sink-counts-twice-after-reset-and-changed-list", () -> assertThat(countsAgain).isFalse());
+    assertThat(countsAgainByALaterTimeAfter(committed::clear)).isFalse();
   }
 
   private boolean countsAgainByALaterTimeAfter(Runnable meanwhile) throws Exception {
@@ -935,7 +933,7 @@ class TasksTest {
     TidemarkClient client = client();
     long horizon = client.layout().settings().horizonMicros();
     long sent = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from() - horizon;
-    var beforeTheOutage = SendLimit.first(List.of(), sent - 2 * horizon);
+    var beforeTheOutage = SendLimit.first(List.of(), sent - 2 * horizon, 0);
     committed.put(partition(0), beforeTheOutage.addedTo(new OffsetAndMetadata(0)));
     EventsTask sink = sink(0, Map.of(), 0);
     Thread.sleep(1_000);
