@@ -16,7 +16,7 @@ That was no mistake: a copy without a stamp is saved within a horizon of its `se
 
 | list | `sent` | before | after |
 |---|---|---|---|
-| unchanged | as the timestamp | 16,000 to 37,000 | SAME |
+| unchanged | as the timestamp | 16,000 to 37,000 | 29,000 |
 | changed | as the timestamp | 3,200, and 25,943 dead letters | 22,500 |
 | changed | 5 s slow, ignored | 4,100 | 16,700 |
 
@@ -24,4 +24,4 @@ That was no mistake: a copy without a stamp is saved within a horizon of its `se
 
 **Tests.** `EventRecordsTest.timesOfTheSameMomentMakeTheSameEventUnderEveryList`, and `EarlierCopiesTest`, which counts look-ups and not seconds.
 
-**Cost.** A sink that ignores `sent` may find a record late up to 1 s sooner. Stop it cleanly before the upgrade, since such records' times change. A backlog whose other times lie between the cluster's start and a horizon ago still needs its look-ups: SLOW a second.
+**Cost.** A sink that ignores `sent` may find a record late up to 1 s sooner. Stop it cleanly before the upgrade, since such records' times change. A backlog whose other times lie between the cluster's start and a horizon ago still needs its look-ups: 5,700 a second.

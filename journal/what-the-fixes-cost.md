@@ -61,6 +61,7 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
   Its notes in committed offsets [take up to 3,300 bytes](bug-sink-note-written-to-new-topic.md).
 - A sink [commits how far it may send](bug-sink-dead-letter-counts-after-field-is-read-again.md) before it sends, up to once a poll, which was not timed. Finals [wait for a sink that has no partition yet](bug-sink-first-topic-has-no-hold.md).
   A new source [reads six private fields of the worker](bug-source-hides-gap-after-early-crash.md). A cluster that is started anew [needs a new `id`](bug-backup-of-earlier-cluster-is-accepted.md).
+- To the sink, an ignored `sent` within 1 s of the Kafka timestamp [stands for it](bug-sink-changed-list-look-ups-make-backlog-late.md). A first backlog whose unused times are over a horizon old [is taken at a fifth of the speed](bug-sink-counts-twice-after-reset-and-changed-list.md).
 - A look-up that needs lost windows [gives 410 `lost`](bug-sink-stuck-at-lost-windows.md), where it gave 503. A Java subscriber goes on after them [with `Position.skipTo`](bug-subscriber-gets-finals-twice-after-lost.md).
 
 ## Availability
