@@ -18,10 +18,12 @@ Giving 503 would only move the fault: it would give up saved events that were no
 The cause was that a window was either withheld for all keys, or final for all. Now a forced lane also names its *doubtful* windows (`LostWindows`): all that it does not withhold, from its survivors' frontier
 until the operator's word or the named nodes' new starts, [with the windows that were open then](bug-lost-event-read-as-zero-in-open-window.md). They are computed and stored as before, so archives, digests and the audit are unchanged. But no owner gives a final result without events there, or a final empty list of a key's events or pairs (`Owner.unlessDoubtful`).
 It says 503. That needs no guess about what was final, and gives up no surviving event. Feeds bring those windows to an owner before their frontier, and `LostHistory` keeps them across restarts.
-An owner that restarts within about a second of storing one may not have them on its disk yet, and then knows of them only from its feeds or from gossip.
-So no owner gives such an empty final before its feeds have caught up. It says 503, as for all that it can't know yet.
 
-**Still open: such a restart while the forced lane is silent.** In a stall, feeds count as caught up without the silent lanes. That owner then gives the zero until gossip or the lane reaches it.
+**Fixed: an owner that restarted just after the loss gave the zero.** `LostHistory` had those windows only from the node's own lanes or from gossip, and wrote them in the background. So an owner could store a doubtful window, and restart without knowing of the loss.
+In a stall, feeds count as caught up without the silent lanes, so they did not tell it either. Now all that a shard is told goes into `LostHistory`, no final is stored until that is on the disk (`WindowFinalizer.store`), and a snapshot brings all of it.
+Finals are still served from memory meanwhile. An owner may also copy such a window from another node, so none gives an empty final before its feeds have caught up. It says 503, as for all that it can't know yet.
+
+**Still open: an owner that only copies the window, while the forced lane is silent.** It must have been down or empty since the loss, and get no snapshot from the other owners. It then gives the zero until gossip or the lane reaches it. This is from reading.
 To wait for every lane would turn each empty final of every cluster into 503 whenever a node restarts in a stall.
 
 **Still open: streams and listings leave such a key out.** They have no line for a key without events, so they give no zero, but a reader may infer one. The same rule does not carry over:
@@ -34,8 +36,9 @@ A look-up of a lost event in a doubtful window also gives 404, since `--accept-l
 
 **Tests.** In `GoneDisksTest`. `soDoesAKeyThatHasNoSurvivingEventInThatWindow`, `soDoesAWindowBetweenTheSurvivorsFrontierAndItsNewestEvent` and `soDoesAWindowThatNoSurvivorKnowsToHaveBeenFinal` show the fix.
 `theWindowOfTheCutKeepsItsFinalOrIsWithheld`, for the case that has no fix, and `aSubscriberGetsTheSurvivingKeyAndIsToldThatAnotherMayBeLost` are expected to fail.
-In `OwnerQueriesTest`, `anOwnerThatRestartsCallsNoKeyEmptyUntilItsFeedsCanHaveToldItOfALoss` shows the fix for restarts, and `norWhileTheForcedLaneIsSilent` is expected to fail.
+In `OwnerQueriesTest`, `anOwnerThatRestartsCallsNoKeyEmptyUntilItsFeedsCanHaveToldItOfALoss` and the three tests after it show the fix for restarts. `norIfItNeverHadTheLossOnItsDisk` is expected to fail.
 
 **Cost.** In the doubtful windows, a key that really had no event gives 503 for good, and so does the list of pairs of a key that has events but no pair. If a lane keeps a majority, those windows last until the command or the new starts.
 Whether or not a loss was accepted, an owner that has started gives 503 for a key without events until it has caught up, which it can't while it is cut off.
 A lane's configuration, a stream's mark, a snapshot's reply and a range of missing entries have new fields, in the disk and peer formats.
+A node that hears of a loss stores no finals until one small file is synced. What an owner adds to that file has a lane number that no lane has, so the fix for restarts changed no format.

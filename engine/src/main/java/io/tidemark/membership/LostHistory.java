@@ -4,6 +4,7 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
 import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -20,12 +21,15 @@ import org.slf4j.LoggerFactory;
  * them, and no window is computed again without them. Nothing is deleted on their account.
  *
  * <p>The set only grows, so nodes merge their copies and need no agreement, which could not be had
- * during a stall. Use it on the node's loop.
+ * during a stall. Use it on the node's loop, except where a method says otherwise.
  */
 public final class LostHistory {
   private static final Logger LOG = LoggerFactory.getLogger(LostHistory.class);
   private static final StateFile<List<Item>> FILE =
       new StateFile<>("members/lost-history", LostHistory::read, LostHistory::write);
+
+  /** Feeds merge the losses of many lanes, so an owner can't say whose they are. */
+  private static final int UNKNOWN_LANE = Integer.MAX_VALUE - 1;
 
   /**
    * Entries that one lane has lost.
@@ -37,11 +41,14 @@ public final class LostHistory {
 
   private final StateSaver<List<Item>> saver;
   private final Set<Item> items = new LinkedHashSet<>();
+  private volatile LostWindows windows;
+  private volatile boolean durable = true;
 
   /** Blocks while it reads the disk. If the file is damaged, other nodes say what was in it. */
-  LostHistory(Host host) throws IOException {
-    saver = new StateSaver<>(host, FILE);
+  public LostHistory(Host host) throws IOException {
+    saver = new StateSaver<>(host, FILE, saved -> durable = saved.size() == items.size());
     FILE.read(host.disk()).ifPresent(items::addAll);
+    windows = LostWindows.of(entries());
   }
 
   /** For an audit: what one folder has. It is nothing if the file is missing or damaged. */
@@ -70,10 +77,31 @@ public final class LostHistory {
   public void addAll(Collection<Item> more) {
     for (Item item : more) {
       if (items.add(item)) {
-        LOG.warn("An operator has accepted the loss of saved events: {}.", item);
+        LOG.warn(
+            "An operator has accepted the loss of saved events: {}.",
+            item.lane() == UNKNOWN_LANE ? item.entries() : item);
+        durable = false;
+        windows = LostWindows.of(entries());
         saver.save(List.copyOf(items));
       }
     }
+  }
+
+  /** Takes what an owner is told by its feeds or a snapshot, which may be faster than gossip. */
+  public void add(LostWindows told) {
+    if (!windows.includes(told)) {
+      addAll(told.asTails(0).stream().map(tail -> new Item(UNKNOWN_LANE, 0, tail)).toList());
+    }
+  }
+
+  /** Of all forced lanes. Any thread may ask. */
+  public LostWindows windows() {
+    return windows;
+  }
+
+  /** Whether a restart would find all that this node knows of. Any thread may ask. */
+  public boolean isDurable() {
+    return durable;
   }
 
   /** What a lane that has been forced so many times has lost. A tail names only times. */

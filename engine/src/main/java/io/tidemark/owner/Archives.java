@@ -10,8 +10,8 @@ import io.tidemark.history.SeriesKind;
 import io.tidemark.history.SeriesRules;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.membership.LostHistory;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.SpillFiles;
 import io.tidemark.owner.state.ReadMemory;
@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -45,7 +44,7 @@ final class Archives implements SeriesRules {
   private final InfluenceBounds influence;
   private final FailureDetector failureDetector;
   private final History history;
-  private final Supplier<List<MissingEntries>> lostEntries;
+  private final LostHistory lostHistory;
   private final IntFunction<List<Integer>> computingNodes;
   private final GapFiller gapFiller;
   private final Map<Integer, ShardContext> contexts = new HashMap<>();
@@ -62,14 +61,14 @@ final class Archives implements SeriesRules {
       Feeds.Opener opener,
       FailureDetector failureDetector,
       History history,
-      Supplier<List<MissingEntries>> lostEntries,
+      LostHistory lostHistory,
       IntFunction<List<Integer>> computingNodes) {
     this.host = host;
     this.settings = host.layout().settings();
     this.influence = new InfluenceBounds(settings);
     this.failureDetector = failureDetector;
     this.history = history;
-    this.lostEntries = lostEntries;
+    this.lostHistory = lostHistory;
     this.computingNodes = computingNodes;
     this.gapFiller = new GapFiller(host, clock, opener, history, this::newContext);
     history.register(SeriesKind.ARCHIVE, this);
@@ -91,7 +90,8 @@ final class Archives implements SeriesRules {
         history.catalog(SeriesId.archive(partition)),
         host.ownerLoop(loopsTaken++),
         workMemory,
-        readMemory);
+        readMemory,
+        lostHistory);
   }
 
   /** {@code shards} are those that give finals now. */
@@ -114,11 +114,6 @@ final class Archives implements SeriesRules {
   /** The first window from that one on that is not lost for good. */
   long skipLost(int partition, long window) {
     return influence.roundUp(history.lostForGood(SeriesId.archive(partition)).skip(window));
-  }
-
-  /** A shard's feeds tell it first, and this node's disk has it before they do after a restart. */
-  Ranges doubtfulWindows(ShardHandle shard) {
-    return shard.lostWindows().doubtful().with(LostWindows.of(lostEntries.get()).doubtful());
   }
 
   boolean mustHaveAll(int partition) {
@@ -181,9 +176,8 @@ final class Archives implements SeriesRules {
   /** The windows that depend on entries whose loss an operator has accepted. */
   @Override
   public Ranges lost(int partition) {
-    List<MissingEntries> lost = lostEntries.get();
-    Ranges windows = LostWindows.of(lost).withheld().with(gapFiller.unpairedWindows(partition));
-    for (MissingEntries entries : lost) {
+    Ranges windows = lostHistory.windows().withheld().with(gapFiller.unpairedWindows(partition));
+    for (MissingEntries entries : lostHistory.entries()) {
       if (!entries.isTail()) {
         windows =
             windows.with(

@@ -10,7 +10,7 @@ import io.tidemark.history.History;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
-import io.tidemark.lane.MissingEntries;
+import io.tidemark.membership.LostHistory;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
@@ -37,7 +37,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -81,7 +80,7 @@ public final class Owner {
   /**
    * Returns at once. The feeds are opened in a later turn, when the archives have been read.
    *
-   * @param lostEntries the entries whose loss an operator has accepted. Windows that depend on them
+   * @param lostHistory the entries whose loss an operator has accepted. Windows that depend on them
    *     are copied if another node has them, but are neither computed again nor waited for
    */
   public Owner(
@@ -91,14 +90,14 @@ public final class Owner {
       FailureDetector failureDetector,
       ClusterProgress progress,
       History history,
-      Supplier<List<MissingEntries>> lostEntries) {
+      LostHistory lostHistory) {
     this.host = host;
     this.settings = host.layout().settings();
     this.clock = clock;
     this.failureDetector = failureDetector;
     this.others = new OtherOwners(host, failureDetector);
     this.archives =
-        new Archives(host, clock, opener, failureDetector, history, lostEntries, this::computing);
+        new Archives(host, clock, opener, failureDetector, history, lostHistory, this::computing);
     this.snapshotSource = new SnapshotSource(host, failureDetector, this::groupOf);
     this.frontierFeed = new FrontierFeed(opener);
     this.ownerships =
@@ -144,7 +143,7 @@ public final class Owner {
   private Answer unlessDoubtful(Query query, ShardHandle shard, Answer answer) {
     if (query instanceof Query.OfWindow one
         && isFinalAndEmpty(query, answer)
-        && archives.doubtfulWindows(shard).contains(one.window())) {
+        && shard.lostWindows().doubtful().contains(one.window())) {
       return new Answer.Missing(
           "An operator has accepted a loss of events that may have been in window %d, and nothing that was asked for is left there."
               .formatted(one.window()),

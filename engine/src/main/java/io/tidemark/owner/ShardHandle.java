@@ -93,12 +93,12 @@ final class ShardHandle {
     return fedBytes;
   }
 
-  /** All that it has been told to leave out. */
+  /** All that it has been told to leave out, before a restart too, and all that gossip has told. */
   LostWindows lostWindows() {
-    return lostWindows;
+    return context.lostHistory.windows();
   }
 
-  /** Until then it may not have been told of a loss that it knew of before a restart. */
+  /** Until then it may have copied windows from another node, and not know of their loss. */
   boolean hasHeardItsFeeds() {
     return shardGroup.caughtUp();
   }
@@ -107,6 +107,7 @@ final class ShardHandle {
   void leaveOut(LostWindows windows) {
     if (!lostWindows.includes(windows)) {
       lostWindows = lostWindows.with(windows);
+      context.lostHistory.add(windows);
       tell(shard -> shard.leaveOut(windows));
     }
   }

@@ -14,6 +14,7 @@ import io.tidemark.history.History;
 import io.tidemark.history.NodeConditions;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Frontier;
+import io.tidemark.membership.LostHistory;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
@@ -82,7 +83,13 @@ final class OwnerFixture implements Clock {
           history.restoreRemoved(Micros.NEVER);
           owner =
               new Owner(
-                  spied, this, Feed::new, new FailureDetector(host), progress, history, List::of);
+                  spied,
+                  this,
+                  Feed::new,
+                  new FailureDetector(host),
+                  progress,
+                  history,
+                  new LostHistory(host));
           history.start(new NodeConditions(node -> false, node -> false, () -> false));
           return (from, message) -> {};
         });

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 class OwnerQueriesTest {
   private static final LostWindows DOUBT =
       new LostWindows(Ranges.NONE, Ranges.NONE, Ranges.of(ms(2000), ms(3000)));
+  private static final String LOST_HISTORY = "members/lost-history";
   private static final long LONG_WAIT = 600 * Micros.SECOND;
 
   private final OwnerFixture fixture =
@@ -86,7 +87,7 @@ class OwnerQueriesTest {
 
   @Test
   void anOwnerThatRestartsCallsNoKeyEmptyUntilItsFeedsCanHaveToldItOfALoss() {
-    restartWithoutHavingSavedALoss(false);
+    restartAfterALoss(false, () -> fixture.machine.disk().lose(LOST_HISTORY));
 
     assertThat(fixture.result(KEY, ms(0)).stage()).isEqualTo(Stage.FINAL);
     assertThat(fixture.ask(emptyResult(2000), 0)).isNotInstanceOf(Answer.OneResult.class);
@@ -101,7 +102,43 @@ class OwnerQueriesTest {
   /** Feeds count as caught up in a stall, without the lanes that are silent. */
   @Test
   void norWhileTheForcedLaneIsSilent() {
-    restartWithoutHavingSavedALoss(true);
+    restartAfterALoss(true, () -> {});
+
+    fixture.ask(emptyResult(2000), Answer.Missing.class);
+    fixture.ask(emptyResult(3000), Answer.OneResult.class);
+  }
+
+  @Test
+  void norIfItWasKilledBeforeItsDiskHadTheLoss() {
+    fixture.machine.disk().stall(LOST_HISTORY);
+    fixture.feed().sink.lost(DOUBT);
+    fixture.settle(ms(60_000));
+    fixture.ask(emptyResult(3000), Answer.OneResult.class);
+
+    fixture.machine.kill();
+    fixture.machine.start();
+    fixture.feed();
+
+    assertThat(fixture.result("absent", ms(2000)).stage()).isEqualTo(Stage.PROVISIONAL);
+  }
+
+  @Test
+  void windowsAreStoredOnceTheLossIs() {
+    Runnable resume = fixture.machine.disk().stall(LOST_HISTORY);
+    fixture.feed().sink.lost(DOUBT);
+    fixture.settle(ms(60_000));
+    assertThat(fixture.feed().sink.storedBeforeMicros()).isLessThan(ms(2000));
+
+    resume.run();
+    fixture.world.runFor(2 * Micros.SECOND);
+
+    assertThat(fixture.feed().sink.storedBeforeMicros()).isGreaterThan(ms(4000));
+  }
+
+  /** As if it had copied the windows from another node. */
+  @Test
+  void norIfItNeverHadTheLossOnItsDisk() {
+    restartAfterALoss(true, () -> fixture.machine.disk().lose(LOST_HISTORY));
 
     Answer answer = fixture.ask(emptyResult(2000), 0);
 
@@ -110,11 +147,12 @@ class OwnerQueriesTest {
         () -> assertThat(answer).isNotInstanceOf(Answer.OneResult.class));
   }
 
-  private void restartWithoutHavingSavedALoss(boolean caughtUp) {
+  private void restartAfterALoss(boolean caughtUp, Runnable whileDown) {
     fixture.feed().sink.lost(DOUBT);
     fixture.settle(ms(60_000));
     fixture.ask(emptyResult(2000), Answer.Missing.class);
     fixture.machine.kill();
+    whileDown.run();
     fixture.caughtUp = caughtUp;
     fixture.machine.start();
     assertThat(fixture.feed().from).isGreaterThan(ms(4000));

@@ -59,6 +59,7 @@ public final class WindowFinalizer {
   private boolean counting;
   private boolean storing;
   private boolean diskFull;
+  private boolean awaitsLostHistory;
   private long retryAtMicros = Long.MIN_VALUE;
   private long nextSliceAtMicros = Long.MIN_VALUE;
   private long syncedBeforeMicros;
@@ -302,6 +303,13 @@ public final class WindowFinalizer {
 
   /** A window is written in one go if the next is final too, since the shard is behind then. */
   private void store(WindowFinals finals, List<PageSlot> slots) {
+    awaitsLostHistory = !context.lostHistory.isDurable();
+    if (awaitsLostHistory) {
+      // A stored window does not show that it lacks lost events, and after a restart no feed may.
+      retryAtMicros = loop.nowMicros() + Timing.TICK_MICROS;
+      loop.schedule(Timing.TICK_MICROS, onProgress);
+      return;
+    }
     long end = finals.window() + state.settings.windowMicros();
     int slices = state.finalBeforeMicros > end ? 1 : SLICES;
     if (slices > 1 && loop.nowMicros() < nextSliceAtMicros) {
@@ -377,6 +385,10 @@ public final class WindowFinalizer {
 
   /** Whether windows are waiting for a job here, and not for more events. */
   public boolean isBusy() {
-    return counting || storing || diskFull || nextSliceAtMicros > Long.MIN_VALUE;
+    return counting
+        || storing
+        || diskFull
+        || awaitsLostHistory
+        || nextSliceAtMicros > Long.MIN_VALUE;
   }
 }
