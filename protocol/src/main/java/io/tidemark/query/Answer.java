@@ -92,7 +92,8 @@ public sealed interface Answer {
    * ever will, since an operator has accepted the loss of their events. It answers {@link
    * Query.Finals} and {@link Query.Page}. It also answers a {@link Query.FindEvent} with {@code
    * sent} that needs those windows, once no copy can be saved any more. That event may have
-   * counted.
+   * counted. A look-up also gets it, for the authorization's own window, if that window's finals
+   * are still served but a signal of its key's pairs there is lost.
    */
   record Lost(long fromMicros, long untilMicros) implements Answer {
     public String detail() {

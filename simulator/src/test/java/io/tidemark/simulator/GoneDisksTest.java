@@ -1022,6 +1022,72 @@ class GoneDisksTest {
     }
   }
 
+  /** An owner has stored the window, but the signal lay in the next, which was still open. */
+  @Test
+  void aStoredWindowsPairsAreNotListedWithoutTheirLostSignal() {
+    boot(5, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("window", "20s", "within", "5s"));
+    world.runFor(58 * SECOND - world.nowMicros() % (20 * SECOND));
+    int[] lost = Arrays.copyOf(world.layout().holders(0), 2);
+    long sent = world.nowMicros();
+    long window = save(0, "paired", 6);
+    int partition = world.layout().partitionOf(KEY);
+    String other =
+        IntStream.range(0, 1000)
+            .mapToObj(number -> "other" + number)
+            .filter(key -> world.layout().partitionOf(key) == partition)
+            .findFirst()
+            .orElseThrow();
+    save(0, Event.authorization("whole", other, 5).withSent(sent));
+    List.of(KEY, other).forEach(key -> save(0, Event.signal("kept", key).withSent(sent)));
+    world.runFor(3 * SECOND);
+    Cancellable lagging =
+        world
+            .network()
+            .drop(
+                (from, to, message) ->
+                    setOf(lost).contains(from) != setOf(lost).contains(to)
+                        && message[0] == MessageTopic.LANE.ordinal()
+                        && message[1] == 0);
+    save(0, Event.signal("lost", KEY).withSent(world.nowMicros()));
+    world.runFor(6 * SECOND);
+    Query list = new Query.Pairs(partition, KEY, window, Grade.POSSIBLE, null, null, 10);
+    var given = (Answer.PairPage) ask(ownersOfKey()[0], list);
+    assertThat(given.isFinal()).isTrue();
+    assertThat(given.pairs()).hasSize(2);
+    world.machines().forEach(SimulatedMachine::kill);
+    world.runFor(SECOND);
+    lagging.cancel();
+    IntStream.range(0, 5)
+        .filter(node -> !setOf(lost).contains(node))
+        .forEach(node -> world.machine(node).start());
+
+    loseAndAccept(lost);
+
+    for (int start = 0; start < 2; start++) {
+      world.runFor(90 * SECOND);
+      for (int owner : ownersOfKey()) {
+        assertThat(((Answer.OneResult) result(owner, window)).result().pairs().possible())
+            .isEqualTo(2);
+        assertThat(ask(owner, list)).isInstanceOf(Answer.Missing.class);
+        assertThat(lookUp(owner, "paired", sent)).isInstanceOf(Answer.Lost.class);
+        assertThat(
+                ask(
+                    owner,
+                    new Query.Pairs(partition, other, window, Grade.POSSIBLE, null, null, 10)))
+            .isInstanceOfSatisfying(
+                Answer.PairPage.class, page -> assertThat(page.pairs()).hasSize(1));
+        assertThat(
+                ask(
+                    owner,
+                    new Query.FindEvent(partition, other, Kind.AUTHORIZATION, "whole", sent)))
+            .isInstanceOf(Answer.Found.class);
+      }
+      world.machines().forEach(SimulatedMachine::crash);
+      world.machines().forEach(SimulatedMachine::start);
+      awaitWhole();
+    }
+  }
+
   @Test
   void theTotalsOfAWindowWhosePairsAreInDoubtAreStillServed() {
     boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("within", "10s"));
