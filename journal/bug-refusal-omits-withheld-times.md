@@ -11,9 +11,11 @@ Look-ups of saved events from up to 8.2 s earlier gave 410 `lost`. That broke P8
 The promise check excuses a withheld window or look-up only from the times in that sentence, and a look-up only once the command has begun.
 It also allows one finding of the audit to span two losses, if both ends and the count fit the windows that may be withheld.
 
-**Tests.** `EventsAtRiskTest.theEarliestTimesThatAnyNodeMayWithholdAreNamed`, and `LostDisksTest.aClusterThatLostTwoOfThreeDisksGoesOnOnceTheOperatorAgrees` on real processes.
+At first two margins were left out: about two horizons around lost older history, and one horizon around withheld windows, in which an absent event can't be denied.
+The answer now gives their lengths, and the command prints a sentence for each. The promise check excuses nothing more for them.
 
-**Not covered.** [Totals that are known are still withheld](bug-loss-withholds-windows-before-it.md). Two margins are only in members.md, and not in what the command prints:
-about two horizons around lost older history, and one horizon around withheld windows, in which an absent event can't be denied.
+**Tests.** `EventsAtRiskTest.theEarliestTimesThatAnyNodeMayWithholdAreNamed` and `soAreTheMarginsAroundOlderHistoryAndForAbsentEvents`, and `LostDisksTest.aClusterThatLostTwoOfThreeDisksGoesOnOnceTheOperatorAgrees` on real processes.
 
-**Cost.** Two new fields in that answer and in the command's JSON. Nothing more is withheld.
+**Not covered.** [Totals that are known are still withheld](bug-loss-withholds-windows-before-it.md).
+
+**Cost.** Five new fields in that answer and in the command's JSON. Nothing more is withheld.

@@ -353,6 +353,15 @@ paths:
                   lookups_withheld_from:
                     $ref: "#/components/schemas/Time"
                     description: The same for look-ups of saved events, and for lists of pairs.
+                  history_results_margin:
+                    type: integer
+                    description: For how many microseconds before and after an item with `until` results may be withheld, for any key. Only if `at_risk` has items.
+                  history_lookups_margin:
+                    type: integer
+                    description: The same for look-ups of saved events, and for lists of pairs.
+                  absence_margin:
+                    type: integer
+                    description: A look-up can't deny an event whose `sent` is within so many microseconds of a withheld window. Only if `at_risk` has items.
                   unheard: {type: array, items: {type: string}, description: The members that were not named and did not answer. No loss is acted on until they do.}
         default: {$ref: "#/components/responses/Problem"}
 

@@ -5,6 +5,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.membership.LostHistory;
+import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.time.Micros;
 import java.util.Collection;
 import java.util.Comparator;
@@ -42,6 +43,16 @@ public record DiskLoss(
       long reachMicros = 2 * settings.maxUncertaintyMicros() + settings.withinMicros();
       return settings.windowOf(resultsWithheldFromMicros(settings) - reachMicros);
     }
+  }
+
+  /** How far before and after lost older history a window may lie that is never computed. */
+  public static long resultsMarginMicros(Settings settings) {
+    return settings.recomputeMicros() + settings.windowMicros();
+  }
+
+  /** The same for the windows whose authorizations may need such a one for their pairs. */
+  public static long lookupsMarginMicros(Settings settings) {
+    return resultsMarginMicros(settings) + new InfluenceBounds(settings).marginMicros();
   }
 
   /** How far an operator's word goes. */

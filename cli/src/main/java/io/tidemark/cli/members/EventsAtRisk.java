@@ -8,6 +8,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
 /** The saved events that may be on lost disks alone, from answers to {@code /v1/members/gone}. */
 final class EventsAtRisk {
   private record Span(String lane, long fromMicros, long untilMicros) {}
+
+  /** How far around lost older history, and around any withheld window, answers may be refused. */
+  private record Margins(long resultsMicros, long lookupsMicros, long absenceMicros) {}
 
   /** The end of a span that reaches up to the present. */
   private static final long OPEN = Long.MAX_VALUE;
@@ -30,6 +34,9 @@ final class EventsAtRisk {
   private long resultsWithheldFromMicros = Micros.NEVER;
 
   private long lookupsWithheldFromMicros = Micros.NEVER;
+
+  /** They follow from the cluster's settings, so all nodes give the same. */
+  private Optional<Margins> margins = Optional.empty();
 
   /**
    * Only its holders know that a lane has no majority, so all answers count for that. Every node
@@ -49,6 +56,14 @@ final class EventsAtRisk {
       risk.withholdFrom(
           answer.path("results_withheld_from").asLong(Micros.NEVER),
           answer.path("lookups_withheld_from").asLong(Micros.NEVER));
+      if (answer.has("absence_margin")) {
+        risk.margins =
+            Optional.of(
+                new Margins(
+                    answer.path("history_results_margin").asLong(),
+                    answer.path("history_lookups_margin").asLong(),
+                    answer.path("absence_margin").asLong()));
+      }
     }
     return risk;
   }
@@ -61,6 +76,7 @@ final class EventsAtRisk {
   void addAll(EventsAtRisk other) {
     other.tails.forEach((lane, fromMicros) -> tails.merge(lane, fromMicros, Math::min));
     history.addAll(other.history);
+    margins = margins.or(() -> other.margins);
     withholdFrom(other.resultsWithheldFromMicros, other.lookupsWithheldFromMicros);
   }
 
@@ -73,7 +89,7 @@ final class EventsAtRisk {
   }
 
   /**
-   * A line for each lane and span of time, and one for what may be withheld, each after a line
+   * A line for each lane and span of time, and some for what may be withheld, each after a line
    * break.
    */
   String describe() {
@@ -81,7 +97,25 @@ final class EventsAtRisk {
             .map(span -> "%n  the lane of %s, %s".formatted(span.lane(), times(span)))
             .distinct()
             .collect(Collectors.joining())
-        + withheld();
+        + withheld()
+        + margins.map(this::describe).orElse("");
+  }
+
+  private String describe(Margins around) {
+    String older =
+        history.isEmpty()
+            ? ""
+            : "%nBefore and after each span that ends, results may be withheld, for any key, for another %d s, and look-ups and lists of pairs for %d s."
+                .formatted(seconds(around.resultsMicros()), seconds(around.lookupsMicros()));
+    return older.isEmpty() && withheld().isEmpty()
+        ? ""
+        : older
+            + "%nA look-up can't deny an event that was sent within %d s of withheld results."
+                .formatted(seconds(around.absenceMicros()));
+  }
+
+  private static long seconds(long micros) {
+    return (micros + Micros.SECOND - 1) / Micros.SECOND;
   }
 
   private String withheld() {
@@ -121,6 +155,12 @@ final class EventsAtRisk {
       outcome.put("results_withheld_from", resultsWithheldFromMicros);
       outcome.put("lookups_withheld_from", lookupsWithheldFromMicros);
     }
+    margins.ifPresent(
+        around ->
+            outcome
+                .put("history_results_margin", around.resultsMicros())
+                .put("history_lookups_margin", around.lookupsMicros())
+                .put("absence_margin", around.absenceMicros()));
     return outcome;
   }
 

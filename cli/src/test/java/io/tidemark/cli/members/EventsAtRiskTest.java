@@ -48,6 +48,25 @@ class EventsAtRiskTest {
   }
 
   @Test
+  void soAreTheMarginsAroundOlderHistoryAndForAbsentEvents() throws IOException {
+    String answer =
+        """
+        {"unheard": [], "at_risk": [{"lane": "a", "from": 0, "until": 1800000001000000}],
+         "history_results_margin": 123020000, "history_lookups_margin": 124020000,
+         "absence_margin": 60000000}
+        """;
+
+    var risk = EventsAtRisk.of(List.of());
+    risk.addAll(EventsAtRisk.of(List.of(MembersClient.JSON.readTree(answer))));
+
+    assertThat(risk.describe().strip().lines())
+        .containsExactly(
+            "the lane of a, from its beginning until 2027-01-15T08:00:01Z",
+            "Before and after each span that ends, results may be withheld, for any key, for another 124 s, and look-ups and lists of pairs for 125 s.",
+            "A look-up can't deny an event that was sent within 60 s of withheld results.");
+  }
+
+  @Test
   void aClosedLaneIsGivenNoTime() throws IOException {
     String answer =
         "{\"unheard\": [], \"at_risk\": [{\"lane\": \"a\", \"from\": " + Micros.NEVER + "}]}";

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class LostDisksTest {
   private static final String WITHHELD =
-      "as far back as 2\\S+Z, and look-ups .* as far back as 2\\S+Z";
+      "as far back as 2\\S+Z, and look-ups .* as far back as 2\\S+Z[\\s\\S]*sent within \\d+ s of withheld results";
 
   @TempDir private Path dir;
   private final OperatorCalls calls = new OperatorCalls(null, null);

@@ -143,6 +143,11 @@ public final class MemberCalls {
                     .put(
                         "lookups_withheld_from",
                         Math.max(0, first.lookupsWithheldFromMicros(settings))));
+    if (!atRisk.isEmpty()) {
+      json.put("history_results_margin", DiskLoss.resultsMarginMicros(settings))
+          .put("history_lookups_margin", DiskLoss.lookupsMarginMicros(settings))
+          .put("absence_margin", settings.horizonMicros());
+    }
     return json;
   }
 
