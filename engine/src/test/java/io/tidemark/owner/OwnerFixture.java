@@ -25,10 +25,13 @@ import io.tidemark.result.Stage;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.route.FeedSink;
 import io.tidemark.route.Feeds;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -49,6 +52,12 @@ final class OwnerFixture implements Clock {
   final SplittableRandom random;
   final List<Feed> feeds = new ArrayList<>();
   final ClusterProgress progress;
+
+  /**
+   * Apart from the machine's disk, since an owner is tested with one that no node could start on.
+   */
+  final SimulatedDisk lostHistoryDisk = new SimulatedDisk(1);
+
   Owner owner;
   boolean caughtUp = true;
   long removedBefore = Micros.BEGINNING;
@@ -89,7 +98,7 @@ final class OwnerFixture implements Clock {
                   new FailureDetector(host),
                   progress,
                   history,
-                  new LostHistory(host));
+                  lostHistory(host));
           history.start(new NodeConditions(node -> false, node -> false, () -> false));
           return (from, message) -> {};
         });
@@ -97,6 +106,16 @@ final class OwnerFixture implements Clock {
 
   OwnerFixture(List<Event> events) {
     this(1, Settings.DEFAULTS, 64 << 20, events);
+  }
+
+  private LostHistory lostHistory(Host real) throws IOException {
+    return new LostHistory(
+        (Host)
+            Proxy.newProxyInstance(
+                Host.class.getClassLoader(),
+                new Class<?>[] {Host.class},
+                (self, method, args) ->
+                    method.getName().equals("disk") ? lostHistoryDisk : method.invoke(real, args)));
   }
 
   /** The exact shards' feed, once it is open. */

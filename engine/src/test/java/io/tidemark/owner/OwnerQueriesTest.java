@@ -87,7 +87,7 @@ class OwnerQueriesTest {
 
   @Test
   void anOwnerThatRestartsCallsNoKeyEmptyUntilItsFeedsCanHaveToldItOfALoss() {
-    restartAfterALoss(false, () -> fixture.machine.disk().lose(LOST_HISTORY));
+    restartAfterALoss(false, fixture.lostHistoryDisk::wipe);
 
     assertThat(fixture.result(KEY, ms(0)).stage()).isEqualTo(Stage.FINAL);
     assertThat(fixture.ask(emptyResult(2000), 0)).isNotInstanceOf(Answer.OneResult.class);
@@ -138,7 +138,7 @@ class OwnerQueriesTest {
   /** As if it had copied the windows from another node. */
   @Test
   void norIfItNeverHadTheLossOnItsDisk() {
-    restartAfterALoss(true, () -> fixture.machine.disk().lose(LOST_HISTORY));
+    restartAfterALoss(true, fixture.lostHistoryDisk::wipe);
 
     Answer answer = fixture.ask(emptyResult(2000), 0);
 
