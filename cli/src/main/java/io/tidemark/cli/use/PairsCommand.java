@@ -3,6 +3,7 @@ package io.tidemark.cli.use;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,7 +32,7 @@ public final class PairsCommand implements Callable<Integer> {
   private String grade = "";
 
   @Option(names = "--authorization", paramLabel = "ID", description = "Only this one's pairs.")
-  private String authorization = "";
+  private @Nullable String authorization;
 
   @Option(names = "--limit", paramLabel = "N", description = "Stops after N. Default: lists all.")
   private long limit = Long.MAX_VALUE;
@@ -41,6 +42,10 @@ public final class PairsCommand implements Callable<Integer> {
     if (limit < 1) {
       throw options.misspelt("--limit is " + limit + "; it must be 1 or more.");
     }
+    if ("".equals(authorization)) {
+      // A node takes an empty parameter for none, and would list all.
+      throw options.misspelt("--authorization can't be empty. To list all pairs, leave it out.");
+    }
     NodeHttp node = options.connect();
     String path =
         "%s/keys/%s/pairs?grade=%s&authorization=%s"
@@ -48,7 +53,7 @@ public final class PairsCommand implements Callable<Integer> {
                 window.path(node),
                 NodeHttp.encode(key),
                 NodeHttp.encode(grade),
-                NodeHttp.encode(authorization));
+                authorization == null ? "" : NodeHttp.encode(authorization));
     var progress = new ProgressLogger(options.err());
     long listed = 0;
     boolean isFinal = true;

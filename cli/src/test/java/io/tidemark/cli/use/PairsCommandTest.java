@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -59,6 +60,18 @@ class PairsCommandTest {
 
     assertThat(out.toString()).hasLineCount(1);
     assertThat(queries).filteredOn(query -> query.contains("wait=50s")).hasSize(withWait);
+  }
+
+  /** As from an unset variable in a script. A node takes an empty parameter for none. */
+  @Test
+  void anEmptyAuthorizationDoesNotMeanAll() {
+    var err = new StringWriter();
+
+    Main.commandLine()
+        .setErr(new PrintWriter(err))
+        .execute("pairs", "--url=127.0.0.1:1", "k", "--authorization", "");
+
+    assertThat(err.toString()).contains("--authorization can't be empty");
   }
 
   private static void reply(HttpExchange call, String json) throws IOException {
