@@ -137,16 +137,15 @@ final class Archives implements SeriesRules {
   Ranges lacking(ShardHandle shard) {
     SeriesId id = SeriesId.archive(shard.partition());
     Shard.ShardStatus status = shard.report();
-    long oldest = status.oldestMicros();
+    long neededFrom = Math.max(Micros.BEGINNING, status.oldestMicros() - influence.marginMicros());
     // The archive learns of a gap at its end only when the first window after it is stored.
     // The finals of lost times can't be computed again, so they are the last to be excused.
-    // Queries about the oldest kept window read those just before it, which are only ever copied.
+    // Queries about the oldest kept window read those just before it.
     return history
         .lacking(id)
         .with(history.catalog(id).coverage().end().position(), status.exactFromMicros())
         .with(history.recoverable(id))
-        .within(Math.max(Micros.BEGINNING, oldest - influence.marginMicros()), Micros.NEVER)
-        .without(history.unavailable(id).within(Micros.BEGINNING, oldest));
+        .within(neededFrom, Micros.NEVER);
   }
 
   /** The pairs of the oldest window that is kept may need the events of those just before it. */

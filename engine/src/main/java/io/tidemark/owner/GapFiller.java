@@ -222,8 +222,7 @@ final class GapFiller {
       return Ranges.NONE;
     }
     long oldest = shards.get(partition).report().oldestMicros();
-    Ranges lacking = history.lacking(id).within(oldest - influence.marginMicros(), Micros.NEVER);
-    return lacking.end() > oldest ? lacking : Ranges.NONE;
+    return history.lacking(id).within(oldest - influence.marginMicros(), Micros.NEVER);
   }
 
   private boolean isWaitedFor(int partition) {

@@ -37,7 +37,6 @@ import io.tidemark.result.Grade;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -650,22 +649,24 @@ class OwnerStorageTest {
         new OwnerFixture(1, Settings.of(Map.of("keep", "1h")), 64 << 20, steady(100, 4));
     fixture.removedBefore = ms(10_000);
     fixture.passed = ms(3_650_000);
-    for (int second = 0; second < 10; second++) {
-      List.copyOf(fixture.feeds).forEach(feed -> feed.deliver(ms(100_000), ms(100_000), 1));
-      fixture.world.runFor(Micros.SECOND);
-    }
+    feedAllForTenSeconds(fixture, ms(100_000));
     assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(49_000)), 0))
         .isEqualTo(new Answer.Removed(ms(50_000)));
     assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(50_000)), 0))
         .isInstanceOf(Answer.Missing.class);
 
     fixture.passed = ms(3_700_000);
-    fixture.fillGaps(ms(100_000));
+    feedAllForTenSeconds(fixture, ms(100_000));
+    assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(71_000)), 0))
+        .isEqualTo(new Answer.Removed(ms(72_000)));
     assertThat(fixture.result(KEY, ms(72_000)).totals()).isEqualTo(FOUR);
+
+    fixture.owner.removeBefore(ms(74_000));
+    fixture.fillGaps(ms(100_000));
   }
 
   @Test
-  void theWindowsJustBeforeTheOldestKeptOneAreMissedUntilNobodyTurnsOutToHaveThem() {
+  void theWindowsJustBeforeTheOldestKeptOneAreComputedAgainIfNobodyHasThem() {
     OwnerFixture fixture = new OwnerFixture(steady(100, 4));
     fixture.removedBefore = ms(10_000);
     for (long frontier : List.of(ms(90_000), ms(100_000))) {
@@ -682,27 +683,43 @@ class OwnerStorageTest {
             "Partition %d lacks the windows %s."
                 .formatted(partition, Ranges.of(ms(70_000), ms(72_000))));
 
+    fixture.removedBefore = Micros.BEGINNING;
     fixture.fillGaps(ms(100_000));
+    assertThat(fixture.ask(find, 0)).isEqualTo(new Answer.Removed(ms(72_000)));
+    assertThat(fixture.ask(pairsOf(fixture, ms(72_000)), 0)).isInstanceOf(Answer.PairPage.class);
   }
 
   @Test
-  void aWholeNodeAnswersForThePairsOfItsOldestWindow() {
+  void aNodeIsNotWholeWhileItCannotAnswerForThePairsOfItsOldestWindow() {
     OwnerFixture fixture = new OwnerFixture(steady(200, 4));
     fixture.removedBefore = ms(10_000);
     fixture.settle(ms(200_000));
     fixture.owner.removeBefore(ms(72_000));
-    fixture.fillGaps(ms(200_000));
+    feedAllForTenSeconds(fixture, ms(200_000));
     assertThat(fixture.result(KEY, ms(72_000)).totals()).isEqualTo(FOUR);
 
-    Query pairs =
-        new Query.Pairs(fixture.partitionOf(KEY), KEY, ms(72_000), Grade.POSSIBLE, null, null, 10);
-    Answer answer = fixture.ask(pairs, 0);
-    KnownBug.expectFailure(
-        "whole-without-the-oldest-windows-neighbours",
-        () -> assertThat(answer).isNotInstanceOf(Answer.Missing.class));
+    assertThat(fixture.ask(pairsOf(fixture, ms(72_000)), 0)).isInstanceOf(Answer.Missing.class);
+    assertThat(fixture.owner.missingHistory())
+        .contains(
+            "Partition %d lacks the windows %s."
+                .formatted(fixture.partitionOf(KEY), Ranges.of(ms(70_000), ms(72_000))));
 
     fixture.owner.removeBefore(ms(74_000));
-    assertThat(fixture.ask(pairs, 0)).isEqualTo(new Answer.Removed(ms(74_000)));
+    fixture.fillGaps(ms(200_000));
+    assertThat(fixture.ask(pairsOf(fixture, ms(72_000)), 0))
+        .isEqualTo(new Answer.Removed(ms(74_000)));
+    assertThat(fixture.ask(pairsOf(fixture, ms(74_000)), 0)).isInstanceOf(Answer.PairPage.class);
+  }
+
+  private static Query pairsOf(OwnerFixture fixture, long window) {
+    return new Query.Pairs(fixture.partitionOf(KEY), KEY, window, Grade.POSSIBLE, null, null, 10);
+  }
+
+  private static void feedAllForTenSeconds(OwnerFixture fixture, long frontier) {
+    for (int second = 0; second < 10; second++) {
+      List.copyOf(fixture.feeds).forEach(feed -> feed.deliver(frontier, frontier, 1));
+      fixture.world.runFor(Micros.SECOND);
+    }
   }
 
   @Test

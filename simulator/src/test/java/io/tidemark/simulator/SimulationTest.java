@@ -33,6 +33,15 @@ class SimulationTest {
     }
   }
 
+  /** In both, no archive had the windows just before the oldest kept one. */
+  @Test
+  @Tag("slow")
+  void aWholeOwnerAnswersLookUpsAtTheEdgeOfAShortKeep() throws IOException {
+    for (String seed : List.of("12101582", "12200349")) {
+      assertThat(simulate("--seeds", seed).get("violations").asInt()).isZero();
+    }
+  }
+
   @Test
   @Tag("slow")
   void oneSeedGivesOneTraceOnAnyThread() throws IOException {
