@@ -21,11 +21,28 @@
 
 All four nodes then lasted through a stall of 130 s at about 58,000 events a second. They were overloaded, so many reads timed out, and one had 79 MB live.
 
-**What is left.** What may be taken beyond the budget before the feeds wait does not shrink with the heap: 16 MB (`MemoryEvictor.MIN_SLACK_BYTES`), an owner's backlog of 16 MB,
-and for each shard 4 MB of growth and 1 MB of checks. Previews have all of that again. With a hung disk, four partitions and their previews held 63 MB on a budget of 24.
-That was seen on the simulated host, and not tried on real processes. Smaller amounts would change when every overloaded owner refuses events, and have not been tried.
+**With a disk that falls behind.** What may be taken beyond the budget before the feeds wait did not shrink with the heap. Below 240 MB it now does, evenly, to a tenth at 96 MB (`Tuning.forHeap`).
+That is the slack of spills, each shard's growth and checks, an owner's backlog, the credit of streams, and the reads, batches and backlog of relays. Larger heaps are as they were.
 
-**Tests.** `PreviewMemoryTest` for the first two, and `ServerHostTest` for the third. `PreviewMemoryTest.aStallFitsInTheSmallestHeapThoughTheDiskFallsBehind` is expected to fail.
+It was tried on six real processes that shared three cores. Two were killed, and 10 s later all writes to spill files were made to hang. After 50 s more the load ended, the disk went on, and the two were started.
+
+| Heap | Events a second before the stall | What shrank | Outcome |
+|---|---|---|---|
+| 96 MB | 26,000 | nothing | out of memory within 20 s of the hang |
+| 96 MB | 16,000 | nothing | out of memory 40 s into the stall, with no hang |
+| 96 MB | 21,000 to 27,000 | only the fixed minimums and the owner's backlog | out of memory within about 10 s, in three runs of three |
+| 96 MB | 27,000 to 29,000 | also the slack that is a share of the budget | lasted, but out of memory in the catch-up, in two runs of two |
+| 96 MB | 16,000 to 20,000 | also streams and relays, as now | lasted and caught up, in two runs of two |
+| 160 MB | 56,000 | as now | out of memory within 10 s of the hang |
+| 256 MB | 75,000 | nothing, as now | out of memory within 10 s of the hang |
+
+**What is left.** The previews' feeds wait only when the previews are beyond their own allowance, which is half of the budget. The exact shards should make room for that, but can't while the disk is behind.
+A node may then hold one and a half budgets, and the slack of both. That is too much where the budget is half of the heap. On the simulated host, a budget of 80 MB held 134.
+No heap dump was taken in the last two runs, and heaps over 256 MB were not tried. The previews would have to wait for the node's whole usage, or the budget be smaller. Either changes every node, and was not tried.
+
+**Tests.** `PreviewMemoryTest` for the first two causes and the smallest heap, `ServerHostTest` for the third, and `TuningTest`.
+`PreviewMemoryTest.aStallFitsInAHeapOfWhichHalfIsTheBudgetThoughTheDiskFallsBehind` is expected to fail.
 
 **Cost.** With several previews, a node gives up old provisional windows sooner, and spills ids sooner. Since they share the allowance, a busy preview makes quiet ones give up their windows sooner too.
 In a stall the exact shards spill sooner, and read that back when it ends. A heap under 160 MB gives a smaller budget: 24 MB of 96, where it was 48.
+With a heap under 240 MB, an overloaded owner has events refused sooner, and feeds between distant nodes may be slower. Neither was measured.

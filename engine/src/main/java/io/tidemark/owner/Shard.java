@@ -7,6 +7,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Timing;
+import io.tidemark.host.Tuning;
 import io.tidemark.lane.LostWindows;
 import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.answers.PendingQuery;
@@ -241,7 +242,9 @@ final class Shard {
             });
     storage.ifPresent(parts -> deduplicator.postponeTo(parts.postponed()));
     PendingQueries queries = new PendingQueries(context, state, jobs, incarnation, this::damaged);
-    MemoryEvictor evictor = new MemoryEvictor(state, jobs, context.loop, spill, this::reportSoon);
+    MemoryEvictor evictor =
+        new MemoryEvictor(
+            state, jobs, context.loop, context.host.tuning(), spill, this::reportSoon);
     Open open = new Open(state, deduplicator, queries, evictor, storage);
     stage = open;
     report();
@@ -311,9 +314,11 @@ final class Shard {
   }
 
   private boolean hasRoom(Open open, long shareBytes) {
-    return open.deduplicator().pendingCheckBytes() <= Math.max(MIN_CHECK_BYTES, shareBytes / 4)
+    Tuning tuning = context.host.tuning();
+    return open.deduplicator().pendingCheckBytes()
+            <= tuning.slackBytes(Math.max(MIN_CHECK_BYTES, shareBytes / 4))
         && open.state().spillableBytes()
-            <= heldAtReportBytes + Math.max(MIN_GROWTH_BYTES, shareBytes / 4);
+            <= heldAtReportBytes + tuning.slackBytes(Math.max(MIN_GROWTH_BYTES, shareBytes / 4));
   }
 
   private void takeShortRuns(Deduplicator deduplicator, long fromMicros) {

@@ -7,6 +7,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Tuning;
 import io.tidemark.lane.Frontier;
 import io.tidemark.route.FeedSink;
 import io.tidemark.testkit.KnownBug;
@@ -86,10 +87,25 @@ class PreviewMemoryTest {
   @Test
   @Tag("slow")
   void aStallFitsInTheSmallestHeapThoughTheDiskFallsBehind() {
-    fixture.machine.setMemoryBudget(24 << 20);
+    assertThat(heldWithHungDisk(96, 24, 18)).isLessThan((96 - 45) << 20);
+  }
+
+  @Test
+  @Tag("slow")
+  void aStallFitsInAHeapOfWhichHalfIsTheBudgetThoughTheDiskFallsBehind() {
+    long bytes = heldWithHungDisk(160, 80, 76);
+    KnownBug.expectFailure(
+        "stall-preview-runs-out-of-heap", () -> assertThat(bytes).isLessThan((160 - 45) << 20));
+  }
+
+  /** The exact shards hold {@code exactMb} when the previews open and the disk hangs. */
+  private long heldWithHungDisk(long heapMb, long budgetMb, long exactMb) {
+    Tuning tuning = Tuning.forHeap(heapMb << 20);
+    fixture.machine.setMemoryBudget(budgetMb << 20);
+    fixture.machine.setTuning(tuning);
     restartWithAGroupForEachPartition();
     List<ShardGroup> exact = groups(PartitionGroup.class);
-    for (int second = 6; heldBytes() < 18 << 20; second++) {
+    for (int second = 6; heldBytes() < exactMb << 20; second++) {
       feed(exact, second);
     }
     fixture.passed = ms(100_000);
@@ -98,18 +114,12 @@ class PreviewMemoryTest {
     assertThat(previews).hasSize(PARTITIONS);
 
     fixture.machine.disk().hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    long creditBytes = tuning.get(SizeLimit.OWNER_BACKLOG_BYTES);
     for (int second = 100; second < 250; second++) {
       fixture.passed = ms(second * 1_000L);
-      feed(previews.stream().filter(PreviewMemoryTest::givesCredit).toList(), second);
+      feed(previews.stream().filter(one -> one.backlogBytes() < creditBytes).toList(), second);
     }
-
-    long bytes = heldBytes();
-    KnownBug.expectFailure(
-        "stall-preview-runs-out-of-heap", () -> assertThat(bytes).isLessThan((96 - 45) << 20));
-  }
-
-  private static boolean givesCredit(ShardGroup group) {
-    return group.backlogBytes() < SizeLimit.OWNER_BACKLOG_BYTES.usual();
+    return heldBytes();
   }
 
   private long heldBytes() {

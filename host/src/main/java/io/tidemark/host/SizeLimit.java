@@ -2,8 +2,9 @@ package io.tidemark.host;
 
 /**
  * The sizes of buffers, caches, batches and credits. They decide how fast a node is, and never what
- * it answers. A real node uses the usual value of each. The simulator draws values down to the
- * least, so that a light load reaches the code that handles a full buffer.
+ * it answers. A real node uses the usual value of each, unless {@linkplain Tuning#forHeap its heap
+ * is very small}. The simulator draws values down to the least, so that a light load reaches the
+ * code that handles a full buffer.
  */
 public enum SizeLimit {
   /** An entry is appended at once when its events have this many bytes. */
@@ -84,7 +85,11 @@ public enum SizeLimit {
   /** What the setting {@code copy_mb_per_s} counts as a megabyte. */
   COPY_MEGABYTE_BYTES(1 << 20),
   /** So little intake, in the whole cluster, is never the cause of congestion. */
-  MIN_INTAKE_BYTES_PER_SECOND(1 << 20);
+  MIN_INTAKE_BYTES_PER_SECOND(1 << 20),
+  /**
+   * How much of their usual slack shards get, beyond their budget, before they wait for a spill.
+   */
+  SHARD_SLACK_PERCENT(100);
 
   private final int usual;
   private final int least;

@@ -45,6 +45,7 @@ final class ServerHost implements Host {
   private final Counters counters;
   private final HaltHandler halt;
   private final long memoryBudgetBytes;
+  private final Tuning tuning = Tuning.forHeap(Runtime.getRuntime().maxMemory());
   private final TableHash tableHash = new TableHash(new SecureRandom().nextLong());
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
@@ -112,7 +113,7 @@ final class ServerHost implements Host {
 
   @Override
   public Tuning tuning() {
-    return Tuning.USUAL;
+    return tuning;
   }
 
   @Override
