@@ -127,7 +127,7 @@ final class HolderDiscovery {
       foundersAskedAtMicros = nowMicros;
       ask(
           unheardFounders()
-              .sorted(Comparator.comparingLong(node -> -holders.peer(node).sinceOwnHelloMicros()))
+              .sorted(Comparator.comparingLong(node -> holders.peer(node).ownHelloAtMicros()))
               .limit(FOUNDERS_PER_PERIOD),
           HolderReporter.PERIOD_MICROS);
     }

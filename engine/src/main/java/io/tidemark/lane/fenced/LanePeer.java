@@ -206,6 +206,10 @@ final class LanePeer {
     return clock.nowMicros() - reportedAtMicros;
   }
 
+  long ownHelloAtMicros() {
+    return helloAtMicros;
+  }
+
   long sinceOwnHelloMicros() {
     return clock.nowMicros() - helloAtMicros;
   }
