@@ -35,10 +35,11 @@ It was tried on six real processes that shared three cores. Two were killed, and
 | 96 MB | 16,000 to 20,000 | also streams and relays, as now | lasted and caught up, in two runs of two |
 | 160 MB | 56,000 | as now | out of memory within 10 s of the hang |
 | 256 MB | 75,000 | nothing, as now | out of memory within 10 s of the hang |
+| 256 MB, with `memory_mb=64` | 86,000 | nothing, as now | lasted through a hang of 30 s and caught up, in one run |
 
 **What is left.** The previews' feeds wait only when the previews are beyond their own allowance, which is half of the budget. The exact shards should make room for that, but can't while the disk is behind.
 A node may then hold one and a half budgets, and the slack of both. That is too much where the budget is half of the heap. On the simulated host, a budget of 80 MB held 134.
-No heap dump was taken in the last two runs, and heaps over 256 MB were not tried. The previews would have to wait for the node's whole usage, or the budget be smaller. Either changes every node, and was not tried.
+The heaps of 160 and 256 MB were not examined, and larger ones were not tried. The previews would have to wait for the node's whole usage, or the budget be smaller. Either changes every node, and was not tried.
 
 **Tests.** `PreviewMemoryTest` for the first two causes and the smallest heap, `ServerHostTest` for the third, and `TuningTest`.
 `PreviewMemoryTest.aStallFitsInAHeapOfWhichHalfIsTheBudgetThoughTheDiskFallsBehind` is expected to fail.
