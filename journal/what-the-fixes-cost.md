@@ -47,7 +47,8 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 
 ## What users must change
 
-- Data folders (format 8) and the peers' messages (format 7) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
+- Data folders (format 8) and the peers' messages (format 8) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
+- The peers' messages went from format 7 to 8 [for the founding number](bug-backup-of-earlier-cluster-is-accepted.md). Nodes of the two refuse each other, so upgrade all at once. Folders of format 8 are kept.
 - [Every event needs `sent` or its own stamp.](bug-resend-without-sent-counts-twice.md) A CSV row needs all its cells, and a line end.
 - A stream may send [an id without data](bug-tail-of-quiet-key-ends-with-keep.md). Java's `findEvent` without `sent` [throws if it finds nothing](bug-java-lookup-denies-old-event.md).
 - The Kafka sink's token [must also be able to read](bug-sink-dies-without-read-right.md). With an authority, [`http://` addresses are refused](bug-token-sent-in-clear.md).

@@ -304,7 +304,8 @@ public final class QueryTransport implements QuerySender {
     }
     WireWriter out = message(ANSWER, origin.id(), capacity);
     int header = out.size();
-    if (AnswerCodec.write(out, answer).size() > Network.MAX_MESSAGE_BYTES) {
+    if (AnswerCodec.write(out, answer).size()
+        > Network.MAX_MESSAGE_BYTES - Founding.TRAILER_BYTES) {
       answer(
           origin,
           new Answer.Invalid(

@@ -7,7 +7,10 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.FailureDetector;
+import io.tidemark.host.HostWithNetwork;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Network;
+import io.tidemark.node.Founding;
 import io.tidemark.node.Node;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamCredit;
@@ -17,6 +20,7 @@ import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -60,13 +64,22 @@ class AcceptedLossTest {
         .install(
             host -> {
               nodes[2] = Node.open(host);
+              Network asANode =
+                  (to, message, payloadBytes) ->
+                      host.network()
+                          .send(
+                              to,
+                              Arrays.copyOf(message, message.length + Founding.TRAILER_BYTES),
+                              payloadBytes);
               StreamMultiplexer streams =
                   new StreamMultiplexer(
-                      host, new FailureDetector(host), (request, sender) -> Optional.empty());
+                      new HostWithNetwork(host, asANode),
+                      new FailureDetector(host),
+                      (request, sender) -> Optional.empty());
               streams.follow(reading, reading);
               return (from, message) -> {
                 nodes[2].receive(from, message);
-                WireReader in = new WireReader(message);
+                WireReader in = new WireReader(message, 0, message.length - Founding.TRAILER_BYTES);
                 // Only what is for a follower: the node's own streams serve all the rest.
                 if (in.int8() == MessageTopic.ROUTE.ordinal()
                     && (message[1] == FEED || message[1] == GONE)) {

@@ -3,9 +3,11 @@ package io.tidemark.fuzz;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.event.Kind;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.node.Founding;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -64,11 +66,11 @@ final class PeerMessages implements FuzzTarget {
     world.runFor(800 * Micros.MILLI);
     world.machine(1).start();
     // So light a load strains no owner, and so no holder would plead by itself.
-    world.machine(0).host().network().send(2, MessageTopic.BACKPRESSURE.message().bool(true));
+    forge(world, MessageTopic.BACKPRESSURE.message().bool(true));
     // No node has left a lane either, so one is made to ask where lane 0's terms end.
-    world.machine(0).host().network().send(2, MessageTopic.LANE_TAIL.message().raw(new byte[3]));
+    forge(world, MessageTopic.LANE_TAIL.message().raw(new byte[3]));
     // And no producer has placed a hold.
-    world.machine(0).host().network().send(2, MessageTopic.HOLDS.message().int64(Micros.NEVER));
+    forge(world, MessageTopic.HOLDS.message().int64(Micros.NEVER));
     // A look-up of an absent event has every lane asked for its read index.
     Query find =
         new Query.FindEvent(world.layout().partitionOf("k"), "k", Kind.SIGNAL, "none", null);
@@ -78,6 +80,10 @@ final class PeerMessages implements FuzzTarget {
         .loop()
         .execute(() -> cluster.node(0).querySender().ask(0, find, 0, answer -> {}));
     world.runFor(2 * Micros.SECOND);
+  }
+
+  private static void forge(World world, WireWriter message) {
+    world.machine(0).host().network().send(2, message.raw(new byte[Founding.TRAILER_BYTES]));
   }
 
   @Override

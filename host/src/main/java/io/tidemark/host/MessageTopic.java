@@ -24,6 +24,7 @@ public enum MessageTopic {
    */
   BARRIER,
   READ_INDEX,
+  FOUNDING,
   /** For the network itself, which pings peers and forwards messages round broken links. */
   LINK;
 

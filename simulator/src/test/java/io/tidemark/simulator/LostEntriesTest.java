@@ -509,8 +509,43 @@ class LostEntriesTest {
         () -> assertThat(sums).as("no final, or the right one").isSubsetOf(-1L, 1_200L));
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,0", "3,1", "3,2", "6,0", "6,4"})
+  void aBackupOfAnEarlierClusterWithTheSameIdChangesNoFinal(int size, int restored) {
+    boot(size);
+    long window = save("shop");
+    assertThat(finalSums("shop", window)).containsOnly(1_200L);
+    world.runFor(15 * SECOND);
+    SimulatedDisk backup = backUp(restored).get(0);
+    cutPower();
+    world.machines().forEach(machine -> machine.disk().wipe());
+    world.runFor(60 * SECOND);
+    startAll();
+    awaitWhole();
+    world.runFor(30 * SECOND);
+
+    Node replaced = nodes[restored];
+    restore(restored, backup);
+    world.runUntil(() -> !replaced.equals(nodes[restored]), 10 * SECOND);
+
+    for (long end = world.nowMicros() + 20 * SECOND; world.nowMicros() < end; ) {
+      assertThat(finalSums("shop", window)).as("no final of the earlier cluster").containsOnly(-1L);
+      world.runFor(SECOND / 100);
+    }
+    assertThat(nodes[restored].status().notReady()).anyMatch(why -> why.contains("two clusters"));
+    int other = (restored + 1) % size;
+    assertThat(finalSums("later", save(other, "later"))).contains(1_200L).isSubsetOf(-1L, 1_200L);
+
+    world.machine(restored).crash();
+    world.machine(restored).disk().wipe();
+    startAll();
+    awaitWhole();
+    assertThat(finalSums("shop", window)).containsOnly(-1L);
+    assertThat(finalSums("after", save(restored, "after"))).containsOnly(1_200L);
+  }
+
   @Test
-  void aBackupOfAnEarlierClusterWithTheSameIdChangesNoFinal() {
+  void aBackupOfAnEarlierClusterGivesNoFinalWhileItHearsNobody() {
     boot(3);
     long window = save("shop");
     assertThat(finalSums("shop", window)).containsOnly(1_200L);
@@ -523,13 +558,38 @@ class LostEntriesTest {
     awaitWhole();
     world.runFor(30 * SECOND);
 
+    world.network().isolate(0);
+    world.runFor(5 * SECOND);
     restore(0, backup);
     world.runFor(20 * SECOND);
 
     List<Long> sums = finalSums("shop", window);
     KnownBug.expectFailure(
         "backup-of-earlier-cluster-is-accepted",
-        () -> assertThat(sums).as("no final of the earlier cluster").doesNotContain(1_200L));
+        () -> assertThat(sums).as("no final of the earlier cluster").containsOnly(-1L));
+  }
+
+  /** The two emptied nodes have a long time together before the third starts. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void theOneGoodDiskIsNotTakenForAnotherClusters(int good) {
+    boot(3);
+    long window = save("shop");
+    world.runFor(15 * SECOND);
+    cutPower();
+    int[] lost = {(good + 1) % 3, (good + 2) % 3};
+    for (int node : lost) {
+      world.machine(node).disk().wipe();
+      world.machine(node).start();
+    }
+    world.runFor(60 * SECOND);
+
+    startAll();
+    world.runFor(10 * SECOND);
+    acceptLoss(setOf(lost));
+
+    awaitWhole();
+    assertThat(finalSums("shop", window)).containsOnly(1_200L);
   }
 
   /** No node ever counts as away. */

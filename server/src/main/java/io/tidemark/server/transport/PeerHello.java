@@ -47,7 +47,7 @@ public record PeerHello(
   private static final int MAGIC = 0x31504D54;
 
   /** The version of the messages that follow. */
-  private static final String FORMAT = "7";
+  private static final String FORMAT = "8";
 
   static byte[] encodeHistory(Layout layout) {
     return new WireWriter().list(layout.history(), (out, change) -> change.writeTo(out)).toBytes();

@@ -1,0 +1,88 @@
+package io.tidemark.host;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.time.Loop;
+import java.util.random.RandomGenerator;
+
+/** A host whose messages go through another network. */
+public record HostWithNetwork(Host real, Network network) implements Host {
+  @Override
+  public void reached(Milestone milestone, long windowEndMicros) {
+    real.reached(milestone, windowEndMicros);
+  }
+
+  @Override
+  public Layout layout() {
+    return real.layout();
+  }
+
+  @Override
+  public int self() {
+    return real.self();
+  }
+
+  @Override
+  public Loop ownerLoop(int index) {
+    return real.ownerLoop(index);
+  }
+
+  @Override
+  public Loop loop() {
+    return real.loop();
+  }
+
+  @Override
+  public String clusterId() {
+    return real.clusterId();
+  }
+
+  @Override
+  public Tuning tuning() {
+    return real.tuning();
+  }
+
+  @Override
+  public Disk disk() {
+    return real.disk();
+  }
+
+  @Override
+  public Worker worker(String name, Loop replyOn) {
+    return real.worker(name, replyOn);
+  }
+
+  @Override
+  public ClockSource clock() {
+    return real.clock();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return real.random();
+  }
+
+  @Override
+  public TableHash tableHash() {
+    return real.tableHash();
+  }
+
+  @Override
+  public Counters counters() {
+    return real.counters();
+  }
+
+  @Override
+  public long memoryBudget() {
+    return real.memoryBudget();
+  }
+
+  @Override
+  public void halt(String reason, Throwable cause) {
+    real.halt(reason, cause);
+  }
+
+  @Override
+  public void adopt(Layout newer) {
+    real.adopt(newer);
+  }
+}
