@@ -70,7 +70,7 @@ final class Archives implements SeriesRules {
     this.history = history;
     this.lostHistory = lostHistory;
     this.computingNodes = computingNodes;
-    this.gapFiller = new GapFiller(host, clock, opener, history, this::newContext);
+    this.gapFiller = new GapFiller(host, clock, opener, history, this::newContext, this::lost);
     history.register(SeriesKind.ARCHIVE, this);
     try {
       SpillFiles.deleteAll(host.disk());

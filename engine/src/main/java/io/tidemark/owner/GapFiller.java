@@ -57,6 +57,7 @@ final class GapFiller {
   private final Feeds.Opener opener;
   private final History history;
   private final IntFunction<ShardContext> newContext;
+  private final IntFunction<Ranges> lostWindows;
   private final Map<Integer, ShardContext> contexts = new HashMap<>();
   private final Map<Integer, ShardHandle> shards = new TreeMap<>();
   private final Map<Integer, Demand> demands = new TreeMap<>();
@@ -72,7 +73,8 @@ final class GapFiller {
       Clock clock,
       Feeds.Opener opener,
       History history,
-      IntFunction<ShardContext> newContext) {
+      IntFunction<ShardContext> newContext,
+      IntFunction<Ranges> lostWindows) {
     this.host = host;
     this.settings = host.layout().settings();
     this.influence = new InfluenceBounds(settings);
@@ -80,6 +82,7 @@ final class GapFiller {
     this.opener = opener;
     this.history = history;
     this.newContext = newContext;
+    this.lostWindows = lostWindows;
   }
 
   /** Each partition serves one reader at a time. */
@@ -140,8 +143,14 @@ final class GapFiller {
    * Windows that neither an archive nor the lanes can give count as removed, as far as they are
    * older than this node's own {@code keep}. {@code Retention} would come to them too, but perhaps
    * days later, since each node counts running time by itself and only roughly.
+   *
+   * <p>The clock is enough for that only because some node's {@code keep} has removed the events,
+   * in running time. Events whose loss was accepted say nothing of how old earlier windows are.
    */
   private void giveUpExpiredWindows(int partition, long lacksEventsBeforeMicros) {
+    if (lostWindows.apply(partition).contains(lacksEventsBeforeMicros - 1)) {
+      return;
+    }
     long expiredBefore = Math.min(lacksEventsBeforeMicros, settings.keptFrom(clock.passedMicros()));
     if (wanted(partition).firstFrom(Micros.BEGINNING) < expiredBefore) {
       requireNonNull(shards.get(partition)).tell(shard -> shard.removeBefore(expiredBefore));

@@ -59,7 +59,7 @@ final class Recomputation extends ShardGroup {
     return new TreeMap<>(gaps);
   }
 
-  /** The end of the windows whose events have been removed from the lanes, or {@code BEGINNING}. */
+  /** The end of the windows whose events are removed or lost, or {@code BEGINNING}. */
   long lacksEventsBefore(int partition) {
     long exactFrom = shard(partition).report().exactFromMicros();
     return exactFrom > requireNonNull(gaps.get(partition)).from() ? exactFrom : Micros.BEGINNING;

@@ -59,6 +59,7 @@ final class OwnerFixture implements Clock {
   final SimulatedDisk lostHistoryDisk = new SimulatedDisk(1);
 
   Owner owner;
+  LostHistory lostHistory;
   boolean caughtUp = true;
   long removedBefore = Micros.BEGINNING;
   long passed = Micros.BEGINNING;
@@ -90,6 +91,7 @@ final class OwnerFixture implements Clock {
           Host spied = spy.apply(host);
           History history = History.open(spied);
           history.restoreRemoved(Micros.NEVER);
+          lostHistory = lostHistory(host);
           owner =
               new Owner(
                   spied,
@@ -98,7 +100,7 @@ final class OwnerFixture implements Clock {
                   new FailureDetector(host),
                   progress,
                   history,
-                  lostHistory(host));
+                  lostHistory);
           history.start(new NodeConditions(node -> false, node -> false, () -> false));
           return (from, message) -> {};
         });
