@@ -23,6 +23,16 @@ import java.util.stream.Stream;
 public record LostWindows(Ranges withheld, Ranges unpaired, Ranges doubtful) {
   public static final LostWindows NONE = new LostWindows(Ranges.NONE, Ranges.NONE, Ranges.NONE);
 
+  /**
+   * No event follows the frontier of a closed lane, so it is left out, also where an earlier
+   * release has saved it. Owners would otherwise wait for the window of {@code NEVER}.
+   */
+  public LostWindows {
+    if (unpaired.contains(Micros.NEVER)) {
+      unpaired = unpaired.without(Ranges.of(Micros.NEVER, Micros.NEVER + 1));
+    }
+  }
+
   /** Of the lost tails among them. */
   public static LostWindows of(List<MissingEntries> all) {
     return new LostWindows(

@@ -1,0 +1,101 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.node.DiskLoss;
+import io.tidemark.node.DiskLoss.Declaration;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Stage;
+import io.tidemark.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** What an accepted loss does to lanes that are closed, or have never run. */
+@Tag("slow")
+class LanesWithoutEventsTest {
+  private static final String KEY = "m";
+
+  private BareCluster cluster;
+  private World world;
+
+  @Test
+  void newWindowsBecomeFinalAfterAClosedLaneWasForced() {
+    boot(Map.of("window", "40s"), 0, 1, 2, 3);
+    world.runFor(41 * SECOND - world.nowMicros() % (40 * SECOND));
+    save(3, "old");
+    cluster.agree(new MemberChange.Leave(List.of(3)));
+    cluster.await("the removal", () -> world.layout().state(3) == MemberState.REMOVED);
+    world.machine(3).kill();
+    world.machine(2).crash();
+    cluster.empty(Set.of(0, 1));
+    world.machine(2).start();
+    world.runFor(5 * SECOND);
+
+    acceptLoss(Set.of(0, 1));
+    assertThat(cluster.node(2).lanes().get(3).loss().count()).isOne();
+    world.runFor(80 * SECOND);
+    long window = save(2, "new");
+    world.runFor(50 * SECOND);
+
+    assertThatAllOwnersCountOneEvent(window);
+  }
+
+  private void boot(Map<String, String> settings, int... regions) {
+    cluster = new BareCluster(Settings.of(settings), regions);
+    world = cluster.world;
+  }
+
+  /** As the command does, it goes on until no lane is at risk and finals flow. */
+  private void acceptLoss(Set<Integer> lost) {
+    for (int round = 0; round < 10; round++) {
+      cluster.tellAll(lost, Declaration.ACCEPT_LOSS);
+      world.runFor(SECOND);
+    }
+    cluster.await("finals", cluster::finalsFlow);
+    assertThat(cluster.tellAll(lost, Declaration.DRY_RUN)).flatMap(DiskLoss::tails).isEmpty();
+  }
+
+  /** Returns the window of the event. */
+  private long save(int through, String id) {
+    var events = new EventWriter(64);
+    events.add(Event.authorization(id, KEY, 5).withSent(world.nowMicros()));
+    List<Receipts> receipts = new ArrayList<>();
+    cluster.on(through, node -> node.submit(events.toBytes(), 0, events.size(), receipts::add));
+    cluster.await("a receipt", () -> !receipts.isEmpty());
+    var saved = (Receipt.Saved) receipts.get(0).get(0);
+    return world.layout().settings().windowOf(saved.stamp().midpoint());
+  }
+
+  private int[] owners() {
+    return world.layout().owners(world.layout().partitionOf(KEY));
+  }
+
+  private void assertThatAllOwnersCountOneEvent(long window) {
+    var query = new Query.KeyResult(world.layout().partitionOf(KEY), KEY, window);
+    for (int owner : owners()) {
+      List<Answer> answers = new ArrayList<>();
+      cluster.on(owner, node -> node.querySender().ask(owner, query, 0, answers::add));
+      cluster.await("an answer", () -> !answers.isEmpty());
+      assertThat(answers.get(0))
+          .isInstanceOfSatisfying(
+              Answer.OneResult.class,
+              one -> {
+                assertThat(one.result().stage()).isEqualTo(Stage.FINAL);
+                assertThat(one.result().totals().sum()).isEqualTo(5);
+              });
+    }
+  }
+}
