@@ -17,11 +17,15 @@ import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
 import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an accepted loss does to lanes that are closed, or have never run. */
 @Tag("slow")
@@ -49,6 +53,38 @@ class LanesWithoutEventsTest {
     world.runFor(80 * SECOND);
     long window = save(2, "new");
     world.runFor(50 * SECOND);
+
+    assertThatAllOwnersCountOneEvent(window);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJoinerWhoseLaneWasNeverFoundedCostsNoEarlierWindow(boolean started) {
+    boot(Map.of("horizon", "2s"), 0, 1, 2, 3, 4, 5);
+    long window = save(0, "old");
+    world.runFor(20 * SECOND);
+    cluster.agree(BareCluster.join(0));
+    world.runFor(4 * SECOND);
+    Set<Integer> lost = new HashSet<>();
+    IntStream.of(owners()).forEach(lost::add);
+    assertThat(world.layout().holders(6)).containsAnyOf(owners());
+    lost.forEach(node -> world.machine(node).crash());
+    if (started) {
+      world.machine(6).start();
+    } else {
+      lost.add(6);
+    }
+    world.runFor(5 * SECOND);
+
+    assertThat(cluster.tellAll(lost, Declaration.DRY_RUN))
+        .flatMap(DiskLoss::tails)
+        .isNotEmpty()
+        .allMatch(tail -> tail.fromMicros() > window + 20 * SECOND);
+    acceptLoss(lost);
+    cluster.empty(lost);
+    cluster.await("the join", () -> world.layout().state(6) == MemberState.ACTIVE);
+    cluster.awaitWhole();
+    world.runFor(20 * SECOND);
 
     assertThatAllOwnersCountOneEvent(window);
   }
