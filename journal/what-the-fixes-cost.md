@@ -97,3 +97,4 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 - A stopping node answers `unknown` if its lane has just lost its majority. It always did, and no other answer is true then, but members.md did not say so ([the check](promise-check.md)).
 - OpenAPI now has an exception that the contract always had: ids that were chosen to collide in a digest ([the disagreements](suspects/disagreements.md)).
 - With windows of under a second, the audit [takes the loss of the last second of one node's stored finals for lag](bug-audit-fails-after-power-cut.md).
+- A new cluster goes on without [a founder that never started](bug-gone-never-starts-new-cluster.md) only by `--accept-loss`. Plain `--gone` now refuses, where it waited for ever.

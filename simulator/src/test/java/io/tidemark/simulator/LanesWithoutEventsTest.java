@@ -16,6 +16,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -86,6 +87,35 @@ class LanesWithoutEventsTest {
     cluster.awaitWhole();
     world.runFor(20 * SECOND);
 
+    assertThatAllOwnersCountOneEvent(window);
+  }
+
+  /** To the others it looks the same as if they had been emptied, and its disk had been lost. */
+  @Test
+  void lanesThatWaitForAFounderAreNamedBeforeTheyAreForced() {
+    boot(Map.of("horizon", "2s"), 0, 1, 2, 3);
+    world.machines().forEach(machine -> machine.crash());
+    world.runFor(5 * SECOND);
+    cluster.empty(Set.of(0, 1, 2));
+    world.runFor(8 * SECOND);
+
+    List<DiskLoss> answers = cluster.tellAll(Set.of(3), Declaration.DRY_RUN);
+    assertThat(answers).anyMatch(loss -> !loss.allows(Declaration.GONE));
+    List<DiskLoss.Tail> named = answers.stream().flatMap(loss -> loss.tails().stream()).toList();
+    acceptLoss(Set.of(3));
+
+    assertThat(named)
+        .containsExactlyInAnyOrderElementsOf(
+            cluster.running().stream()
+                .flatMap(node -> cluster.node(node).lanes().all().stream())
+                .filter(lane -> lane.loss().count() > 0)
+                .map(lane -> new DiskLoss.Tail(lane.id(), Micros.BEGINNING))
+                .distinct()
+                .toList());
+    world.runFor(20 * SECOND);
+    long window = save(0, "new");
+    cluster.agree(new MemberChange.Leave(List.of(3)));
+    cluster.await("the removal", () -> world.layout().state(3) == MemberState.REMOVED);
     assertThatAllOwnersCountOneEvent(window);
   }
 
