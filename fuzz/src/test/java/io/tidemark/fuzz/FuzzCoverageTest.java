@@ -38,6 +38,15 @@ class FuzzCoverageTest {
   }
 
   @Test
+  void aMessageThatIsCutOrReplacedKeepsItsClustersNumber() {
+    byte[] message = {0, 1, 2, 3, 9, 8, 7, 6};
+    assertThat(PeerMessages.edit(message, new Edit(0, 0, Edit.Action.CUT, 2, new byte[0])))
+        .containsExactly(0, 1, 9, 8, 7, 6);
+    assertThat(PeerMessages.edit(message, new Edit(0, 0, Edit.Action.REPLACE, 0, new byte[] {5})))
+        .containsExactly(5, 9, 8, 7, 6);
+  }
+
+  @Test
   void forgedChecksumsAreTheRealOnes() {
     World world = new LiveCluster(3).boot(message -> message).world();
     world.runFor(3_500 * Micros.MILLI);

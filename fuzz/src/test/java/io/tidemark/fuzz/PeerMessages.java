@@ -9,6 +9,7 @@ import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +37,23 @@ final class PeerMessages implements FuzzTarget {
             return message;
           }
           passed[topic] = 0;
-          return edits.get(topic).remove().applyTo(message);
+          return edit(message, edits.get(topic).remove());
         });
+  }
+
+  /**
+   * Keeps the trailer, since a node drops a message with another one before any decoder sees it.
+   * The topic that agrees on the trailer has it edited too.
+   */
+  static byte[] edit(byte[] message, Edit edit) {
+    if (message[0] == MessageTopic.FOUNDING.ordinal()) {
+      return edit.applyTo(message);
+    }
+    int end = message.length - Founding.TRAILER_BYTES;
+    return new WireWriter()
+        .raw(edit.applyTo(Arrays.copyOf(message, end)))
+        .raw(message, end, Founding.TRAILER_BYTES)
+        .toBytes();
   }
 
   static void play(UnaryOperator<byte[]> wire) {
