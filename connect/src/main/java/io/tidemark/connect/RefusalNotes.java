@@ -217,13 +217,18 @@ final class RefusalNotes {
    * been made again, which removes its notes from Kafka and need not cause a rebalance.
    */
   void delivered(TopicPartition partition, long offset) {
-    firstOffsets.merge(partition, offset, Math::min);
+    polled(partition, offset);
     if (offset < committedOffsets.getOrDefault(partition, 0L)) {
       rewoundOffsets.merge(partition, offset, Math::min);
     }
     if (offset < notes.getOrDefault(partition, Note.NONE).untilOffset()) {
       notes.remove(partition);
     }
+  }
+
+  /** A partition's first commit does not pass this record, even if the task is never given it. */
+  void polled(TopicPartition partition, long offset) {
+    firstOffsets.merge(partition, offset, Math::min);
   }
 
   boolean covers(TopicPartition partition, SinkRecord record) {

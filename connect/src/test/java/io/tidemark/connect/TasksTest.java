@@ -81,6 +81,8 @@ class TasksTest {
 
   private boolean hasUnassignedPartition;
 
+  private CompletableFuture<Void> letterWritten = CompletableFuture.completedFuture(null);
+
   private TopicId topicOfFirstPartition = new TopicId("kafka", "first");
 
   /** Runs once, when Kafka has taken a commit and before its answer comes. */
@@ -1163,6 +1165,21 @@ class TasksTest {
   }
 
   @Test
+  void aDeadLetterThatKafkaDoesNotTakeStopsTheTaskAtItsRecord() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0);
+    letterWritten = new CompletableFuture<>();
+    put(sink, plain(0, now()), record(0, now(), Map.of("kind", "neither")), plain(0, now()));
+    awaitDeadLetters(sink, 1);
+    assertThat(sink.preCommit(delivered).get(partition(0)).offset()).isEqualTo(1);
+
+    letterWritten.completeExceptionally(new IllegalStateException("too large"));
+
+    assertThatThrownBy(() -> put(sink)).hasMessageContaining("offset 1 of events-0");
+    assertThat(sink.preCommit(delivered).get(partition(0)).offset()).isEqualTo(1);
+  }
+
+  @Test
   void wrongSettingsFailATaskForGood() throws Exception {
     startCluster(1);
     Path stranger = new Credentials(dir.resolve("other")).create(null, List.of()).authority();
@@ -1239,7 +1256,7 @@ class TasksTest {
     ErrantRecordReporter reporter =
         (record, why) -> {
           deadLetters.add(why.getMessage());
-          return CompletableFuture.completedFuture(null);
+          return letterWritten;
         };
     var connector = new TidemarkSinkConnector();
     connector.start(settings(more));
