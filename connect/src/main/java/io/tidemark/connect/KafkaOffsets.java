@@ -28,6 +28,11 @@ interface KafkaOffsets {
   /** The first offset that no poll has passed yet, or -1 if that is not known. */
   long position(TopicPartition partition);
 
+  /** Partitions that the consumer has and is not giving up, with all such among {@code polled}. */
+  default Set<TopicPartition> owned(Set<TopicPartition> polled) {
+    return Set.of();
+  }
+
   /** Of the topic that the consumer fetches from now, if it knows one. It does not wait. */
   default @Nullable TopicId topicId(TopicPartition partition) {
     return null;

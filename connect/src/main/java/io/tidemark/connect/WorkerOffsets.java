@@ -7,6 +7,7 @@ import io.tidemark.time.Micros;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,9 @@ final class WorkerOffsets implements KafkaOffsets {
   /** The consumer's view of the topics. */
   private final Metadata metadata;
 
+  /** Whether its assignment changes only within a poll, together with the worker's callbacks. */
+  private final boolean isClassic;
+
   private final Map<String, Object> settings;
   private final LeaderEpochs epochs;
   private final PartitionEnds ends;
@@ -56,7 +60,9 @@ final class WorkerOffsets implements KafkaOffsets {
   WorkerOffsets(Consumer<?, ?> consumer, Map<String, Object> settings, Map<String, ?> connector)
       throws ReflectiveOperationException {
     this.consumer = consumer;
-    this.metadata = (Metadata) field(field(consumer, "delegate"), "metadata");
+    Object delegate = field(consumer, "delegate");
+    this.metadata = (Metadata) field(delegate, "metadata");
+    this.isClassic = delegate.getClass().getSimpleName().equals("ClassicKafkaConsumer");
     var calls = new BrokerCalls();
     this.epochs = new LeaderEpochs(calls);
     this.ends = new PartitionEnds(calls);
@@ -160,6 +166,15 @@ final class WorkerOffsets implements KafkaOffsets {
     } catch (TimeoutException | IllegalStateException beingResetOrRevoked) {
       return -1;
     }
+  }
+
+  @Override
+  public Set<TopicPartition> owned(Set<TopicPartition> polled) {
+    Set<TopicPartition> owned = new HashSet<>(consumer.assignment());
+    if (!isClassic) {
+      owned.retainAll(polled);
+    }
+    return owned;
   }
 
   @Override

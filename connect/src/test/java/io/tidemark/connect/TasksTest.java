@@ -81,6 +81,12 @@ class TasksTest {
 
   private boolean hasUnassignedPartition;
 
+  /** The consumer has them, whether or not the worker has told the task. */
+  private Set<TopicPartition> owned = Set.of();
+
+  /** Where the task has asked the worker to seek to. */
+  private final Map<Object, Object> seeks = new HashMap<>();
+
   private CompletableFuture<Void> letterWritten = CompletableFuture.completedFuture(null);
 
   private TopicId topicOfFirstPartition = new TopicId("kafka", "first");
@@ -121,6 +127,11 @@ class TasksTest {
         @Override
         public long position(TopicPartition partition) {
           return position;
+        }
+
+        @Override
+        public Set<TopicPartition> owned(Set<TopicPartition> polled) {
+          return owned;
         }
 
         @Override
@@ -1180,6 +1191,48 @@ class TasksTest {
   }
 
   @Test
+  void aPartitionThatTheWorkerNeverOpenedIsReadAgainWithItsNotes() throws Exception {
+    startCluster(1);
+    offset = 5;
+    SinkRecord refused = plain(0, now());
+    committed.put(partition(0), Note.of(List.of(refused)).at(5, 1));
+    EventsTask sink = sink(0, Map.of());
+    owned = Set.of(partition(0));
+    position = 6;
+
+    put(sink, refused);
+
+    assertThat(seeks).containsExactly(Map.entry(partition(0), 5L));
+    OffsetAndMetadata next = sink.preCommit(delivered).get(partition(0));
+    assertThat(next.offset()).isEqualTo(5);
+    assertThat(Note.of(next).covers(refused)).isTrue();
+    // Nor was it sent: it would be found now, and its offset would be free.
+    put(sink, refused);
+    for (int round = 0; round < 10; round++) {
+      Thread.sleep(50);
+      put(sink);
+      assertThat(sink.preCommit(delivered).get(partition(0)).offset()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void anIdlePartitionThatTheWorkerNeverOpenedIsOpenedOnceItHasAPosition() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of());
+    owned = Set.of(partition(0));
+    position = -1;
+    assertThatThrownBy(() -> sink.put(List.of())).isInstanceOf(RetriableException.class);
+    assertThat(seeks).isEmpty();
+
+    position = 0;
+    assertThatThrownBy(() -> sink.put(List.of())).isInstanceOf(RetriableException.class);
+    put(sink, plain(0, now()));
+
+    assertThat(seeks).containsExactly(Map.entry(partition(0), 0L));
+    assertThat(mayCommit(sink, delivered)).isTrue();
+  }
+
+  @Test
   void wrongSettingsFailATaskForGood() throws Exception {
     startCluster(1);
     Path stranger = new Credentials(dir.resolve("other")).create(null, List.of()).authority();
@@ -1261,7 +1314,17 @@ class TasksTest {
     var connector = new TidemarkSinkConnector();
     connector.start(settings(more));
     EventsTask task = new EventsTask((context, options) -> offsets, 0);
-    task.initialize(stub(SinkTaskContext.class, "errantRecordReporter", reporter));
+    task.initialize(
+        (SinkTaskContext)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {SinkTaskContext.class},
+                (self, method, arguments) -> {
+                  if (method.getName().equals("offset")) {
+                    seeks.put(arguments[0], arguments[1]);
+                  }
+                  return method.getName().equals("errantRecordReporter") ? reporter : null;
+                }));
     stops.add(task::stop);
     task.start(connector.taskConfigs(number + 1).get(number));
     task.open(Arrays.stream(partitions).mapToObj(TasksTest::partition).toList());
