@@ -6,7 +6,7 @@
 
 **Cause.** The converter keeps the low 64 bits of a whole number, and says nothing.
 
-**Fix.** `OversizedNumbers` looks for such numbers in the record's bytes. A field that has the low bits of one makes the record `malformed`. An ignored field may have any size.
+**Fix.** `RecordBytes` looks for such numbers in the record's bytes. A field that has the low bits of one makes the record `malformed`. An ignored field may have any size.
 
 **Tests.** `EventRecordsTest.aNumberThatTheConverterHasCutTo64BitsIsMalformed`, and `ConnectorsTest` with a real worker.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Digits that began with a zero were taken for part of a string, but Kafka's converter allows them in a number.
 
-**Fix.** `OversizedNumbers` parses the bytes as the converter does, with leading zeros allowed.
+**Fix.** `RecordBytes` parses the bytes as the converter does, with leading zeros allowed.
 
 **Test.** `EventRecordsTest.aNumberThatTheConverterHasCutTo64BitsIsMalformed`.
 

@@ -39,7 +39,7 @@ final class EventRecords {
   static Event toEvent(SinkRecord record, Settings settings, List<String> ignored) {
     Map<Object, Object> whole = members(record.value());
     Map<Object, Object> value = without(ignored, whole);
-    requireUncutNumbers(OversizedNumbers.lowBitsIn(record, ignored), value);
+    requireUncutNumbers(RecordBytes.check(record, ignored), value);
     Kind kind = kind(text(value, "kind"), settings);
     Long amount = number(value, "amount");
     if ((amount == null) != (kind == Kind.SIGNAL)) {
@@ -239,7 +239,7 @@ final class EventRecords {
     return null;
   }
 
-  private static DataException malformed(String detail) {
+  static DataException malformed(String detail) {
     return new DataException(Refusal.MALFORMED.code() + ": " + detail);
   }
 }

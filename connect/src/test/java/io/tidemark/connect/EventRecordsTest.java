@@ -147,11 +147,32 @@ class EventRecordsTest {
         .hasMessageContaining("64 bits");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {" {\"id\": \"b\"}", "\n7", ", {}", "}", " and so on"})
+  void aRecordThatGoesOnAfterItsEventIsMalformed(String rest) {
+    String event = "{\"kind\": \"signal\", \"sent\": 9, \"sim\": {}}";
+
+    assertThat(converted(event + " \r\n", false).sent()).isEqualTo(9);
+    assertThatThrownBy(() -> converted(event + rest, false))
+        .isInstanceOf(DataException.class)
+        .hasMessageContainingAll("malformed", "one event in each record");
+  }
+
+  @Test
+  void aMemberThatIsGivenTwiceIsMalformedUnlessItIsIgnored() {
+    assertThatThrownBy(() -> fromJson("5", "9", "{}, \"amount\": 99900"))
+        .isInstanceOf(DataException.class)
+        .hasMessageContainingAll("malformed", "'amount' is given twice");
+    assertThat(fromJson("5", "9", "{\"amount\": 1, \"amount\": 2}, \"sim\": 3").amount())
+        .isEqualTo(5);
+  }
+
   @Test
   void bytesThatAreNoJsonAreLeftToTheirConverter() {
     var value = new SchemaAndValue(null, Map.of("kind", "authorization", "amount", 5L, "sent", 9L));
 
     assertThat(delivered(new byte[] {0, 0, 0, 0, 7, 10, -1, 18}, value).amount()).isEqualTo(5);
+    assertThat(delivered("5 signal".getBytes(UTF_8), value).amount()).isEqualTo(5);
     assertThat(delivered("a,18446744073709551621".getBytes(UTF_8), value).amount()).isEqualTo(5);
   }
 
