@@ -61,6 +61,7 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
   Its notes in committed offsets [take up to 3,300 bytes](bug-sink-note-written-to-new-topic.md), and each such offset [names its topic's id](bug-sink-fence-commits-old-offset-on-new-topic.md).
 - A sink [commits how far it may send](bug-sink-dead-letter-counts-after-field-is-read-again.md) before it sends, up to once a poll, which was not timed. Finals [wait for a sink that has no partition yet](bug-sink-first-topic-has-no-hold.md).
   A new source [reads six private fields of the worker](bug-source-hides-gap-after-early-crash.md). A cluster that is started anew [needs a new `id`](bug-backup-of-earlier-cluster-is-accepted.md).
+- To the sink, an ignored `sent` within 1 s of the Kafka timestamp [stands for it](bug-sink-changed-list-look-ups-make-backlog-late.md). A first backlog whose unused times are over a horizon old [is taken at a fifth of the speed](bug-sink-counts-twice-after-reset-and-changed-list.md).
 - A look-up that needs lost windows [gives 410 `lost`](bug-sink-stuck-at-lost-windows.md), where it gave 503. A Java subscriber goes on after them [with `Position.skipTo`](bug-subscriber-gets-finals-twice-after-lost.md).
 
 ## Availability
@@ -82,9 +83,11 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 - A failure of the engine during an HTTP call [stops the node](bug-http-swallows-engine-failure.md).
 - If no lane keeps a majority, the windows between a loss and its acceptance [give 503 for good](bug-cut-off-survivor-gives-final-zeros.md), even if they were empty.
 - An owner that is short of memory in a stall or a hold [gives 503 for its older open windows](bug-stall-exact-shard-counts-resend.md), where it gave provisional results that might be wrong.
-  With a heap of 256 MB and 25,000 events a second, a hold of about 17 s was enough. A heap under 160 MB [spills sooner](bug-stall-preview-runs-out-of-heap.md).
+  With a heap of 256 MB and 25,000 events a second, a hold of about 17 s was enough. A heap under 160 MB [spills sooner](bug-stall-preview-runs-out-of-heap.md), and one under 240 MB has smaller buffers for its feeds.
+- With `keep`, a node that can't get the windows just before its oldest one [is not `whole` until `keep` passes them](bug-whole-without-the-oldest-windows-neighbours.md).
 - While a lane is in doubt, [an absent event gives 503](bug-404-while-a-lane-is-in-doubt.md).
 - In the times of an accepted loss, [a key without surviving events gives 503 for good](bug-last-finals-change-after-loss.md), and so may [a window whose pairs reach those times](bug-final-pairs-change-before-named-times.md).
+  So do [the lists and look-ups of a key whose stored pairs had a lost signal](bug-stored-pairs-listed-without-lost-signal.md).
 
 ## Where the documents now promise less
 

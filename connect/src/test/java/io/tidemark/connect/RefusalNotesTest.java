@@ -172,7 +172,7 @@ class RefusalNotesTest {
     for (OffsetAndMetadata committed :
         List.of(
             plain,
-            SendLimit.first(List.of(), 5).addedTo(plain),
+            SendLimit.first(List.of(), 5, 0).addedTo(plain),
             OLD.addedTo(plain),
             new TopicId("mirrored", "other").addedTo(plain))) {
       var kafka = new SmallBatches();

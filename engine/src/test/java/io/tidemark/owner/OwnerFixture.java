@@ -14,6 +14,7 @@ import io.tidemark.history.History;
 import io.tidemark.history.NodeConditions;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Frontier;
+import io.tidemark.membership.LostHistory;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
@@ -24,10 +25,13 @@ import io.tidemark.result.Stage;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.route.FeedSink;
 import io.tidemark.route.Feeds;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -48,6 +52,12 @@ final class OwnerFixture implements Clock {
   final SplittableRandom random;
   final List<Feed> feeds = new ArrayList<>();
   final ClusterProgress progress;
+
+  /**
+   * Apart from the machine's disk, since an owner is tested with one that no node could start on.
+   */
+  final SimulatedDisk lostHistoryDisk = new SimulatedDisk(1);
+
   Owner owner;
   boolean caughtUp = true;
   long removedBefore = Micros.BEGINNING;
@@ -82,7 +92,13 @@ final class OwnerFixture implements Clock {
           history.restoreRemoved(Micros.NEVER);
           owner =
               new Owner(
-                  spied, this, Feed::new, new FailureDetector(host), progress, history, List::of);
+                  spied,
+                  this,
+                  Feed::new,
+                  new FailureDetector(host),
+                  progress,
+                  history,
+                  lostHistory(host));
           history.start(new NodeConditions(node -> false, node -> false, () -> false));
           return (from, message) -> {};
         });
@@ -90,6 +106,16 @@ final class OwnerFixture implements Clock {
 
   OwnerFixture(List<Event> events) {
     this(1, Settings.DEFAULTS, 64 << 20, events);
+  }
+
+  private LostHistory lostHistory(Host real) throws IOException {
+    return new LostHistory(
+        (Host)
+            Proxy.newProxyInstance(
+                Host.class.getClassLoader(),
+                new Class<?>[] {Host.class},
+                (self, method, args) ->
+                    method.getName().equals("disk") ? lostHistoryDisk : method.invoke(real, args)));
   }
 
   /** The exact shards' feed, once it is open. */

@@ -143,6 +143,11 @@ public final class MemberCalls {
                     .put(
                         "lookups_withheld_from",
                         Math.max(0, first.lookupsWithheldFromMicros(settings))));
+    if (!atRisk.isEmpty()) {
+      json.put("history_results_margin", DiskLoss.resultsMarginMicros(settings))
+          .put("history_lookups_margin", DiskLoss.lookupsMarginMicros(settings))
+          .put("absence_margin", settings.horizonMicros());
+    }
     return json;
   }
 
@@ -254,7 +259,7 @@ public final class MemberCalls {
     try {
       var addresses =
           new NodeAddresses(
-              HostPort.parse(text(json, "peer")), HostPort.parse(text(json, "client")));
+              HostPort.parse(text(json, "peer")), HostPort.parseClient(text(json, "client")));
       return new MemberChange.Joiner(text(json, "name"), region, addresses.toDetails());
     } catch (IllegalArgumentException e) {
       throw Problem.malformed(null, String.valueOf(e.getMessage()));
