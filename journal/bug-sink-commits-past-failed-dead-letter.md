@@ -13,5 +13,5 @@ The futures that Connect's API gives are not enough: there are none for the work
 
 **Tests.** `PendingLettersTest`, with the worker's own classes, and `TasksTest.aDeadLetterThatKafkaDoesNotTakeStopsTheTaskAtItsRecord`.
 
-**Cost.** The task never waits for a letter. A record whose letter is too large now stops the task until the limits are raised or the offset is moved on, and the records behind it may grow late meanwhile.
+**Cost.** The task never waits for a letter. A backlog of 300,000 late records became letters at 7,600 a second, and at 7,300 before (one run each). A record whose letter is too large now stops the task until the limits are raised or the offset is moved on, and the records behind it may grow late meanwhile.
 The reporters are in private fields. If another version of Kafka lacks them, the log says so, and only the API's futures are checked.
