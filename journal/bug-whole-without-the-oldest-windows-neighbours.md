@@ -15,7 +15,7 @@ If their events are gone too, that ends when every member has said so, or when `
 Answering 410 at once would not be true: the window that is asked for is kept, and a member that is away may have its neighbours.
 
 **Tests.** `OwnerStorageTest.theWindowsJustBeforeTheOldestKeptOneAreComputedAgainIfNobodyHasThem` and `aNodeIsNotWholeWhileItCannotAnswerForThePairsOfItsOldestWindow`.
-`SimulationTest.aWholeOwnerAnswersLookUpsAtTheEdgeOfAShortKeep` replays the last two seeds.
+`SimulationTest.aWholeOwnerAnswersLookUpsAtTheEdgeOfAShortKeep` replays the last two seeds. Later changes have altered what they do, and only 12200349 still fails without the fix.
 
 **Cost.** With `keep`, a node may be `whole` later, by the time that it takes to copy or compute two more windows at the default settings.
 If neither can be done, and a member is silent or older history is left, it waits until `keep` has passed them. That takes up to about two horizons of finals, and longer if `keep` was raised since the events were removed.

@@ -33,7 +33,7 @@ class SimulationTest {
     }
   }
 
-  /** In both, no archive had the windows just before the oldest kept one. */
+  /** When they failed, no archive had the windows just before the oldest kept one. */
   @Test
   @Tag("slow")
   void aWholeOwnerAnswersLookUpsAtTheEdgeOfAShortKeep() throws IOException {
