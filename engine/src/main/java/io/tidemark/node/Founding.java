@@ -97,7 +97,7 @@ public final class Founding {
     };
   }
 
-  private byte[] withTrailer(byte[] message) {
+  byte[] withTrailer(byte[] message) {
     byte[] longer = Arrays.copyOf(message, message.length + TRAILER_BYTES);
     ByteBuffer.wrap(longer).putInt(message.length, agreed);
     return longer;

@@ -66,6 +66,30 @@ class FoundingTest {
     assertThat(agreements).isGreaterThan(900);
   }
 
+  /** The transport writes these itself, before any other message can have come. */
+  @Test
+  void aReplacementTakesTheClustersNumberFromTheNoticesToADuplicate() {
+    World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
+    Node[] nodes = new Node[3];
+    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
+    world.runFor(5 * SECOND);
+    List<byte[]> notices = nodes[0].incarnationNotices(1);
+    assertThat(notices).isNotEmpty();
+    world.network().drop((from, to, message) -> to == 1);
+    world.machine(1).crash();
+    world.machine(1).disk().wipe();
+    world.machine(1).start();
+    world.runFor(SECOND);
+
+    world.machine(1).host().loop().execute(() -> nodes[1].receive(0, notices.get(0)));
+    world.runFor(SECOND);
+
+    Set<String> agreed = new HashSet<>();
+    noteAgreed(world, agreed);
+    assertThat(agreed).hasSize(1);
+    assertThat(world.machine(1).disk().paths()).containsAll(agreed);
+  }
+
   private static void noteAgreed(World world, Set<String> agreed) {
     world.machines().stream()
         .flatMap(machine -> machine.disk().paths().stream())

@@ -250,7 +250,7 @@ final class RunningNode implements NodeContext {
       network.deliverTo((from, message) -> host.network().receive(from, message, node::receive));
       network.reportLostConnectionsTo(node::connectionLost);
       network.showLayoutsTo(node::learn);
-      network.tellDuplicates(node.lanes()::incarnationNotices);
+      network.tellDuplicates(node::incarnationNotices);
       engine = node;
     } catch (IOException | DiskUnavailableException | UnusableFolderException e) {
       throw NodeIdentity.failedStart(entry.data(), e);
