@@ -6,6 +6,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Frontier;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
@@ -69,6 +70,13 @@ final class PartitionGroup extends ShardGroup {
   private long snapshotDueAtMicros = Micros.BEGINNING;
 
   private long snapshotBackoffMicros;
+
+  /**
+   * The losses for which the lanes are being replayed. Until that has caught up, shards start from
+   * no archive or snapshot, since those may have lost copies.
+   */
+  private LostWindows replayed = LostWindows.NONE;
+
   private Frontier frontierLastSecond = Frontier.UNKNOWN;
   private boolean stoodStill;
 
@@ -100,18 +108,32 @@ final class PartitionGroup extends ShardGroup {
             / 2
             / Math.max(
                 contexts.size(), Math.max(1, host.layout().partitionsOf(host.self()).length));
+    LostWindows losses = replayed;
     Consumer<ShardHandle> openShard =
         handle -> {
           long neededFrom = neededFrom(List.of(handle.partition()));
-          handle.tell(shard -> shard.openExact(neededFrom, idBudget));
+          handle.tell(shard -> shard.openExact(neededFrom, idBudget, losses));
         };
     startedAtMicros = host.loop().nowMicros();
-    if (startedAtMicros < snapshotDueAtMicros) {
+    if (!mayTakeSnapshot()) {
       open(contexts, openShard);
     } else {
       makeShards(contexts);
       enter(new CatchUp(context.others(), this, openShard));
     }
+  }
+
+  private boolean mayTakeSnapshot() {
+    return replayed.isEmpty() && host.loop().nowMicros() >= snapshotDueAtMicros;
+  }
+
+  @Override
+  void replay(LostWindows losses) {
+    LOG.warn(
+        "Partitions {} start again from the lanes, since an event was sent again whose first copy may be lost.",
+        partitions());
+    replayed = replayed.with(losses);
+    restart();
   }
 
   void catchUpEnded(CatchUp.Outcome outcome, FeedPosition position) {
@@ -164,7 +186,7 @@ final class PartitionGroup extends ShardGroup {
           partitions(),
           start);
       restart();
-    } else if (host.loop().nowMicros() >= snapshotDueAtMicros && isFarBehindOtherOwners()) {
+    } else if (mayTakeSnapshot() && isFarBehindOtherOwners()) {
       LOG.info("Partitions {} are far behind their other owners, and start again.", partitions());
       restart();
     }
@@ -223,6 +245,9 @@ final class PartitionGroup extends ShardGroup {
   }
 
   void everySecond() {
+    if (feedsCaughtUp() && !isFarBehindOtherOwners()) {
+      replayed = LostWindows.NONE;
+    }
     noteWhatIsOwed();
     Frontier frontier = frontier();
     long dueMicros = clock.passedMicros() - settings.graceMicros();

@@ -143,12 +143,16 @@ final class Shard {
     this.memoryBudgetBytes = context.host::memoryBudget;
   }
 
-  /** Goes on from the archive. It may leave out the windows before {@code neededFromMicros}. */
-  void openExact(long neededFromMicros, long idBudget) {
+  /**
+   * Goes on from the archive. It may leave out the windows before {@code neededFromMicros}.
+   *
+   * @param replayed if there are any such losses, it must be given all its copies by new feeds
+   */
+  void openExact(long neededFromMicros, long idBudget, LostWindows replayed) {
     ShardRecovery recovery = new ShardRecovery(context, spill, newAuthor(), idBudget);
     jobs.run(
         ShardJobs.Line.WRITE,
-        () -> recovery.run(neededFromMicros),
+        () -> recovery.run(neededFromMicros, replayed),
         recovered ->
             open(recovered, new SegmentSink.End(context.catalog), context.host.counters()));
   }
@@ -158,6 +162,7 @@ final class Shard {
     if (stage == Idle.OPENING) {
       PartitionState empty = context.newState(budgetBytes);
       empty.warmUpFor(gap.from());
+      empty.lostCopies.ruleOut(context.lostHistory.windows());
       memoryBudgetBytes = () -> budgetBytes;
       Recovered nothing = new Recovered(empty, newAuthor(), Micros.BEGINNING);
       open(nothing, new SegmentSink.Gap(context.catalog, gap), new Counters());
@@ -335,6 +340,11 @@ final class Shard {
         // Spilled ids were damaged.
         return;
       }
+      if (state.lostCopies.mayHaveMadeRepeat()) {
+        close();
+        handle.needsReplay(state.lostCopies.known());
+        return;
+      }
       long takenBefore = Math.min(fedBeforeMicros, state.postponedFromMicros());
       state.settleBefore(Math.min(takenBefore, open.deduplicator().settledBeforeMicros()));
       open.storage().get().finalizer().advance();
@@ -486,6 +496,7 @@ final class Shard {
    */
   void leaveOut(LostWindows windows) {
     if (stage instanceof Open open && open.storage().isPresent()) {
+      open.state().lostCopies.suspect(windows, open.state().expiredBeforeMicros());
       open.state().missSignalsOf(windows.unpaired());
       windows
           .withheld()

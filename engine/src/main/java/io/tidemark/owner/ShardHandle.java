@@ -320,6 +320,11 @@ final class ShardHandle {
         });
   }
 
+  /** The shard has closed, and must be made again from the lanes, as those losses left them. */
+  void needsReplay(LostWindows losses) {
+    onNodeLoop(() -> shardGroup.replay(losses));
+  }
+
   /** The shard can't go on, and must be made again without the archive from there on. */
   void damaged(DamagedException damage) {
     onNodeLoop(() -> shardGroup.damaged(partition(), damage));

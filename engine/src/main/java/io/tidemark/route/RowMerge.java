@@ -109,7 +109,10 @@ final class RowMerge {
     return sources.stream().allMatch(Source::isPositioned);
   }
 
-  /** The highest {@code earliest} in the entries from before this merge began. */
+  /**
+   * The highest {@code earliest} in the entries from before this merge began, or from before a
+   * lane's loss. Up to there, its batches may differ from what the lanes have.
+   */
   long skippedReachMicros() {
     return skippedReachMicros;
   }
@@ -374,6 +377,9 @@ final class RowMerge {
       }
       Frontier sound = mark.frontier().min(new Frontier(mark.soundUntilMicros()));
       boolean stepped = FrontierSteps.passes(host.layout(), frontier.micros(), sound.micros());
+      if (LaneFeed.losses(mark.position()) > LaneFeed.losses(position)) {
+        skippedReachMicros = Math.max(skippedReachMicros, reachMicros);
+      }
       position = mark.position();
       LaneFeed.entryOf(mark).ifPresent(entry -> context.progress().noteRead(lane, entry));
       frontier = frontier.max(sound);

@@ -1284,6 +1284,142 @@ class GoneDisksTest {
     assertThat(lookUp(0, "resent", sent)).isInstanceOf(Answer.Found.class);
   }
 
+  /** Of four nodes, the one whose lane loses an event. It does not own the key. */
+  private int strangerToKey() {
+    return IntStream.range(0, 4).filter(n -> !setOf(ownersOfKey()).contains(n)).sum();
+  }
+
+  private int[] otherHolders(int lane) {
+    return IntStream.of(world.layout().holders(lane)).filter(node -> node != lane).toArray();
+  }
+
+  /** The owner of the key that does not hold that lane. */
+  private int fedOwner() {
+    Set<Integer> holders = setOf(world.layout().holders(strangerToKey()));
+    return IntStream.of(ownersOfKey()).filter(node -> !holders.contains(node)).sum();
+  }
+
+  /** The lane's survivor is cut off. One owner is fed the event, and stores its window. */
+  private long saveAndLose(Event event) {
+    int lane = strangerToKey();
+    world.network().isolate(otherHolders(lane)[1]);
+    world.runFor(3 * SECOND);
+    long window = save(lane, event);
+    world.runFor(5 * SECOND);
+    List<Integer> lost = List.of(lane, otherHolders(lane)[0]);
+    lost.forEach(node -> world.machine(node).crash());
+    world.runFor(SECOND);
+    world.network().heal();
+    lost.forEach(this::empty);
+    world.runFor(8 * SECOND);
+    return window;
+  }
+
+  @Test
+  void allOwnersGiveTheSamePairsWithinReachOfALostSignal() {
+    boot(
+        4,
+        Journal.SEGMENT_BYTES,
+        SizeLimit::usual,
+        Map.of("horizon", "40s", "within", "40s", "away_after", "15s"));
+    saveAndLose(Event.signal("gone", KEY).withSent(world.nowMicros()));
+    tell(false, strangerToKey(), otherHolders(strangerToKey())[0]);
+    world.runFor(10 * SECOND);
+    long window = save(fedOwner(), "later", 7);
+    world.runFor(45 * SECOND);
+
+    var pairs =
+        IntStream.of(ownersOfKey())
+            .mapToObj(owner -> ((Answer.OneResult) result(owner, window)).result())
+            .distinct()
+            .toList();
+    assertThat(pairs).allMatch(one -> one.stage() == Stage.FINAL);
+    KnownBug.expectFailure("lost-signal-pairs-on-one-owner", () -> assertThat(pairs).hasSize(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"later", "before the word", "after a restart", "after a refill"})
+  void allOwnersCountAResendWhoseFirstCopyIsLost(String when) {
+    boot(4, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "60s", "away_after", "15s"));
+    int fed = fedOwner();
+    int[] others = otherHolders(strangerToKey());
+    int[] lost = {strangerToKey(), others[0]};
+    Event gone = Event.authorization("gone", KEY, 1200).withSent(world.nowMicros());
+    long first = saveAndLose(gone);
+    boolean early = when.equals("before the word");
+    long resent = early ? save(fed, gone) : 0;
+    tell(false, lost);
+    awaitWhole();
+    world.runFor(5 * SECOND);
+    if (when.equals("after a restart")) {
+      world.machines().forEach(SimulatedMachine::crash);
+      world.machines().forEach(SimulatedMachine::start);
+    } else if (when.equals("after a refill")) {
+      empty(others[1]);
+    }
+    awaitWhole();
+
+    resent = early ? resent : save(fed, gone);
+    world.runFor(5 * SECOND);
+    long third = save(fed, gone);
+
+    for (int owner : ownersOfKey()) {
+      assertThat(finalSum(resent, owner)).as("node %d", owner).isEqualTo(1200);
+      assertThat(finalSum(third, owner)).as("node %d", owner).isZero();
+      assertThat(finalSum(first, owner)).as("node %d", owner).isEqualTo(1200);
+    }
+  }
+
+  /** The loss is accepted so soon that a relay still has the lost entry when the lanes are read. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void noRelayBringsTheLostCopyBack(int survivor) {
+    boot(4, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "60s", "away_after", "15s"));
+    int lane = strangerToKey();
+    int[] lost = {lane, otherHolders(lane)[1 - survivor]};
+    world.network().isolate(otherHolders(lane)[survivor]);
+    world.runFor(3 * SECOND);
+    Event gone = Event.authorization("gone", KEY, 1200).withSent(world.nowMicros());
+    save(lane, gone);
+    world.runFor(SECOND / 2);
+    IntStream.of(lost).forEach(this::empty);
+    world.network().heal();
+    world.runFor(SECOND / 2);
+    tell(false, lost);
+
+    long resent = save(fedOwner(), gone);
+
+    awaitWhole();
+    for (int owner : ownersOfKey()) {
+      assertThat(finalSum(resent, owner)).as("node %d", owner).isEqualTo(1200);
+    }
+  }
+
+  @Test
+  void aResendOfAnEventThatSurvivesInTheLostTimesIsStillARepeat() {
+    boot(5, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "60s"));
+    int[] lost = Arrays.copyOf(world.layout().holders(0), 2);
+    int home =
+        IntStream.range(0, 5)
+            .filter(lane -> !setOf(lost).contains(lane))
+            .filter(lane -> !setOf(world.layout().holders(lane)).containsAll(setOf(lost)))
+            .findFirst()
+            .orElseThrow();
+    IntStream.of(lost).forEach(node -> world.machine(node).crash());
+    world.runFor(10 * SECOND);
+    Event kept = Event.authorization("kept", KEY, 7).withSent(world.nowMicros());
+    long first = save(home, kept);
+    loseAndAccept(lost);
+    world.runFor(5 * SECOND);
+
+    long resent = save(home, kept);
+
+    for (int owner : ownersOfKey()) {
+      assertThat(finalSum(resent, owner)).isZero();
+      assertThat(finalSum(first, owner)).isEqualTo(7);
+    }
+  }
+
   private int[] ownersOfKey() {
     return world.layout().owners(world.layout().partitionOf(KEY));
   }

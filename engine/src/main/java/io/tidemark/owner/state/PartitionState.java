@@ -59,6 +59,7 @@ public final class PartitionState {
   public final PagePool pages = new PagePool(this::damaged);
   public final TableHash hash;
   public final IdTable ids;
+  public final LostCopies lostCopies;
 
   /** Only those that some event touches, from {@link #listedFromMicros} on. */
   public final TreeMap<Long, WindowState> windows = new TreeMap<>();
@@ -184,6 +185,7 @@ public final class PartitionState {
     this.influence = new InfluenceBounds(settings);
     this.partition = partition;
     this.ids = new IdTable(pages, influence, this::damaged);
+    this.lostCopies = new LostCopies(influence);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tidemark.owner.state;
 
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.lane.LostWindows;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
@@ -58,13 +59,16 @@ public final class ShardRecovery {
     this.idBudgetBytes = idBudgetBytes;
   }
 
-  /** {@code neededFromMicros} is the first window that must be computed. It may start earlier. */
-  public Recovered run(long neededFromMicros) throws IOException {
+  /**
+   * @param neededFromMicros the first window that must be computed. It may start earlier
+   * @param replayed if there are any such losses, the state takes no copy from the archive
+   */
+  public Recovered run(long neededFromMicros, LostWindows replayed) throws IOException {
     context.catalog.requireLoaded();
     context.catalog.claim();
     long end = context.catalog.coverage().end().position();
     PartitionState state = newState();
-    if (neededFromMicros - state.influence.warmUpMicros() <= end) {
+    if (replayed.isEmpty() && neededFromMicros - state.influence.warmUpMicros() <= end) {
       try (Archive archive = context.openArchive()) {
         read(state, archive, end);
         return new Recovered(state, newAuthor, sync() ? end : Micros.BEGINNING);
@@ -81,6 +85,7 @@ public final class ShardRecovery {
       }
     }
     PartitionState empty = newState();
+    empty.lostCopies.ruleOut(replayed);
     empty.warmUpFor(Math.max(end, neededFromMicros));
     return new Recovered(empty, newAuthor, sync() ? empty.storedBeforeMicros : Micros.BEGINNING);
   }

@@ -1,0 +1,70 @@
+package io.tidemark.owner.state;
+
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
+import io.tidemark.lane.LostWindows;
+import io.tidemark.owner.archive.InfluenceBounds;
+import io.tidemark.time.Micros;
+
+/**
+ * Notices when a copy that the lanes may have lost makes a repeat of a later one.
+ *
+ * <p>Beyond the lost times, only a copy that is still in the lanes makes another a repeat, since
+ * nothing else is the same for all owners. A shard may have lost copies too: from its feeds before
+ * the loss, its archive or a snapshot. It can't tell them from surviving ones of the same times.
+ */
+public final class LostCopies {
+  private final InfluenceBounds influence;
+  private LostWindows known = LostWindows.NONE;
+
+  /** The shard's copies whose {@code earliest} lies in these times may be lost. */
+  private Ranges suspectTimes = Ranges.NONE;
+
+  private long newestRepeatMicros = Micros.BEGINNING;
+  private boolean mayHaveMadeRepeat;
+
+  LostCopies(InfluenceBounds influence) {
+    this.influence = influence;
+  }
+
+  /** The shard gets all its copies from the lanes, as they are after those losses. */
+  public void ruleOut(LostWindows losses) {
+    known = known.with(losses);
+  }
+
+  /** The shard remembers no copy from before {@code heldFromMicros}. */
+  public void suspect(LostWindows losses, long heldFromMicros) {
+    if (known.includes(losses)) {
+      return;
+    }
+    known = known.with(losses);
+    Ranges times = losses.withheld().with(losses.doubtful()).within(heldFromMicros, Micros.NEVER);
+    suspectTimes = suspectTimes.with(times);
+    for (Range range : times.list()) {
+      // Which copies made the repeats so far has not been kept.
+      mayHaveMadeRepeat |= bearsOnWindowsFrom(newestRepeatMicros, range.until());
+    }
+  }
+
+  /** Each time is a copy's {@code earliest}. */
+  void noteRepeat(long firstMicros, long repeatMicros) {
+    newestRepeatMicros = Math.max(newestRepeatMicros, repeatMicros);
+    mayHaveMadeRepeat |=
+        !suspectTimes.isEmpty()
+            && suspectTimes.contains(firstMicros)
+            && bearsOnWindowsFrom(repeatMicros, suspectTimes.skip(firstMicros));
+  }
+
+  private boolean bearsOnWindowsFrom(long earliestMicros, long window) {
+    return earliestMicros + influence.neighboursMicros() >= window;
+  }
+
+  /** If so, the shard must call nothing more final. */
+  public boolean mayHaveMadeRepeat() {
+    return mayHaveMadeRepeat;
+  }
+
+  public LostWindows known() {
+    return known;
+  }
+}
