@@ -47,7 +47,8 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 
 ## What users must change
 
-- Data folders (format 8) and the peers' messages (format 7) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
+- Data folders (format 8) and the peers' messages (format 8) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
+- The peers' messages went from format 7 to 8 [for the founding number](bug-backup-of-earlier-cluster-is-accepted.md). Nodes of the two refuse each other, so upgrade all at once. Folders of format 8 are kept.
 - [Every event needs `sent` or its own stamp.](bug-resend-without-sent-counts-twice.md) A CSV row needs all its cells, and a line end.
 - A stream may send [an id without data](bug-tail-of-quiet-key-ends-with-keep.md). Java's `findEvent` without `sent` [throws if it finds nothing](bug-java-lookup-denies-old-event.md).
 - The Kafka sink's token [must also be able to read](bug-sink-dies-without-read-right.md). With an authority, [`http://` addresses are refused](bug-token-sent-in-clear.md).
@@ -83,7 +84,8 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 - A failure of the engine during an HTTP call [stops the node](bug-http-swallows-engine-failure.md).
 - If no lane keeps a majority, the windows between a loss and its acceptance [give 503 for good](bug-cut-off-survivor-gives-final-zeros.md), even if they were empty.
 - An owner that is short of memory in a stall or a hold [gives 503 for its older open windows](bug-stall-exact-shard-counts-resend.md), where it gave provisional results that might be wrong.
-  With a heap of 256 MB and 25,000 events a second, a hold of about 17 s was enough. A heap under 160 MB [spills sooner](bug-stall-preview-runs-out-of-heap.md).
+  With a heap of 256 MB and 25,000 events a second, a hold of about 17 s was enough. A heap under 160 MB [spills sooner](bug-stall-preview-runs-out-of-heap.md), and one under 240 MB has smaller buffers for its feeds.
+- With `keep`, a node that can't get the windows just before its oldest one [is not `whole` until `keep` passes them](bug-whole-without-the-oldest-windows-neighbours.md).
 - While a lane is in doubt, [an absent event gives 503](bug-404-while-a-lane-is-in-doubt.md).
 - In the times of an accepted loss, [a key without surviving events gives 503 for good](bug-last-finals-change-after-loss.md), and so may [a window whose pairs reach those times](bug-final-pairs-change-before-named-times.md).
   So do [the lists and look-ups of a key whose stored pairs had a lost signal](bug-stored-pairs-listed-without-lost-signal.md).
@@ -97,3 +99,4 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 - A stopping node answers `unknown` if its lane has just lost its majority. It always did, and no other answer is true then, but members.md did not say so ([the check](promise-check.md)).
 - OpenAPI now has an exception that the contract always had: ids that were chosen to collide in a digest ([the disagreements](suspects/disagreements.md)).
 - With windows of under a second, the audit [takes the loss of the last second of one node's stored finals for lag](bug-audit-fails-after-power-cut.md).
+- A new cluster goes on without [a founder that never started](bug-gone-never-starts-new-cluster.md) only by `--accept-loss`. Plain `--gone` now refuses, where it waited for ever.
