@@ -60,6 +60,8 @@ public final class ShardRecovery {
   }
 
   /**
+   * Reads the archive, or starts empty.
+   *
    * @param neededFromMicros the first window that must be computed. It may start earlier
    * @param replayed if there are any such losses, the state takes no copy from the archive
    */
