@@ -11,7 +11,7 @@ the first cluster. All lanes stopped as "gone back", and `audit` failed. For a w
 So the foreign node counts as away, and lanes and finals go on. The lane protocol is unchanged, since any message may be lost.
 
 - The first member draws an offer once all members have said that they have none. Each saves only the first offer that it gets, and the number is agreed when all have saved the same.
-  So a second number needs every member to have lost its disk. No clock has a say, and two empty nodes can't outvote the one good disk.
+  So a second number needs every member that the first one knows of to have lost its disk. No clock has a say, and two empty nodes can't outvote the one good disk.
 - A node without a number hears everyone, and takes the first that a member shows. Nothing waits for the agreement.
 - A node that has heard another number gives 503 unless it has caught up in its own lane. Its status says why, and both sides log it. No node stops, and no folder is changed, since neither side can know which one the operator wants.
 
@@ -24,6 +24,7 @@ So the foreign node counts as away, and lanes and finals go on. The lane protoco
 - If the old cluster's members had changed, and the new one was started from the file as it was before, those changes still spread. The transport's greeting carries them before the folder is opened.
 - A backup from before the agreement, which takes about a second once all members run, or from an earlier release, has no number. It is accepted as before.
   So is any backup if the first member lost its disk at such a moment that two offers were saved, since then none is agreed.
+- If all founders are emptied, and started from a file of before others joined while those are down, they agree on a second number, and ignore the joiners. A tester showed that. Before the fix they gave finals of zero.
 - With several wrong disks at once: an emptied node takes the foreign number if it hears that first, and nodes that hold a whole lane of the old cluster give its finals.
 
 **Tried before.** Gossip carried `ClusterStart`, and the node whose start was over 30 s earlier was stopped. In four of ten seeds a lane stopped all the same, since lane messages don't wait for gossip.

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The first member draws it once all members have said that they have no offer. Each saves the
  * first offer that it gets, and never another. The number is agreed when all have saved the same.
- * So a second one is agreed only if every member has lost its disk. No clock has a say, and nothing
- * waits for the agreement.
+ * So a second one is agreed only if all members that it knows of have lost their disks. No clock
+ * has a say, and nothing waits for the agreement.
  *
  * <p>Both are saved as the names of empty files, so that damage can't change them.
  */

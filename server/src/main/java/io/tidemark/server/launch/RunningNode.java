@@ -241,7 +241,7 @@ final class RunningNode implements NodeContext {
 
   @Override
   public void moved(int node, String peerAddress, String clientAddress) {
-    network.moved(node, HostPort.parse(peerAddress), HostPort.parse(clientAddress));
+    network.moved(node, HostPort.parse(peerAddress), HostPort.parseClient(clientAddress));
   }
 
   private CompletableFuture<Channel> open() {
