@@ -84,7 +84,7 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 - A failure of the engine during an HTTP call [stops the node](bug-http-swallows-engine-failure.md).
 - If no lane keeps a majority, the windows between a loss and its acceptance [give 503 for good](bug-cut-off-survivor-gives-final-zeros.md), even if they were empty.
 - An owner that is short of memory in a stall or a hold [gives 503 for its older open windows](bug-stall-exact-shard-counts-resend.md), where it gave provisional results that might be wrong.
-  With a heap of 256 MB and 25,000 events a second, a hold of about 17 s was enough. A heap under 160 MB [spills sooner](bug-stall-preview-runs-out-of-heap.md), and one under 240 MB has smaller buffers for its feeds.
+  With a heap of 256 MB and 25,000 events a second, a hold of about 17 s was enough, when the budget was still 128 MB. A heap under 800 MB [spills sooner](bug-stall-preview-runs-out-of-heap.md), and one under 240 MB has smaller buffers for its feeds.
 - With `keep`, a node that can't get the windows just before its oldest one [is not `whole` until `keep` passes them](bug-whole-without-the-oldest-windows-neighbours.md).
 - While a lane is in doubt, [an absent event gives 503](bug-404-while-a-lane-is-in-doubt.md).
 - In the times of an accepted loss, [a key without surviving events gives 503 for good](bug-last-finals-change-after-loss.md), and so may [a window whose pairs reach those times](bug-final-pairs-change-before-named-times.md).

@@ -106,7 +106,7 @@ public final class Owner {
             .toList();
     this.context =
         new PartitionGroup.Context(
-            host, clock, opener, progress, others, this::usage, this::previewUsage);
+            host, clock, opener, progress, others, this::usage, this::previewUsage, this::spills);
     startPlacedPartitions(true);
     followFrontier();
     host.loop().every(settings.paced(Timing.REFRESH_MICROS / 4), this::tick);
@@ -454,6 +454,12 @@ public final class Owner {
 
   private List<ShardHandle> shards() {
     return groups.stream().flatMap(group -> group.shards().stream()).toList();
+  }
+
+  private boolean spills() {
+    return groups.stream()
+        .flatMap(group -> group.shards().stream())
+        .anyMatch(shard -> shard.report().spills());
   }
 
   private ShardMemoryUsage previewUsage() {

@@ -19,6 +19,7 @@ import io.tidemark.time.Micros;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,8 @@ final class PartitionGroup extends ShardGroup {
       ClusterProgress progress,
       OtherOwners others,
       Supplier<ShardMemoryUsage> nodeUsage,
-      Supplier<ShardMemoryUsage> previewUsage) {}
+      Supplier<ShardMemoryUsage> previewUsage,
+      BooleanSupplier exactShardsSpill) {}
 
   final int column;
 

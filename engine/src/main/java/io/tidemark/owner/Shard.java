@@ -52,6 +52,7 @@ final class Shard {
    * How a shard stands.
    *
    * @param owedBytes work that the shard must get through before it is given more
+   * @param spills whether it waits for the disk to take a spill
    * @param exactFromMicros the first window that the shard has the events to compute
    * @param postpones whether it has no room for the windows of some events
    * @param unpairedWindows those that it has left out, since their pairs may need lost events
@@ -59,6 +60,7 @@ final class Shard {
   record ShardStatus(
       ShardMemoryUsage usage,
       long owedBytes,
+      boolean spills,
       long frontierMicros,
       long workedBeforeMicros,
       long storedBeforeMicros,
@@ -71,6 +73,7 @@ final class Shard {
         new ShardStatus(
             ShardMemoryUsage.NONE,
             0,
+            false,
             Micros.BEGINNING,
             Micros.BEGINNING,
             Micros.BEGINNING,
@@ -412,6 +415,7 @@ final class Shard {
         new ShardStatus(
             usage,
             owed,
+            open.evictor().waitsForDisk(),
             state.frontier(),
             finalizer.map(WindowFinalizer::workedBeforeMicros).orElse(Micros.NEVER),
             state.storedBeforeMicros(),

@@ -10,7 +10,6 @@ import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Tuning;
 import io.tidemark.lane.Frontier;
 import io.tidemark.route.FeedSink;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -93,9 +92,68 @@ class PreviewMemoryTest {
   @Test
   @Tag("slow")
   void aStallFitsInAHeapOfWhichHalfIsTheBudgetThoughTheDiskFallsBehind() {
-    long bytes = heldWithHungDisk(160, 80, 76);
-    KnownBug.expectFailure(
-        "stall-preview-runs-out-of-heap", () -> assertThat(bytes).isLessThan((160 - 45) << 20));
+    assertThat(heldWithHungDisk(160, 80, 76)).isLessThan((160 - 45) << 20);
+  }
+
+  @Test
+  @Tag("slow")
+  void thePreviewsWaitForTheDiskBeforeTheExactShardsDoAndGoOnWithIt() {
+    long budgetBytes = 32 << 20;
+    fixture.machine.setMemoryBudget(budgetBytes);
+    restartWithAGroupForEachPartition();
+    List<ShardGroup> exact = groups(PartitionGroup.class);
+    int seconds = 0;
+    while (heldBytes() < budgetBytes * 7 / 8) {
+      feed(exact, 6 + seconds++);
+    }
+    fixture.passed = ms(100_000);
+    fixture.world.runFor(3 * Micros.SECOND);
+    List<ShardGroup> previews = groups(ProvisionalPreview.class);
+    assertThat(previews).hasSize(PARTITIONS);
+
+    fixture.machine.disk().hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    int second = 100;
+    for (; second < 250 && previews.stream().allMatch(one -> one.backlogBytes() == 0); second++) {
+      fixture.passed = ms(second * 1_000L);
+      feed(previews, second);
+    }
+    assertThat(heldBytes()).isGreaterThan(budgetBytes);
+    assertThat(previews)
+        .allMatch(one -> one.backlogBytes() >= SizeLimit.OWNER_BACKLOG_BYTES.usual());
+    assertThat(exact).allMatch(one -> one.backlogBytes() == 0);
+
+    fixture.machine.disk().respond();
+    feed(List.of(), second);
+    assertThat(previews).allMatch(one -> one.backlogBytes() == 0);
+    feed(previews, second);
+    fixture.caughtUp = true;
+    assertThat(fixture.result(keyOf(0), ms(second * 1_000L)).totals().count()).isEqualTo(3_000);
+    groups(PartitionGroup.class).forEach(group -> group.frontier(new Frontier(ms(91_000))));
+    assertThat(fixture.finals(ms(90_000)))
+        .hasSize(seconds * PARTITIONS)
+        .allMatch(result -> result.totals().count() == 3_000);
+  }
+
+  /** A slot has 12 bytes, and a table that has just grown is about half full. */
+  @Test
+  @Tag("slow")
+  void aPreviewsIdsGrowInSmallSteps() {
+    fixture.machine.setMemoryBudget(32 << 20);
+    restartWithAGroupForEachPartition();
+    List<ShardGroup> exact = groups(PartitionGroup.class);
+    for (int second = 6; heldBytes() < 20 << 20; second++) {
+      feed(exact, second);
+    }
+    fixture.passed = ms(100_000);
+    fixture.world.runFor(3 * Micros.SECOND);
+    List<ShardGroup> previews = groups(ProvisionalPreview.class);
+    assertThat(previews).hasSize(PARTITIONS);
+
+    for (int seconds = 1; seconds <= 30; seconds++) {
+      fixture.passed = ms((100 + seconds) * 1_000L);
+      feed(previews, 100 + seconds);
+      assertThat(previews.get(0).usage().idBytes()).isLessThan(100_000 + 30 * 3_000L * seconds);
+    }
   }
 
   /** The exact shards hold {@code exactMb} when the previews open and the disk hangs. */
@@ -115,11 +173,13 @@ class PreviewMemoryTest {
 
     fixture.machine.disk().hang(SimulatedDisk.Hang.BEFORE_JOBS);
     long creditBytes = tuning.get(SizeLimit.OWNER_BACKLOG_BYTES);
+    long mostBytes = 0;
     for (int second = 100; second < 250; second++) {
       fixture.passed = ms(second * 1_000L);
       feed(previews.stream().filter(one -> one.backlogBytes() < creditBytes).toList(), second);
+      mostBytes = Math.max(mostBytes, heldBytes());
     }
-    return heldBytes();
+    return mostBytes;
   }
 
   private long heldBytes() {

@@ -120,6 +120,11 @@ public final class PagePool {
     return Math.min(firstLocator(), keptIdsFromLocator);
   }
 
+  /** Whether these are a preview's pages. */
+  boolean keepsIds() {
+    return keptIdsFromLocator != Long.MAX_VALUE;
+  }
+
   void keepIdsFrom(long locator) {
     keptIdsFromLocator = locator;
   }

@@ -153,11 +153,12 @@ final class ServerHost implements Host {
 
   /**
    * The owners of a process share half of its heap, or less if {@code memory_mb} says so. With more
-   * they would exhaust the heap before they spill, and again at each start. Of a very small heap
-   * they get less, down to a quarter.
+   * they would exhaust the heap before they spill, and again at each start. Of a heap under 800 MB
+   * they get less, down to a quarter: while the disk is behind, their slack, the events on their
+   * way, the copies that spills make and the journal's cache take nearly a budget more.
    */
   static long memoryBudget(Settings settings, long heapBytes, int nodes) {
-    long spareBytes = Math.max(heapBytes / 4, heapBytes - RESERVED_HEAP_BYTES);
+    long spareBytes = Math.max(heapBytes / 4, (heapBytes - RESERVED_HEAP_BYTES) * 5 / 9);
     long mostBytes = Math.min(heapBytes / 2, spareBytes) / nodes;
     return settings.memoryBytes() > 0 ? Math.min(settings.memoryBytes(), mostBytes) : mostBytes;
   }

@@ -16,10 +16,10 @@ class ServerHostTest {
   }
 
   @Test
-  void aVerySmallHeapKeepsMoreThanHalfForTheRestOfTheNode() {
-    assertThat(LongStream.of(64, 96, 128, 160, 384))
+  void aSmallHeapKeepsMoreThanHalfForTheRestOfTheNode() {
+    assertThat(LongStream.of(64, 96, 128, 160, 256, 384, 800))
         .map(heapMb -> ServerHost.memoryBudget(Settings.DEFAULTS, heapMb << 20, 1) >> 20)
-        .containsExactly(16L, 24L, 48L, 80L, 192L);
+        .containsExactly(16L, 24L, 32L, 44L, 97L, 168L, 400L);
   }
 
   private static long budgetMb(String memoryMb) {
