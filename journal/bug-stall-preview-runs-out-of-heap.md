@@ -1,5 +1,7 @@
 # A stall under load can run an owner with a small heap out of memory
 
+**Open** for the catch-up after such a stall, with a small heap and a disk that had fallen behind. Six causes are fixed.
+
 **How it showed.** Six nodes with `-Xmx96m` and the default `memory_mb` took about 25,000 events a second. Two holders of a lane were killed.
 13 to 23 s later two of the four others ended with `OutOfMemoryError`, in three runs of three. Larger heaps were not tried.
 
@@ -56,10 +58,14 @@ The same trial, on four cores, with a hang of 40 or 50 s:
 | 256 MB | 46,000 | 4, and a preview that had waited for 3 s was closed | two nodes out of memory. The hung jobs still held the closed preview, which was then in no budget. This was taken out |
 | 256 MB | 62,000 | 4 and 6 | one node out of memory |
 | 256 MB | 64,000 | all | lasted and caught up. One node had 17 full collections, and up to about 225 MB in use |
+| 256 MB | 43,000, on a much busier machine | all | lasted, but one node out of memory in the catch-up |
 | 512 MB | 58,000 | all | lasted and caught up |
 | 160 MB | 57,000 | all | lasted and caught up |
 
-So 256 MB is enough for that load, but with little to spare. Fixes 4 and 5 without 6 were not tried.
+Fixes 4 and 5 without 6 were not tried.
+
+**What is left.** With all fixes, every node lasted through the hang in four runs of four, but in one of them a node ended in the catch-up. It left no usable dump, so the cause is not known, and no test shows it.
+The previews stay until the frontier is near, and the jobs that count pairs take a quarter of the budget on top of it, so those are the first suspects.
 
 **Tests.** `PreviewMemoryTest` for causes 1, 2, 4 and 5 and the smallest heap, `ServerHostTest` for 3 and 6, and `TuningTest`.
 

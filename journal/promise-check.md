@@ -110,7 +110,7 @@ The first held its records against every promise, with seeds from 31001, on four
 |---|---|---|
 | P1, P2, P3, P26 | Two disks that were harmed at once, which is beyond assumption 1 | The README's first three known issues |
 | P40 | A resend in a stall counted in provisional results | [Fixed](bug-stall-exact-shard-counts-resend.md) |
-| P62, P95 | A stall ran owners with 96 MB out of memory | [Fixed](bug-stall-preview-runs-out-of-heap.md) |
+| P62, P95 | A stall ran owners with 96 MB out of memory | [Fixed, but for the catch-up after a disk fell behind](bug-stall-preview-runs-out-of-heap.md) |
 | P74 | A joining node whose holders were removed | [Open](bug-joiner-loses-most-holders.md) |
 | P101 | The Kafka sink, [at lost windows](bug-sink-stuck-at-lost-windows.md) and [after a pause](bug-sink-paused-worker-counts-dead-letters.md) | Fixed |
 
