@@ -862,6 +862,34 @@ class TasksTest {
     assertThat(deadLettersOnceCommitted(sink)).isEmpty();
   }
 
+  /** An assignment makes the worker poll again if it has no record left to retry. */
+  @Test
+  void recordsThatArePolledAfterASeekAndBeforeAPutReturnsAreNotSkipped() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0);
+    offset = 300;
+    put(sink, plain(0, now()));
+    topicOfFirstPartition = new TopicId("kafka", "second");
+    position = 301;
+    assertThatThrownBy(() -> sink.put(List.of())).isInstanceOf(RetriableException.class);
+    assertThat(seeks.remove(partition(0))).isEqualTo(0L);
+
+    offset = 0;
+    position = 1;
+    SinkRecord first = plain(0, now());
+    put(sink, first);
+    if (seeks.remove(partition(0), 0L)) {
+      put(sink, first);
+    }
+
+    assertThat(seeks).isEmpty();
+    assertThat(sink.preCommit(delivered).get(partition(0)).offset()).isEqualTo(1);
+    Event event = EventRecords.toEvent(first, client().layout().settings(), List.of());
+    while (!isSaved(event)) {
+      Thread.sleep(100);
+    }
+  }
+
   @Test
   void aNoteThatIsWrittenOntoANewTopicCoversNoneOfItsRecords() throws Exception {
     startCluster(1);
