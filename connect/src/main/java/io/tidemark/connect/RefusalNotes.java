@@ -21,6 +21,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a dead letter from counting when it is delivered again, and its time has come or the
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * the partition's {@link SendLimit} and {@link TopicId}.
  */
 final class RefusalNotes {
+  private static final Logger LOG = LoggerFactory.getLogger(RefusalNotes.class);
+
   private static final Pattern FORMAT =
       Pattern.compile("tidemark judged (\\d+) (-?\\d+)(?: (-?[0-9a-z]+)(?: (\\d+))?)?");
 
@@ -326,7 +330,10 @@ final class RefusalNotes {
     return limit == null ? named : limit.addedTo(named);
   }
 
-  /** The same offsets, with the notes that they have not passed. None if it lacks some notes. */
+  /**
+   * For the worker to commit: the same offsets, with the notes that they have not passed. None if
+   * it lacks some notes, or a topic has gone.
+   */
   Map<TopicPartition, OffsetAndMetadata> keptIn(Map<TopicPartition, OffsetAndMetadata> next) {
     Map<TopicPartition, OffsetAndMetadata> noted = new HashMap<>();
     if (knows(next.keySet())) {
@@ -337,7 +344,24 @@ final class RefusalNotes {
             noted.put(partition, withTopicAndLimit(partition, note.keptIn(plain, next.size())));
           });
     }
+    if (noted.keySet().removeIf(this::hasGone)) {
+      // The worker would put those partitions back, and in a rebalance retry for a minute.
+      tryToCommit(noted);
+      return Map.of();
+    }
     return noted;
+  }
+
+  private boolean hasGone(TopicPartition partition) {
+    return topics.containsKey(partition) && offsets.topicId(partition) == null;
+  }
+
+  private void tryToCommit(Map<TopicPartition, OffsetAndMetadata> next) {
+    try {
+      offsets.commit(next);
+    } catch (KafkaException e) {
+      LOG.warn("Offsets were not committed, so records may be read again. {}", e.toString());
+    }
   }
 
   void forget(Collection<TopicPartition> partitions) {

@@ -195,6 +195,31 @@ class RefusalNotesTest {
     assertThat(notes.startsOver(PARTITION)).isTrue();
   }
 
+  /** The worker would retry that commit for a minute, and read nothing meanwhile. */
+  @Test
+  void theWorkerIsGivenNoCommitThatHasADeletedTopicButTheOthersAreCommitted() {
+    var kafka = new SmallBatches();
+    var other = new TopicPartition("other", 0);
+    RefusalNotes notes = open(kafka);
+    notes.opened(other);
+    var next = Map.of(PARTITION, new OffsetAndMetadata(7), other, new OffsetAndMetadata(3));
+    assertThat(notes.keptIn(next)).containsOnlyKeys(PARTITION, other);
+    assertThat(kafka.committed).isEmpty();
+
+    kafka.deleted = Set.of(other);
+    assertThat(notes.keptIn(next)).isEmpty();
+    assertThat(kafka.committed).containsOnlyKeys(PARTITION);
+    assertThat(kafka.committed.get(PARTITION).offset()).isEqualTo(7);
+    assertThat(TopicId.of(kafka.committed.get(PARTITION))).isEqualTo(OLD);
+
+    // If it threw, the worker would go back to offsets of its own choice.
+    kafka.beforeCommit =
+        () -> {
+          throw new RecordTooLargeException();
+        };
+    assertThat(notes.keptIn(next)).isEmpty();
+  }
+
   /** As a new task does. */
   private static RefusalNotes open(SmallBatches kafka) {
     kafka.position = kafka.committed.getOrDefault(PARTITION, new OffsetAndMetadata(0)).offset();
@@ -209,11 +234,12 @@ class RefusalNotesTest {
     final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
     Runnable beforeCommit = () -> {};
     TopicId topic = OLD;
+    Set<TopicPartition> deleted = Set.of();
     long position = -1;
 
     @Override
     public TopicId topicId(TopicPartition partition) {
-      return topic;
+      return deleted.contains(partition) ? null : topic;
     }
 
     @Override
