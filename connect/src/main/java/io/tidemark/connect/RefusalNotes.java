@@ -356,9 +356,12 @@ final class RefusalNotes {
     return topics.containsKey(partition) && offsets.topicId(partition) == null;
   }
 
-  private void tryToCommit(Map<TopicPartition, OffsetAndMetadata> next) {
+  /** In the worker's stead. */
+  void tryToCommit(Map<TopicPartition, OffsetAndMetadata> next) {
     try {
-      offsets.commit(next);
+      if (!next.isEmpty()) {
+        offsets.commit(next);
+      }
     } catch (KafkaException e) {
       LOG.warn("Offsets were not committed, so records may be read again. {}", e.toString());
     }

@@ -862,6 +862,23 @@ class TasksTest {
     assertThat(deadLettersOnceCommitted(sink)).isEmpty();
   }
 
+  /** A worker that is paused as it gives up a partition still commits that one when it stops. */
+  @Test
+  void noOffsetIsCommittedForAPartitionThatTheTaskHasGivenUp() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0, 1);
+    put(sink, plain(0, now()), plain(1, now()));
+    OffsetAndMetadata before = committed.get(partition(1));
+    sink.close(List.of(partition(1)));
+    // The worker has dropped records that it was retrying, and gives them as delivered.
+    delivered.put(partition(1), new OffsetAndMetadata(22));
+
+    // It would fill in any offset that is left out.
+    assertThat(sink.preCommit(new HashMap<>(delivered))).isEmpty();
+    assertThat(committed.get(partition(1))).isEqualTo(before);
+    assertThat(committed.get(partition(0)).offset()).isEqualTo(1);
+  }
+
   /** An assignment makes the worker poll again if it has no record left to retry. */
   @Test
   void recordsThatArePolledAfterASeekAndBeforeAPutReturnsAreNotSkipped() throws Exception {
