@@ -92,7 +92,7 @@ final class WorkerOffsets implements KafkaOffsets {
   }
 
   /** By default a consumer also reads aborted transactions, and a connector can't change that. */
-  static void requireReadCommitted(SinkTaskContext context, AbstractConfig connector) {
+  static void requireSafeConsumer(SinkTaskContext context, AbstractConfig connector) {
     Map<String, Object> settings;
     try {
       settings = consumerSettings(workerConfig(context), connector);
@@ -102,6 +102,12 @@ final class WorkerOffsets implements KafkaOffsets {
     if (!"read_committed".equals(String.valueOf(settings.get("isolation.level")).trim())) {
       throw new ConnectException(
           "The sink would count the records of aborted transactions. Set consumer.override.isolation.level=read_committed.");
+    }
+    String protocol = String.valueOf(settings.getOrDefault("group.protocol", "classic")).trim();
+    if (!"classic".equalsIgnoreCase(protocol)) {
+      throw new ConnectException(
+          "With group.protocol=%s, Kafka's worker can fail a task in any rebalance. Set consumer.override.group.protocol=classic."
+              .formatted(protocol));
     }
   }
 
