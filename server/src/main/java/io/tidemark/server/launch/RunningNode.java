@@ -241,7 +241,7 @@ final class RunningNode implements NodeContext {
 
   @Override
   public void moved(int node, String peerAddress, String clientAddress) {
-    network.moved(node, HostPort.parse(peerAddress), HostPort.parse(clientAddress));
+    network.moved(node, HostPort.parse(peerAddress), HostPort.parseClient(clientAddress));
   }
 
   private CompletableFuture<Channel> open() {
@@ -250,7 +250,7 @@ final class RunningNode implements NodeContext {
       network.deliverTo((from, message) -> host.network().receive(from, message, node::receive));
       network.reportLostConnectionsTo(node::connectionLost);
       network.showLayoutsTo(node::learn);
-      network.tellDuplicates(node.lanes()::incarnationNotices);
+      network.tellDuplicates(node::incarnationNotices);
       engine = node;
     } catch (IOException | DiskUnavailableException | UnusableFolderException e) {
       throw NodeIdentity.failedStart(entry.data(), e);
