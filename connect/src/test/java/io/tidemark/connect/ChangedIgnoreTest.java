@@ -87,7 +87,8 @@ class ChangedIgnoreTest {
 
       var end = admin.listOffsets(Map.of(DEAD, OffsetSpec.latest())).partitionResult(DEAD).get();
       assertThat(end.offset()).isEqualTo(1);
-      assertThat(committed(admin).metadata()).startsWith("tidemark sent");
+      assertThat(committed(admin).metadata())
+          .matches("tidemark topic [^ ;]+ [^ ;]+; tidemark sent [-\\d ]+");
     }
   }
 
