@@ -261,6 +261,8 @@ class TasksTest {
     second.open(List.of(partition(0)));
     put(second, stamped(0, start));
 
+    // Only the first task's worker has delivered that one.
+    delivered.remove(partition(2));
     assertThat(deadLettersOnceCommitted(second)).isEmpty();
   }
 
