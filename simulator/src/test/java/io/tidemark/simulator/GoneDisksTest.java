@@ -1395,6 +1395,27 @@ class GoneDisksTest {
     }
   }
 
+  /** The lanes can't give the two horizons before it, so an owner must keep what it has. */
+  @Test
+  void aResendAfterALaneHasLostAllItsEntriesCostsNoLaterFinal() {
+    boot(4, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "100s"));
+    int survivor = fedOwner();
+    Event old = Event.authorization("old", KEY, 1200).withSent(world.nowMicros());
+    save(survivor, old);
+    world.runFor(5 * SECOND);
+    loseAndAccept(world.layout().holders(strangerToKey()));
+    world.runFor(10 * SECOND);
+
+    save(survivor, old);
+    world.runFor(5 * SECOND);
+    long window = save(survivor, "new", 7);
+    world.runFor(5 * SECOND);
+
+    for (int owner : ownersOfKey()) {
+      assertThat(finalSum(window, owner)).as("node %d", owner).isEqualTo(7);
+    }
+  }
+
   @Test
   void aResendOfAnEventThatSurvivesInTheLostTimesIsStillARepeat() {
     boot(5, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "60s"));

@@ -38,6 +38,12 @@ public final class LostCopies {
       return;
     }
     known = known.with(losses);
+    if (known.withheld().with(known.doubtful()).skip(Micros.BEGINNING) > heldFromMicros) {
+      // A lane has lost all its entries, so a replay would lack them, and give up new windows too.
+      suspectTimes = Ranges.NONE;
+      mayHaveMadeRepeat = false;
+      return;
+    }
     Ranges times = losses.withheld().with(losses.doubtful()).within(heldFromMicros, Micros.NEVER);
     suspectTimes = suspectTimes.with(times);
     for (Range range : times.list()) {
