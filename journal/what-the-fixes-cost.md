@@ -89,6 +89,7 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 - While a lane is in doubt, [an absent event gives 503](bug-404-while-a-lane-is-in-doubt.md).
 - In the times of an accepted loss, [a key without surviving events gives 503 for good](bug-last-finals-change-after-loss.md), and so may [a window whose pairs reach those times](bug-final-pairs-change-before-named-times.md).
   So do [the lists and look-ups of a key whose stored pairs had a lost signal](bug-stored-pairs-listed-without-lost-signal.md).
+- With a long `within` or wide stamps, an accepted loss [makes owners with recent signals replay two horizons](bug-lost-signal-pairs-on-one-owner.md).
 
 ## Where the documents now promise less
 

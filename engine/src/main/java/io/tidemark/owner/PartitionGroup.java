@@ -130,7 +130,7 @@ final class PartitionGroup extends ShardGroup {
   @Override
   void replay(LostWindows losses) {
     LOG.warn(
-        "Partitions {} start again from the lanes, since an event was sent again whose first copy may be lost.",
+        "Partitions {} start again from the lanes, since an event that may be lost could make a repeat or a pair.",
         partitions());
     replayed = replayed.with(losses);
     restart();

@@ -345,7 +345,9 @@ final class Shard {
         // Spilled ids were damaged.
         return;
       }
-      if (state.lostCopies.mayHaveMadeRepeat()) {
+      if (state.lostCopies.mayHaveMadeRepeat()
+          || state.lostCopies.mayPairFrom(
+              Math.max(state.finalBeforeMicros(), state.exactFromMicros()))) {
         close();
         handle.needsReplay(state.lostCopies.known());
         return;

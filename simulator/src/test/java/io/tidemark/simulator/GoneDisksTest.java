@@ -1315,8 +1315,9 @@ class GoneDisksTest {
     return window;
   }
 
-  @Test
-  void allOwnersGiveTheSamePairsWithinReachOfALostSignal() {
+  @ParameterizedTest
+  @ValueSource(strings = {"later", "after a restart", "after a refill"})
+  void allOwnersGiveTheSamePairsWithinReachOfALostSignal(String when) {
     boot(
         4,
         Journal.SEGMENT_BYTES,
@@ -1324,7 +1325,14 @@ class GoneDisksTest {
         Map.of("horizon", "40s", "within", "40s", "away_after", "15s"));
     saveAndLose(Event.signal("gone", KEY).withSent(world.nowMicros()));
     tell(false, strangerToKey(), otherHolders(strangerToKey())[0]);
-    world.runFor(10 * SECOND);
+    world.runFor(5 * SECOND);
+    if (when.equals("after a restart")) {
+      world.machines().forEach(SimulatedMachine::crash);
+      world.machines().forEach(SimulatedMachine::start);
+    } else if (when.equals("after a refill")) {
+      empty(otherHolders(strangerToKey())[1]);
+    }
+    world.runFor(5 * SECOND);
     long window = save(fedOwner(), "later", 7);
     world.runFor(45 * SECOND);
 
@@ -1334,7 +1342,23 @@ class GoneDisksTest {
             .distinct()
             .toList();
     assertThat(pairs).allMatch(one -> one.stage() == Stage.FINAL);
-    KnownBug.expectFailure("lost-signal-pairs-on-one-owner", () -> assertThat(pairs).hasSize(1));
+    assertThat(pairs).hasSize(1);
+    assertThat(pairs.get(0).pairs()).isEqualTo(PairCounts.ZERO);
+
+    // A stored window of the lost times may still have the signal.
+    int partition = world.layout().partitionOf(KEY);
+    Query list = new Query.Pairs(partition, KEY, window, Grade.POSSIBLE, null, null, 10);
+    for (int seconds : List.of(0, 60)) {
+      world.runFor(seconds * SECOND);
+      for (int owner : ownersOfKey()) {
+        assertThat(ask(owner, list))
+            .as("node %d, %d s later", owner, seconds)
+            .matches(
+                answer ->
+                    answer instanceof Answer.Missing
+                        || (answer instanceof Answer.PairPage page && page.pairs().isEmpty()));
+      }
+    }
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package io.tidemark.owner.answers;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.Ranges;
 import io.tidemark.lane.LostWindows;
 import io.tidemark.membership.LostHistory;
 import io.tidemark.owner.archive.PageScope;
@@ -20,6 +21,9 @@ import java.util.List;
  * Finds the keys whose final pairs had a signal that is now lost. A window's finals may have been
  * stored before a loss, and the later window in which that signal lay computed after it. Lists and
  * look-ups join the events again, so they would give fewer pairs than they gave as final.
+ *
+ * <p>The reverse holds after the lost times: a stored window may still have a lost signal that a
+ * later window's finals were computed without.
  */
 final class LostSignals {
   private final PartitionState state;
@@ -38,7 +42,8 @@ final class LostSignals {
    */
   ShardJobs.Reading<Boolean> werePairedWith(
       String key, long window, long latestMicros, long joinBytes) {
-    if (!state.answersFromFinals(window) || !reachesLoss(window, latestMicros)) {
+    if (!state.answersFromFinals(window)
+        || !(reachesLoss(window, latestMicros) || followsLoss(window))) {
       return archive -> false;
     }
     ShardJobs.Reading<WindowFinals> finals = WindowAnswers.finalsOf(state, window);
@@ -65,9 +70,16 @@ final class LostSignals {
         && lost.doubtful().without(lost.withheld()).firstFrom(end) <= reach;
   }
 
+  private boolean followsLoss(long window) {
+    LostWindows lost = lostHistory.windows();
+    Ranges times = lost.withheld().with(lost.doubtful());
+    return !times.contains(window)
+        && times.firstFrom(window - state.influence.neighboursMicros()) < window;
+  }
+
   Answer missing(long window) {
     return new Answer.Missing(
-        "An operator has accepted the loss of a signal that is in this key's final pairs of window %d."
+        "An operator has accepted the loss of a signal that pairs with this key's events of window %d."
             .formatted(window),
         window,
         window + settings.windowMicros(),

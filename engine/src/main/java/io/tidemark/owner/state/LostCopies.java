@@ -7,7 +7,8 @@ import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.time.Micros;
 
 /**
- * Notices when a copy that the lanes may have lost makes a repeat of a later one.
+ * Notices when a copy that the lanes may have lost makes a repeat of a later one, or pairs with
+ * one.
  *
  * <p>Beyond the lost times, only a copy that is still in the lanes makes another a repeat, since
  * nothing else is the same for all owners. A shard may have lost copies too: from its feeds before
@@ -22,6 +23,11 @@ public final class LostCopies {
 
   private long newestRepeatMicros = Micros.BEGINNING;
   private boolean mayHaveMadeRepeat;
+
+  /** The highest {@code latest} of all signals, and of all stamps that {@link #isWide}. */
+  private long newestSignalMicros = Micros.BEGINNING;
+
+  private long newestWideMicros = Micros.BEGINNING;
 
   LostCopies(InfluenceBounds influence) {
     this.influence = influence;
@@ -62,6 +68,45 @@ public final class LostCopies {
   /** If so, the shard must call nothing more final. */
   public boolean mayHaveMadeRepeat() {
     return mayHaveMadeRepeat;
+  }
+
+  void noteCopy(long earliestMicros, long latestMicros, boolean isSignal) {
+    if (isSignal) {
+      newestSignalMicros = Math.max(newestSignalMicros, latestMicros);
+    }
+    if (isWide(latestMicros - earliestMicros)) {
+      newestWideMicros = Math.max(newestWideMicros, latestMicros);
+    }
+  }
+
+  /**
+   * The lost times end over half of {@code max_uncertainty} after any lost {@code earliest}. To
+   * pair with a midpoint beyond them, the signal's width, {@code within} and half the
+   * authorization's width must span that. So one of the two stamps must be this wide, which any is
+   * if {@code within} is long.
+   */
+  private boolean isWide(long widthMicros) {
+    return 3 * widthMicros + 2 * influence.settings().withinMicros()
+        >= influence.settings().maxUncertaintyMicros();
+  }
+
+  /**
+   * Whether a lost signal may pair in a window from that one on that lies beyond its lost times. If
+   * so, the shard must call nothing more final.
+   */
+  public boolean mayPairFrom(long window) {
+    if (suspectTimes.isEmpty()) {
+      return false;
+    }
+    long lastMidpointMicros =
+        Math.min(newestSignalMicros, newestWideMicros)
+            + influence.settings().withinMicros()
+            + (influence.settings().maxUncertaintyMicros() + 1) / 2;
+    return suspectTimes.list().stream()
+        .anyMatch(
+            lost ->
+                lost.until() <= lastMidpointMicros
+                    && window < lost.until() + influence.neighboursMicros());
   }
 
   public LostWindows known() {

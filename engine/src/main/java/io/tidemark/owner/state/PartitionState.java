@@ -574,6 +574,11 @@ public final class PartitionState {
 
   /** Keeps copies of one stretch, and counts each until it is shown to be a repeat. */
   void add(PageSlot slot, DecodedBatch batch, int from, int to) {
+    int signals = 0;
+    for (int i = from; i < to; i++) {
+      signals += batch.events.signal(i);
+    }
+    lostCopies.noteCopy(batch.events.earliest[from], batch.events.latest[from], signals > 0);
     tally(batch, from, to, 1);
     slot.append(batch, from, to);
   }

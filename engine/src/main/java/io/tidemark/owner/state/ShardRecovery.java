@@ -146,6 +146,7 @@ public final class ShardRecovery {
         }
         matches.clear();
       }
+      state.lostCopies.noteCopy(page.earliest[i], page.latest[i], page.signal(i) > 0);
       if (page.latest[i] >= state.finalBeforeMicros && view.marks().counts(i)) {
         state.recount(page.event(i), 1);
       }
