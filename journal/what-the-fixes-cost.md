@@ -58,6 +58,7 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
   It [reads two private fields of the worker](bug-sink-takes-unreachable-broker-for-silence.md), and without them keeps finals a horizon back.
 - The sink [refuses to start without `read_committed`](bug-sink-counts-aborted-records.md). With a hold it [needs the right `DescribeConfigs`](bug-sink-takes-stuck-watermark-for-silence.md), and uses [a private method of Kafka's admin client](bug-sink-trusts-deposed-leader.md).
 - Java's `findEvent` is empty only [once the event can no longer be saved](bug-unknown-then-not-found-then-counts.md), and fails until then. A signal [with an amount](bug-java-client-drops-signals-amount.md) is refused there too.
+- The sink [refuses to start with `group.protocol=consumer`](bug-sink-task-dies-with-consumer-protocol.md).
 - The sink [refuses `id` and `key` in `tidemark.ignore`](bug-sink-counts-twice-after-ignore-changes.md), reads [a third private field](bug-sink-misses-added-partition.md) and [each record's bytes](bug-sink-counts-wrapped-amount.md), and needs `jackson-core`.
   Its notes in committed offsets [take up to 3,300 bytes](bug-sink-note-written-to-new-topic.md), and each such offset [names its topic's id](bug-sink-fence-commits-old-offset-on-new-topic.md).
 - A sink [commits how far it may send](bug-sink-dead-letter-counts-after-field-is-read-again.md) before it sends, up to once a poll, which was not timed. Finals [wait for a sink that has no partition yet](bug-sink-first-topic-has-no-hold.md).
@@ -84,7 +85,7 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 - A failure of the engine during an HTTP call [stops the node](bug-http-swallows-engine-failure.md).
 - If no lane keeps a majority, the windows between a loss and its acceptance [give 503 for good](bug-cut-off-survivor-gives-final-zeros.md), even if they were empty.
 - An owner that is short of memory in a stall or a hold [gives 503 for its older open windows](bug-stall-exact-shard-counts-resend.md), where it gave provisional results that might be wrong.
-  With a heap of 256 MB and 25,000 events a second, a hold of about 17 s was enough. A heap under 160 MB [spills sooner](bug-stall-preview-runs-out-of-heap.md), and one under 240 MB has smaller buffers for its feeds.
+  With a heap of 256 MB and 25,000 events a second, a hold of about 17 s was enough, when the budget was still 128 MB. A heap under 800 MB [spills sooner](bug-stall-preview-runs-out-of-heap.md), and one under 240 MB has smaller buffers for its feeds.
 - With `keep`, a node that can't get the windows just before its oldest one [is not `whole` until `keep` passes them](bug-whole-without-the-oldest-windows-neighbours.md).
 - While a lane is in doubt, [an absent event gives 503](bug-404-while-a-lane-is-in-doubt.md).
 - In the times of an accepted loss, [a key without surviving events gives 503 for good](bug-last-finals-change-after-loss.md), and so may [a window whose pairs reach those times](bug-final-pairs-change-before-named-times.md).
