@@ -13,7 +13,7 @@ A shard notes only its newest signal and its newest such stamp, and replays if b
 
 A stored window of the lost times keeps the signal, and lists and look-ups join the stored events again. So just after those times they too are held against the key's final count (`LostSignals`), and are refused if they differ.
 
-**Test.** `GoneDisksTest.allOwnersGiveTheSamePairsWithinReachOfALostSignal`, also after a restart of all and after a refill. All three failed without the fix. No test has wide stamps with a short `within`.
+**Test.** `GoneDisksTest.allOwnersGiveTheSamePairsWithinReachOfALostSignal`, also after a restart of all and after a refill. All three failed without the replay. The check of lists and look-ups is from reading: the test also passes without it. No test has wide stamps with a short `within`.
 
 **What remains.** From reading: a relay that has not heard of the loss may bring the signal back, as it may a first copy.
 
