@@ -238,6 +238,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [404-before-changes-are-known](bug-404-before-changes-are-known.md): Feeds that might lack a new lane could vouch for a 404
 - [404-while-a-lane-is-in-doubt](bug-404-while-a-lane-is-in-doubt.md): A look-up denied a saved event while its lane was in doubt
 - [abandoned-bodies](bug-abandoned-bodies.md): Bodies whose client had gone stayed queued
+- [accept-loss-after-outage-expires-history](bug-accept-loss-after-outage-expires-history.md): After an outage longer than `keep`, an accepted loss made all earlier windows 410
 - [accept-loss-hides-the-remedy-for-damage](bug-accept-loss-hides-the-remedy-for-damage.md): `--accept-loss` waited for damaged journals, and did not say what to do
 - [accept-loss-never-returns](bug-accept-loss-never-returns.md): `--gone --accept-loss` never returned if all three holders came back empty
 - [accept-loss-splits-members](bug-accept-loss-splits-members.md): After an accepted loss, nodes kept different lists of members
@@ -258,7 +259,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-passes-after-lane-is-lost](bug-audit-passes-after-lane-is-lost.md): The audit called the logs whole after a lane had lost all of its entries
 - [audit-skips-finals-found-later](bug-audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
 - [audit-walks-idle-time](bug-audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
-- [backup-of-earlier-cluster-is-accepted](bug-backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` is accepted (open)
+- [backup-of-earlier-cluster-is-accepted](bug-backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` is accepted (partly open)
 - [binary-ask-withdrawn-too-soon](bug-binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
 - [blank-learner-hides-a-loss](bug-blank-learner-hides-a-loss.md): A blank learner made the named loss too short
 - [busiest-empty-without-a-window](bug-busiest-empty-without-a-window.md): The busiest keys were an empty list while a partition had no final window
@@ -280,6 +281,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [damaged-start-loses-votes](bug-damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
 - [digest-holds-all-repeats](bug-digest-holds-all-repeats.md): A snapshot's digest held all repeats of a window at once
 - [direct-buffer-for-each-write](bug-direct-buffer-for-each-write.md): A slow disk cost a megabyte of direct memory for each waiting write, for good
+- [duplicate-notices-lack-founding-number](bug-duplicate-notices-lack-founding-number.md): A replacement that met its old process took a made-up founding number
 - [duration-not-read-back](bug-duration-not-read-back.md): Some durations were accepted, and could not be read back
 - [emptied-lane-is-founded-again](bug-emptied-lane-is-founded-again.md): A lane whose emptied holders started first began again
 - [emptied-nodes-ignore-removed-list](bug-emptied-nodes-ignore-removed-list.md): Emptied nodes founded the cluster anew, though their file listed a removed node
@@ -295,6 +297,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [finals-in-parts-slow-a-subscriber](bug-finals-in-parts-slow-a-subscriber.md): A distant subscriber fell behind when finals were in parts
 - [finals-of-one-window-exhaust-heap](bug-finals-of-one-window-exhaust-heap.md): The finals of one window could run a partition's owners out of memory
 - [flood-seed-8663100](bug-flood-seed-8663100.md): After a flood, a node took 31.6 s to recover
+- [forced-closed-lane-ends-all-finals](bug-forced-closed-lane-ends-all-finals.md): After `--accept-loss` had forced a closed lane, no new window became final
 - [forced-closed-lane-looks-rolled-back](bug-forced-closed-lane-looks-rolled-back.md): A removed node's lane was stopped as having gone back, just after it had been forced
 - [forced-lane-stops-at-restart](bug-forced-lane-stops-at-restart.md): After an accepted loss, an old `*.damaged` file stopped every lane at the next restart
 - [forged-header-stops-lane](bug-forged-header-stops-lane.md): An event's bytes could pass for a record of a damaged journal
@@ -310,6 +313,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [get-calls-open-window-final](bug-get-calls-open-window-final.md): `get` called an open window final if it had no event yet
 - [given-up-disk-stops-lane](bug-given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
 - [gone-names-year-38504](bug-gone-names-year-38504.md): `--gone` named a time in the year 38504
+- [gone-never-starts-new-cluster](bug-gone-never-starts-new-cluster.md): With a founder that never started, `--gone` waited for ever, and `--accept-loss` named nothing
 - [gone-omits-a-lane-that-moved](bug-gone-omits-a-lane-that-moved.md): `--gone` did not at first name a lane that had lost all its holders
 - [gone-removes-on-one-missed-survey](bug-gone-removes-on-one-missed-survey.md): `--gone` removed a running node that missed one survey
 - [gone-silences-a-running-node](bug-gone-silences-a-running-node.md): A holder that had just started marked a running node as gone
@@ -332,9 +336,11 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [journal-rot-in-turn-loses-event](bug-journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
 - [json-names-stay](bug-json-names-stay.md): Long member names stayed on the heap
 - [keep-during-search-gives-410](bug-keep-during-search-gives-410.md): A look-up got a 410 for an event that was still kept
+- [keep-late-by-two-horizons](bug-keep-late-by-two-horizons.md): `keep` is late by two horizons (open)
 - [keep-not-noted-on-a-full-disk](bug-keep-not-noted-on-a-full-disk.md): A `keep` that was set on full disks failed the audit
 - [large-finals-end-subscriptions](bug-large-finals-end-subscriptions.md): A window with very many keys ended every stream that came to it
 - [large-finals-never-copied](bug-large-finals-never-copied.md): A window with over 64 MB of finals could not be copied
+- [large-new-cluster-crashes-at-start](bug-large-new-cluster-crashes-at-start.md): Nodes of a large new cluster crashed as it first started
 - [largest-limit-refuses-all](bug-largest-limit-refuses-all.md): The largest limit on connections refused every connection
 - [last-copy-waits-for-a-dead-source](bug-last-copy-waits-for-a-dead-source.md): The last copy of recent entries waited for a source that had failed
 - [last-finals-change-after-loss](bug-last-finals-change-after-loss.md): After an accepted loss, some finals may be given again without the lost events (open)
@@ -362,11 +368,13 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [loss-withholds-windows-before-it](bug-loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names (partly open)
 - [lost-event-read-as-zero-in-open-window](bug-lost-event-read-as-zero-in-open-window.md): After an accepted loss, a key whose event was lost was a final zero if its window was still open
 - [lost-lane-read-as-final-zeros](bug-lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
+- [lost-signal-pairs-on-one-owner](bug-lost-signal-pairs-on-one-owner.md): After `--accept-loss`, a lost signal paired with later events on some owners only
 - [many-key-asks](bug-many-key-asks.md): One ask that named very many keys held a node's loop for 50 to 120 ms
 - [many-open-windows-exhaust-heap](bug-many-open-windows-exhaust-heap.md): Very many open windows ran an owner out of memory
 - [many-partitions-freeze-all](bug-many-partitions-freeze-all.md): With many partitions, adding a node froze every node
 - [many-partitions-never-ready](bug-many-partitions-never-ready.md): With 4,096 partitions a cluster never got ready
 - [many-partitions-never-whole](bug-many-partitions-never-whole.md): With thousands of partitions, an emptied node did not become whole
+- [members-fails-on-host-with-underscore](bug-members-fails-on-host-with-underscore.md): One host with `_` in its name made `members remove --gone` fail
 - [members-rewrites-data-paths](bug-members-rewrites-data-paths.md): A change of members moved every node's data folder in the cluster file
 - [memory-mb-above-heap](bug-memory-mb-above-heap.md): A `memory_mb` above the heap turned spilling off
 - [nested-element-fails-batch](bug-nested-element-fails-batch.md): One deeply nested element failed its whole batch
@@ -382,6 +390,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [other-format-is-mended](bug-other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed
 - [output-errors-go-unnoticed](bug-output-errors-go-unnoticed.md): The commands never noticed that their output was lost
 - [page-says-false-things](bug-page-says-false-things.md): The web page said three false things
+- [pairs-of-empty-authorization-lists-all](bug-pairs-of-empty-authorization-lists-all.md): `pairs --authorization ""` listed every authorization's pairs
 - [parking-takes-finals-back](bug-parking-takes-finals-back.md): An owner that parked windows called provisional what it had called final
 - [passing-read-error-ruins-files](bug-passing-read-error-ruins-files.md): A read error that passed left garbage in the place of sound files
 - [pause-loses-hold](bug-pause-loses-hold.md): A live node lost its hold in a short pause
@@ -406,8 +415,11 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [removed-holder-stalls-joiner](bug-removed-holder-stalls-joiner.md): A node stayed joining for good if a holder of its new lane was removed
 - [removed-joiners-lane-stops-node](bug-removed-joiners-lane-stops-node.md): The lane of a joiner that was removed could stop a node, or pass for one at risk
 - [removed-token-silences-subscription](bug-removed-token-silences-subscription.md): A subscription whose token had been removed fell silent
+- [renew-signs-for-first-authority](bug-renew-signs-for-first-authority.md): With several authorities in `ca.pem`, `init --renew` wrote a certificate that no node accepted
 - [repeated-accept-loss-forces-again](bug-repeated-accept-loss-forces-again.md): A repeated `--accept-loss` gave up events that were saved after the loss
 - [repeated-event-stalls-finals](bug-repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
+- [resend-after-loss-counts-twice-on-one-owner](bug-resend-after-loss-counts-twice-on-one-owner.md): After `--accept-loss`, a resend counted on some owners only
+- [resend-after-whole-lane-loss-withholds-two-horizons](bug-resend-after-whole-lane-loss-withholds-two-horizons.md): After a lane had lost all its entries, one resend withheld two horizons of new finals
 - [resend-without-sent-counts-twice](bug-resend-without-sent-counts-twice.md): An event with no time of its own counted twice
 - [restart-forgets-found-damage](bug-restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
 - [restart-with-dead-member-stalls](bug-restart-with-dead-member-stalls.md): With one node dead, a joint restart of two others stopped their lanes and all finals
@@ -426,12 +438,13 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [short-horizon-shuts-clients-out](bug-short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
 - [simulated-loss-had-no-bound](bug-simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
 - [sink-bad-name-blocks-offsets](bug-sink-bad-name-blocks-offsets.md): One record with a bad name stopped the Kafka sink's offsets for good
-- [sink-changed-list-look-ups-make-backlog-late](bug-sink-changed-list-look-ups-make-backlog-late.md): After a change to `tidemark.ignore`, the Kafka sink's backlog may grow late (open)
+- [sink-changed-list-look-ups-make-backlog-late](bug-sink-changed-list-look-ups-make-backlog-late.md): After a change to `tidemark.ignore`, the Kafka sink's backlog grew late
+- [sink-commits-past-failed-dead-letter](bug-sink-commits-past-failed-dead-letter.md): The Kafka sink committed past a refused record whose dead letter Kafka had not taken
 - [sink-commits-past-unsaved-records-after-rebalance](bug-sink-commits-past-unsaved-records-after-rebalance.md): The Kafka sink committed past records that it never saved, if a rebalance came while it retried them
 - [sink-copy-follows-dead-letter-after-clock-step](bug-sink-copy-follows-dead-letter-after-clock-step.md): After the clocks stepped back, a held-up copy could follow the Kafka sink's dead letter
 - [sink-counts-aborted-records](bug-sink-counts-aborted-records.md): The Kafka sink counted the records of aborted transactions
 - [sink-counts-twice-after-ignore-changes](bug-sink-counts-twice-after-ignore-changes.md): The Kafka sink counted records twice after `tidemark.ignore` was changed
-- [sink-counts-twice-after-reset-and-changed-list](bug-sink-counts-twice-after-reset-and-changed-list.md): The Kafka sink can count records twice if `tidemark.ignore` is changed and the offsets are reset (open)
+- [sink-counts-twice-after-reset-and-changed-list](bug-sink-counts-twice-after-reset-and-changed-list.md): The Kafka sink counted records twice if `tidemark.ignore` was changed and the offsets were reset
 - [sink-counts-twice-by-another-time](bug-sink-counts-twice-by-another-time.md): After a change to `tidemark.ignore`, the Kafka sink counted a record again by another of its times
 - [sink-counts-wrapped-amount](bug-sink-counts-wrapped-amount.md): The Kafka sink counted an amount of 2^64 + 5 as 5
 - [sink-dead-letter-also-counts](bug-sink-dead-letter-also-counts.md): A record that the Kafka sink had dead-lettered as `in-the-future` counted after a crash
@@ -441,6 +454,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-dead-letters-counted-after-clocks-step-back](bug-sink-dead-letters-counted-after-clocks-step-back.md): After the clocks stepped back, the Kafka sink made dead letters of records that counted
 - [sink-dead-letters-slower-than-stream](bug-sink-dead-letters-slower-than-stream.md): After a short outage, a Kafka sink that easily carried its stream made dead letters of all of it
 - [sink-dies-without-read-right](bug-sink-dies-without-read-right.md): With the documented token, one late record stopped the Kafka sink for good
+- [sink-drops-part-of-a-record](bug-sink-drops-part-of-a-record.md): The Kafka sink dropped what followed a record's first JSON value, and counted a member that was given twice
 - [sink-fast-clocks-pass-backlog](bug-sink-fast-clocks-pass-backlog.md): Two polls of records from fast clocks moved the Kafka sink's hold past a backlog
 - [sink-fence-commits-old-offset-on-new-topic](bug-sink-fence-commits-old-offset-on-new-topic.md): The Kafka sink committed an old topic's offset on the topic that was made again, and skipped records
 - [sink-first-topic-has-no-hold](bug-sink-first-topic-has-no-hold.md): A Kafka sink's task without partitions had no hold, so a new one lost its first records
@@ -461,16 +475,21 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-note-written-to-new-topic](bug-sink-note-written-to-new-topic.md): The Kafka sink wrote the old topic's note of a refusal onto a topic that was made again
 - [sink-overlooks-late-records](bug-sink-overlooks-late-records.md): The Kafka sink moved its hold past a partition whose records came too late
 - [sink-pause-looks-like-silence](bug-sink-pause-looks-like-silence.md): A paused Kafka sink moved its hold past all that came meanwhile
+- [sink-paused-as-it-joins-forgets-its-partitions](bug-sink-paused-as-it-joins-forgets-its-partitions.md): A Kafka sink that was paused as it got its partitions ignored their notes, and committed no offsets
+- [sink-paused-as-it-leaves-commits-unsaved-records](bug-sink-paused-as-it-leaves-commits-unsaved-records.md): A Kafka sink that was paused as it gave up a partition later committed past records that were never saved
 - [sink-paused-worker-counts-dead-letters](bug-sink-paused-worker-counts-dead-letters.md): A Connect worker that woke from a pause made `in-the-future` dead letters count
 - [sink-rebalance-refuses-held-records](bug-sink-rebalance-refuses-held-records.md): A partition that moved to another task left its hold behind
 - [sink-refuses-good-record-by-low-bits](bug-sink-refuses-good-record-by-low-bits.md): The Kafka sink refused good records for digits in other fields
 - [sink-restart-passes-unread-partitions](bug-sink-restart-passes-unread-partitions.md): The Kafka sink moved its hold past partitions that it had not read yet
+- [sink-skips-start-of-new-topic-after-rebalance](bug-sink-skips-start-of-new-topic-after-rebalance.md): The Kafka sink skipped the first poll of a topic that was made again, if a rebalance came just then
+- [sink-stalls-when-another-topic-is-deleted](bug-sink-stalls-when-another-topic-is-deleted.md): Deleting one of a Kafka sink's topics stopped it for a minute
 - [sink-stays-on-node-that-refuses](bug-sink-stays-on-node-that-refuses.md): The Kafka sink stayed on a node that took its holds but refused its records
 - [sink-stuck-at-lost-windows](bug-sink-stuck-at-lost-windows.md): After an accepted loss, the Kafka sink stopped for good
 - [sink-stuck-on-late-backlog](bug-sink-stuck-on-late-backlog.md): After a long outage, the Kafka sink never caught up on a busy cluster
 - [sink-stuck-on-notes-of-many-partitions](bug-sink-stuck-on-notes-of-many-partitions.md): The Kafka sink stopped for good when one poll had refusals in over about 370 partitions
 - [sink-takes-stuck-watermark-for-silence](bug-sink-takes-stuck-watermark-for-silence.md): The Kafka sink took a high watermark that stood still for silence
 - [sink-takes-unreachable-broker-for-silence](bug-sink-takes-unreachable-broker-for-silence.md): The Kafka sink took one unreachable broker for a silent partition
+- [sink-task-dies-with-consumer-protocol](bug-sink-task-dies-with-consumer-protocol.md): With `group.protocol=consumer`, a Kafka sink's task failed for good in a rebalance
 - [sink-trusts-deposed-leader](bug-sink-trusts-deposed-leader.md): The Kafka sink trusted a leader that did not know that it was deposed
 - [sink-wrapped-amount-with-leading-zero](bug-sink-wrapped-amount-with-leading-zero.md): The Kafka sink still counted 2^64 + 5 as 5 if it had a leading zero
 - [skip-file-is-not-written-again](bug-skip-file-is-not-written-again.md): A skip's terms were never saved if the disk refused them once
@@ -492,6 +511,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [start-drops-synced-entries](bug-start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
 - [state-files-never-scrubbed](bug-state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
 - [status-blames-absent-region](bug-status-blames-absent-region.md): In a rolling restart, status said that a region was away
+- [stored-pairs-listed-without-lost-signal](bug-stored-pairs-listed-without-lost-signal.md): After an accepted loss, a stored window's pairs were listed without their lost signal
 - [stranger-writes-log-lines](bug-stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
 - [stream-behind-with-long-within](bug-stream-behind-with-long-within.md): With a long `within`, healthy nodes ended their streams with `behind`
 - [stream-ends-as-too-large](bug-stream-ends-as-too-large.md): A stream with a slow reader ended with `too-large`
@@ -527,6 +547,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [unreadable-lane-file-ends-start-for-good](bug-unreadable-lane-file-ends-start-for-good.md): One unreadable file of a lane ended a start for good
 - [unreadable-segment-stops-other-partitions](bug-unreadable-segment-stops-other-partitions.md): One unreadable segment kept a starting node from computing its other partitions
 - [unstarted-joiner-blocks-removal](bug-unstarted-joiner-blocks-removal.md): While an added node had not been started, no node was whole and no removal ended
+- [unstarted-joiner-gives-up-the-past](bug-unstarted-joiner-gives-up-the-past.md): `--accept-loss` gave up the whole past for a joining node that had never run
+- [up-forgets-data-paths](bug-up-forgets-data-paths.md): `up` threw away edited `data` paths, and started empty nodes
 - [waiting-partitions-outgrow-budget](bug-waiting-partitions-outgrow-budget.md): Partitions whose events waited each grew to the whole budget
 - [walk-back-misses-copy-at-window-edge](bug-walk-back-misses-copy-at-window-edge.md): The walk over lost windows passed the copy that counts
 - [walk-back-stops-at-lost-windows](bug-walk-back-stops-at-lost-windows.md): A look-up gave 503 for an intact event that was sent again after a loss
