@@ -12,4 +12,8 @@ From then until about two horizons after the loss, every key gave 503 for good, 
 **Test.** `GoneDisksTest.aResendAfterALaneHasLostAllItsEntriesCostsNoLaterFinal`.
 
 **Cost.** For those two horizons, that fix and [the one for lost signals](bug-lost-signal-pairs-on-one-owner.md) do not apply. Two surviving owners of which only one was fed a lane's last entries may then still differ.
-That is from reading, and has no test. The only other answer would be to withhold every new window of that time.
+The only other answer would be to withhold every new window of that time.
+
+**Still open.** The simulator shows that difference for a resend. Of five nodes, one owner is cut off while another is fed an event. The lane's three holders lose their disks, and the loss is accepted.
+The event is sent again 10 s after all are `whole`. That window's final is 1200 on the owner that was cut off, and 0 on the other two.
+`GoneDisksTest.twoOwnersAgreeOnAResendAfterALaneHasLostAllItsEntries` is expected to fail. That a lost signal's pairs may differ too is from reading, and has no test.

@@ -11,5 +11,8 @@ With the cooperative assignor, an idle topic did this only since [its offset nam
 
 **Test.** `RefusalNotesTest.theWorkerIsGivenNoCommitThatHasADeletedTopicButTheOthersAreCommitted`. On real processes 750 of 750 now count, with the default assignor and with the cooperative one.
 
-**Cost.** If that commit fails, records are read again, as after a crash. By reading, the stall remains if a topic is deleted during a rebalance, before the consumer has heard of it.
-A short `consumer.override.default.api.timeout.ms` bounds that.
+**Cost.** If that commit fails, records are read again, as after a crash.
+
+**Still open.** The task goes by the consumer's metadata. If a topic is deleted during a rebalance, before the consumer has heard of it, the worker is still given that topic to commit.
+`RefusalNotesTest.theWorkerIsGivenNoCommitThatHasATopicOfWhoseDeletionTheConsumerHasNotHeard` shows that with fake offsets, and is expected to fail.
+That the stall then follows is from reading: this race has not been run against a real Kafka. A short `consumer.override.default.api.timeout.ms` bounds it.

@@ -1,8 +1,10 @@
 package io.tidemark.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.connect.RefusalNotes.Note;
+import io.tidemark.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Tag;
@@ -220,6 +223,25 @@ class RefusalNotesTest {
     assertThat(notes.keptIn(next)).isEmpty();
   }
 
+  /** The fake stands for a consumer whose metadata is older than the deletion. */
+  @Test
+  @Tag("slow")
+  void theWorkerIsGivenNoCommitThatHasATopicOfWhoseDeletionTheConsumerHasNotHeard() {
+    var kafka = new SmallBatches();
+    var other = new TopicPartition("other", 0);
+    RefusalNotes notes = open(kafka);
+    notes.opened(other);
+    var next = Map.of(PARTITION, new OffsetAndMetadata(7), other, new OffsetAndMetadata(3));
+    assertThat(notes.keptIn(next)).containsOnlyKeys(PARTITION, other);
+
+    kafka.deletedUnheard = Set.of(other);
+    assertThatThrownBy(() -> kafka.commit(next)).isInstanceOf(TimeoutException.class);
+    var forTheWorker = notes.keptIn(next);
+
+    KnownBug.expectFailure(
+        "sink-stalls-when-another-topic-is-deleted", () -> assertThat(forTheWorker).isEmpty());
+  }
+
   /** As a new task does. */
   private static RefusalNotes open(SmallBatches kafka) {
     kafka.position = kafka.committed.getOrDefault(PARTITION, new OffsetAndMetadata(0)).offset();
@@ -235,6 +257,7 @@ class RefusalNotesTest {
     Runnable beforeCommit = () -> {};
     TopicId topic = OLD;
     Set<TopicPartition> deleted = Set.of();
+    Set<TopicPartition> deletedUnheard = Set.of();
     long position = -1;
 
     @Override
@@ -245,6 +268,9 @@ class RefusalNotesTest {
     @Override
     public void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
       beforeCommit.run();
+      if (offsets.keySet().stream().anyMatch(deletedUnheard::contains)) {
+        throw new TimeoutException("The consumer retries a commit for an unknown topic.");
+      }
       if (offsets.values().stream().mapToInt(each -> 100 + each.metadata().length()).sum()
           > 1 << 20) {
         throw new RecordTooLargeException();

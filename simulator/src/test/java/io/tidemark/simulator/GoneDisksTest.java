@@ -1440,6 +1440,35 @@ class GoneDisksTest {
     }
   }
 
+  /** One of the two surviving owners is cut off while the other is fed the lane's last entry. */
+  @Test
+  void twoOwnersAgreeOnAResendAfterALaneHasLostAllItsEntries() {
+    boot(5, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "100s"));
+    int lane =
+        IntStream.range(0, 5).filter(one -> ownersOutside(one).length == 2).findFirst().orElseThrow();
+    int[] owners = ownersOutside(lane);
+    int fed = owners[0];
+    int cutOff = owners[1];
+    world.network().isolate(cutOff);
+    world.runFor(3 * SECOND);
+    Event gone = Event.authorization("gone", KEY, 1200).withSent(world.nowMicros());
+    long first = save(lane, gone);
+    assertThat(finalSum(first, fed)).isEqualTo(1200);
+    loseHealAndAccept(world.layout().holders(lane));
+    world.runFor(10 * SECOND);
+
+    long resent = save(fed, gone);
+
+    long onFed = finalSum(resent, fed);
+    long onCutOff = finalSum(resent, cutOff);
+    KnownBug.expectFailure("resend-after-whole-lane-loss-withholds-two-horizons", () -> assertThat(onFed).isEqualTo(onCutOff));
+  }
+
+  private int[] ownersOutside(int lane) {
+    Set<Integer> holders = setOf(world.layout().holders(lane));
+    return IntStream.of(ownersOfKey()).filter(node -> !holders.contains(node)).toArray();
+  }
+
   @Test
   void aResendOfAnEventThatSurvivesInTheLostTimesIsStillARepeat() {
     boot(5, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "60s"));
