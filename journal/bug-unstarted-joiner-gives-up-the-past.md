@@ -7,12 +7,13 @@ The command named only the last seconds. But every earlier window of that partit
 
 **Cause.** The joining node's lane had never been founded. It was forced like a lane that has lost all its copies, which gives up all time until then. It was not reported as at risk, so the command did not name it.
 
-**Fix.** A joining node's lane of which no configuration is known is neither at risk nor forced (`ForcedChange.isUnfoundedJoiner`). Finals don't wait for it, and its home founds it as usual.
+**Fix.** A joining node's lane of which no configuration is known is not at risk, and no other node forces it (`ForcedChange.isUnfoundedJoiner`). Finals don't wait for it.
+At first its home did not force it either, which was [a regression](bug-joiners-never-join-after-accepted-loss.md). It now does, and gives up no times.
 If only the lost disks knew that the node had become active, the others count its lane once they judge that change. Finals then wait for it, and it is named and forced like any other.
-Forcing it with no lost times was rejected, since in that case its events would be read as zeros.
+Letting another node force it with no lost times was rejected, since in that case its events would be read as zeros.
 
 **Test.** `LanesWithoutEventsTest.aJoinerWhoseLaneWasNeverFoundedCostsNoEarlierWindow`.
 
 **Not covered.** A joining node's lane that was founded, and of which no entry survives, is still given up "from its beginning", as the command says.
 
-**Cost.** A joining node whose holders are lost becomes active only once they have been removed, or started again. No format changes.
+**Cost.** No format changes.

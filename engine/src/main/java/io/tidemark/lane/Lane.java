@@ -158,7 +158,8 @@ public interface Lane {
    * @param count how often that has happened
    * @param keptEntries the entries after this number were replaced by others
    * @param resumeAtMicros a frontier beyond any that the lost disks can have promised
-   * @param windows those that may have been final with events that are now lost
+   * @param windows those that may have been final with events that are now lost. Empty if the lane
+   *     was a joining node's, and had no past to lose
    */
   record Loss(int count, long keptEntries, long resumeAtMicros, LostWindows windows) {
     public static final Loss NONE = new Loss(0, 0, Micros.BEGINNING, LostWindows.NONE);

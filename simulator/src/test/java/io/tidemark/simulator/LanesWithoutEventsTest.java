@@ -90,6 +90,35 @@ class LanesWithoutEventsTest {
     assertThatAllOwnersCountOneEvent(window);
   }
 
+  /** The lost nodes can't be removed until the joiners are active, and never answer them. */
+  @Test
+  void joinersWhoseHoldersAreLostJoinAndCostNoEarlierWindow() {
+    boot(Map.of("horizon", "2s"), 0, 1, 2);
+    long old = save(0, "old");
+    world.runFor(20 * SECOND);
+    cluster.agree(BareCluster.join(1, 2));
+    world.runFor(4 * SECOND);
+    Set<Integer> lost = Set.of(1, 2);
+    List<Integer> joiners = List.of(3, 4);
+    lost.forEach(node -> world.machine(node).crash());
+    joiners.forEach(node -> world.machine(node).start());
+    world.runFor(12 * SECOND);
+
+    acceptLoss(lost);
+    cluster.await("the joins", () -> world.layout().nodes(MemberState.JOINING).length == 0);
+    cluster.agree(new MemberChange.Leave(List.of(1, 2)));
+    cluster.await("the removal", () -> world.layout().members().length == 3);
+    cluster.awaitWhole();
+    long window = save(3, "new");
+    world.runFor(20 * SECOND);
+
+    for (int joiner : joiners) {
+      assertThat(cluster.node(joiner).lanes().get(joiner).loss().windows().isEmpty()).isTrue();
+    }
+    assertThatAllOwnersCountOneEvent(old);
+    assertThatAllOwnersCountOneEvent(window);
+  }
+
   /** To the others it looks the same as if they had been emptied, and its disk had been lost. */
   @Test
   void lanesThatWaitForAFounderAreNamedBeforeTheyAreForced() {
