@@ -21,8 +21,14 @@ public record ClientCapacity(Map<Resource, Long> amounts) {
 
   private static final long QUERY_BYTES = 2 << 10;
 
-  /** Even a small heap must take the largest body. */
+  /** Room for the largest body, or for a page of results. */
   private static final long MIN_BYTES = 64 << 20;
+
+  /** A heap below this would not survive the largest body. */
+  private static final long SMALL_HEAP_BYTES = 240 << 20;
+
+  /** Even there, a token's share must take the largest frame. */
+  private static final long MIN_REQUEST_BYTES = 12 << 20;
 
   /** No process comes near this much of anything, and a few such amounts can still be added. */
   private static final BigInteger ENDLESS = BigInteger.ONE.shiftLeft(60);
@@ -67,12 +73,14 @@ public record ClientCapacity(Map<Resource, Long> amounts) {
         Math.min(files / 8, between(256, heapBytes / 32 / CONNECTION_BYTES, 4_096));
     long connections = Math.min(files / 4, Math.max(256, heapBytes / 16 / CONNECTION_BYTES));
     long bytes = Math.max(MIN_BYTES, heapBytes / 8);
+    long requestBytes =
+        heapBytes < SMALL_HEAP_BYTES ? Math.max(MIN_REQUEST_BYTES, heapBytes / 8) : bytes;
     return new ClientCapacity(
         Map.of(
             Resource.UNAUTHENTICATED_CONNECTIONS, unauthenticated,
             Resource.PEER_HANDSHAKES, unauthenticated,
             Resource.CONNECTIONS, connections,
-            Resource.REQUEST_BYTES, bytes,
+            Resource.REQUEST_BYTES, requestBytes,
             Resource.REPLY_BYTES, bytes,
             Resource.STREAMS, connections / 2,
             Resource.QUERIES, between(16_384, heapBytes / 64 / QUERY_BYTES, 65_536)));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tidemark.binary.Frame;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
@@ -43,6 +44,21 @@ class ClientLimitsTest {
               + capacity.total(Resource.REPLY_BYTES)
               + capacity.total(Resource.QUERIES) * (2 << 10);
       assertThat(bytes).isLessThan(heap * 2 / 5);
+    }
+  }
+
+  @Test
+  void requestsGetAnEighthOfASmallHeapAndTheLargestFrameStillFits() {
+    for (long heap : List.of(96L << 20, 128L << 20, 160L << 20, 200L << 20)) {
+      ClientCapacity capacity = ClientCapacity.of(heap, 1 << 20);
+      assertThat(capacity.total(Resource.REQUEST_BYTES)).isEqualTo(heap / 8);
+      assertThat(capacity.tokenShare(Resource.REQUEST_BYTES))
+          .isGreaterThan(Frame.MAX_REQUEST_BYTES);
+    }
+    // The serial collector reports 247 MB of -Xmx256m.
+    for (long heap : List.of(247L << 20, 256L << 20, 512L << 20)) {
+      assertThat(ClientCapacity.of(heap, 1 << 20).total(Resource.REQUEST_BYTES))
+          .isEqualTo(64 << 20);
     }
   }
 
