@@ -332,6 +332,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [java-lookup-denies-old-event](bug-java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
 - [joiner-loses-most-holders](bug-joiner-loses-most-holders.md): A node stays joining if most holders of its new lane are removed (open)
 - [joiners-blind-failure-detector](bug-joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
+- [joiners-never-join-after-accepted-loss](bug-joiners-never-join-after-accepted-loss.md): After `--accept-loss`, added nodes never became active
 - [journal-grows-without-inodes](bug-journal-grows-without-inodes.md): The journal's segment grew while no file could be created
 - [journal-rot-in-turn-loses-event](bug-journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
 - [json-names-stay](bug-json-names-stay.md): Long member names stayed on the heap
@@ -383,6 +384,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [nodes-trust-commented-out-authority](bug-nodes-trust-commented-out-authority.md): Nodes trusted an authority that was commented out
 - [old-news-looks-new](bug-old-news-looks-new.md): Old news of a dead node looked new
 - [old-terms-are-forgotten](bug-old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
+- [one-batch-ends-node-with-small-heap](bug-one-batch-ends-node-with-small-heap.md): One allowed batch ended a node with a small heap
 - [one-clock-outvotes-all](bug-one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
 - [one-id-many-copies-exhausts-heap](bug-one-id-many-copies-exhausts-heap.md): Many small copies of one id ran an owner out of memory
 - [one-page-of-pairs-blocks-reads](bug-one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes

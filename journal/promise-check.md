@@ -5,7 +5,7 @@ No saved event was lost, and no final was wrong. "Kept" means only that the evid
 The checker wrote none of the code. Fixes were still coming in, so most of this ran at 95de744a and some at 13d03029. **Neither is the final code.**
 **A [later, partial check](#a-later-check) found P14 and P115 broken too.** P38's fault has since been [fixed](bug-pause-loses-hold.md), and its reproduction passes.
 So have [P42's](bug-ready-before-finals-are-counted.md) and [P115's](bug-rolled-back-lane-commits-before-it-stops.md). Clauses 124 and 110 then held with their seeds, once each, run by the fixes' authors.
-[A third](#a-third-check), [a fourth](#a-fourth-check) and [a fifth](#a-fifth-check) found more, mostly through testers who read the code first.
+[A third](#a-third-check), [a fourth](#a-fourth-check), [a fifth](#a-fifth-check) and [a sixth](#a-sixth-check) found more, mostly through testers who read the code first.
 
 ## What ran
 
@@ -134,6 +134,26 @@ A new rule of its own wanted `malformed` for an event without a time, in a batch
 After those fixes, another checker made 55 runs with seeds from 12000, at several commits up to bea6d03e: 32 of `check/run`, most with a lighter flood, 14 outside scenarios (977,464 copies and 1,558 faults,
 424 of them power cuts), 7 of its own, and two that failed through its own options. One flood was too small to make the large chunk that the trial waits for, and `within=1s` made the check send stamps that are rightly refused.
 The same seeds held with the trial's own flood, and with `within=250ms`. No promise was seen broken. P10, P101, P102, `fleet` and `--timed` were not judged.
+
+## A sixth check
+
+Three more new testers attacked bea6d03e, and others then attacked the fixes. **That was not the final code.**
+The first held its records against every promise, with seeds from 14000, on five overloaded cores and without `--timed`: parts of seven trials of `check/run`, most with a lighter load, all clauses but 124,
+seven outside scenarios and five runs with a checker of its own (together 507,853 saved copies, 663 faults and 144 power cuts). All of these runs passed. Scripted attacks then broke 12 promises, and 103 were kept.
+
+| Broken | By | Since |
+|---|---|---|
+| P1, P45, P46 | The README's known issues | Open |
+| P2, P3, P19, P27, P80 | [A resend after an accepted loss](bug-resend-after-loss-counts-twice-on-one-owner.md), and known issues | That one is fixed, but for the rests that its file names |
+| P2, P57, P79, P80 | [A forced lane that was closed](bug-forced-closed-lane-ends-all-finals.md) | Fixed |
+| P16, P80 | [An accepted loss after a long outage](bug-accept-loss-after-outage-expires-history.md) | Fixed |
+| P73 | [`keep` with a long horizon](bug-keep-late-by-two-horizons.md) | Open |
+
+It did not judge P10, P58, P101, P102 and P109. The second tester found P10 and P102 kept. It and the third broke P6, P15, P26, P37, P41, P62, P63, P66, P79, P80, P91, P101, P103 and P104.
+The worst were [a silent drop in the Kafka sink](bug-sink-commits-past-failed-dead-letter.md), and [crashes in large new clusters](bug-large-new-cluster-crashes-at-start.md).
+The attacks on the fixes found four bugs that the fixes had caused, and four older ones. Each has [its file](bugs.md#one-file-for-each-later-bug).
+
+Readers who had not written them checked the tests that these fixes changed. One had become weaker, and was restored: the fuzzer's edits of peer messages had cut off the new founding number, so most were dropped unread.
 
 ## Each promise
 

@@ -49,6 +49,7 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 
 - Data folders (format 8) and the peers' messages (format 8) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
 - The peers' messages went from format 7 to 8 [for the founding number](bug-backup-of-earlier-cluster-is-accepted.md). Nodes of the two refuse each other, so upgrade all at once. Folders of format 8 are kept.
+- A node's client address [must have a host that a URL can have](bug-members-fails-on-host-with-underscore.md), so no `_`.
 - [Every event needs `sent` or its own stamp.](bug-resend-without-sent-counts-twice.md) A CSV row needs all its cells, and a line end.
 - A stream may send [an id without data](bug-tail-of-quiet-key-ends-with-keep.md). Java's `findEvent` without `sent` [throws if it finds nothing](bug-java-lookup-denies-old-event.md).
 - The Kafka sink's token [must also be able to read](bug-sink-dies-without-read-right.md). With an authority, [`http://` addresses are refused](bug-token-sent-in-clear.md).
@@ -90,6 +91,8 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 - While a lane is in doubt, [an absent event gives 503](bug-404-while-a-lane-is-in-doubt.md).
 - In the times of an accepted loss, [a key without surviving events gives 503 for good](bug-last-finals-change-after-loss.md), and so may [a window whose pairs reach those times](bug-final-pairs-change-before-named-times.md).
   So do [the lists and look-ups of a key whose stored pairs had a lost signal](bug-stored-pairs-listed-without-lost-signal.md).
+- After an accepted loss, a resend of an event of the lost times [makes its owners replay two horizons](bug-resend-after-loss-counts-twice-on-one-owner.md), and their finals wait.
+- With a heap under 240 MB, [a batch of several MB of JSON may get 413](bug-one-batch-ends-node-with-small-heap.md).
 - With a long `within` or wide stamps, an accepted loss [makes owners with recent signals replay two horizons](bug-lost-signal-pairs-on-one-owner.md).
 
 ## Where the documents now promise less
