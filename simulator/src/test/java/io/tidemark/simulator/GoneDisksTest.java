@@ -1445,7 +1445,10 @@ class GoneDisksTest {
   void twoOwnersAgreeOnAResendAfterALaneHasLostAllItsEntries() {
     boot(5, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "100s"));
     int lane =
-        IntStream.range(0, 5).filter(one -> ownersOutside(one).length == 2).findFirst().orElseThrow();
+        IntStream.range(0, 5)
+            .filter(one -> ownersOutside(one).length == 2)
+            .findFirst()
+            .orElseThrow();
     int[] owners = ownersOutside(lane);
     int fed = owners[0];
     int cutOff = owners[1];
@@ -1461,7 +1464,9 @@ class GoneDisksTest {
 
     long onFed = finalSum(resent, fed);
     long onCutOff = finalSum(resent, cutOff);
-    KnownBug.expectFailure("resend-after-whole-lane-loss-withholds-two-horizons", () -> assertThat(onFed).isEqualTo(onCutOff));
+    KnownBug.expectFailure(
+        "resend-after-whole-lane-loss-withholds-two-horizons",
+        () -> assertThat(onFed).isEqualTo(onCutOff));
   }
 
   private int[] ownersOutside(int lane) {
