@@ -24,6 +24,7 @@ A lost signal's pairs are [another bug](bug-lost-signal-pairs-on-one-owner.md).
 **Tests.** In `GoneDisksTest`: `allOwnersCountAResendWhoseFirstCopyIsLost`, also before the word, after a restart and after a refill, failed without the fix.
 `noRelayBringsTheLostCopyBack` accepts the loss within seconds, but also passes without the change to relays, which is from reading.
 `aResendOfAnEventThatSurvivesInTheLostTimesIsStillARepeat` guards the other side.
+`LookUpsTest.aCopyThatCountsInLostWindowsIsNotTakenForAnEarlierOne` has such a resend, so it now also feeds the replay. Its assertions are unchanged.
 
 **Cost.** None without an accepted loss, but for two comparisons for each repeat. After one, such a resend makes its owners replay two horizons of the lanes, perhaps all at once, and their finals wait meanwhile. The first copy need not really be lost for that.
 As in a crash, withheld windows that only such an owner had computed, and not yet stored, then give 503. So do the two horizons after lost older history. The command names both. No format has changed.

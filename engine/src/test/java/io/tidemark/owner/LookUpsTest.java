@@ -99,6 +99,12 @@ class LookUpsTest {
   @Test
   void aCopyThatCountsInLostWindowsIsNotTakenForAnEarlierOne() {
     OwnerFixture fixture = withLostWindows(55_000, 62_000, 1100, 61_200, 61_900, 100_000);
+    // A copy of the lost times has made a repeat, so the owner reads the lanes again.
+    fixture
+        .feed()
+        .sink
+        .lost(new LostWindows(Ranges.of(ms(55_000), ms(62_000)), Ranges.NONE, Ranges.NONE));
+    fixture.settle(ms(104_000));
 
     assertThat(find(fixture, ms(61_900))).isInstanceOf(Answer.Missing.class);
     assertThat(find(fixture, ms(100_000))).isInstanceOf(Answer.Missing.class);
