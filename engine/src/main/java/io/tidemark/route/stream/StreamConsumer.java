@@ -374,19 +374,20 @@ public final class StreamConsumer {
             && !receiver.mark().frontier().hasReached(listener.expectedMicros()));
   }
 
-  void reopen(StreamReceiver broken) {
+  StreamReceiver reopen(StreamReceiver broken) {
     close(broken);
     // A server that failed once no longer gets the benefit of the doubt while it is being asked.
-    open(
+    return open(
         broken.server(),
         !broken.isHeard() || broken.silenceMicros(host.loop().nowMicros()) > TIMEOUT_MICROS);
   }
 
-  private void open(int server, boolean isRetry) {
+  private StreamReceiver open(int server, boolean isRetry) {
     StreamReceiver receiver = new StreamReceiver(this, server, isRetry);
     receivers.add(receiver);
     receivers.sort(Comparator.comparingInt(this::rank));
     streams.add(receiver);
+    return receiver;
   }
 
   private void closeIf(Predicate<StreamReceiver> unwanted) {

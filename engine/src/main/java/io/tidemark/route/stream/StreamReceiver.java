@@ -48,6 +48,7 @@ final class StreamReceiver {
   private int opening;
   private long expected;
   private State state = State.OPEN;
+  private boolean followsContradiction;
   private long receivedBytes;
   private StreamCredit credit;
 
@@ -116,9 +117,17 @@ final class StreamReceiver {
     }
     if (number > expected
         || (number > 0 && itsOpening != opening)
-        || (number == 0 && !consumer.listener.starts(newer))
-        || consumer.listener.contradicts(newer)) {
+        || (number == 0 && !consumer.listener.starts(newer))) {
       consumer.reopen(this);
+      return;
+    }
+    if (consumer.listener.contradicts(newer)) {
+      if (followsContradiction) {
+        // The server does not see it, and would do the same again at once.
+        state = State.DECLINED;
+      } else {
+        consumer.reopen(this).followsContradiction = true;
+      }
       return;
     }
     opening = itsOpening;
