@@ -8,7 +8,7 @@ The event was sent again, into a window that began 7 s after the command had end
 **Cause.** An owner holds a new copy against all that it has. One that was fed an entry before its loss keeps those copies, and hands them on through its archive and its snapshots. The others, a recomputation and the audit have only the lanes.
 
 **Fix.** Beyond the lost times, only a copy that is still in the lanes makes another a repeat. A shard can't tell its lost copies from surviving ones of the same times.
-So if any copy of those times makes a repeat that bears on a later window (`LostCopies`), the shard closes before it calls anything more final. Its group then starts again from the lanes alone, with no archive and no snapshot.
+So if any copy of those times makes a repeat that bears on a later window (`LostCopies`), the shard closes before it calls anything final [beyond those times](bug-replay-begins-before-whole-lane-loss-is-heard.md). Its group then starts again from the lanes alone, with no archive and no snapshot.
 A shard that hears of the loss only after such a repeat does the same. A relay starts no new feed from batches that it made before a lane's loss, since they may have lost entries.
 
 Other rules that were weighed:

@@ -411,6 +411,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [ready-before-finals-are-counted](bug-ready-before-finals-are-counted.md): A restarted node said `ready` and `whole` while it counted a final again, for minutes
 - [ready-owner-refuses-empty-finals-under-hold](bug-ready-owner-refuses-empty-finals-under-hold.md): After a restart under a hold, a ready owner refused old empty finals
 - [refusal-omits-withheld-times](bug-refusal-omits-withheld-times.md): `--gone` did not name the earlier times that an accepted loss withholds
+- [relay-spins-at-contradicting-holder](bug-relay-spins-at-contradicting-holder.md): A relay asked a holder again and again, as fast as the network allowed
 - [relay-spins-at-holders-gap](bug-relay-spins-at-holders-gap.md): A relay asked one holder for ever for what it lacked
 - [removal-stops-stream-watchdog](bug-removal-stops-stream-watchdog.md): Once a row had closed, a stream on a node that had fallen behind never ended
 - [remove-blames-absent-node](bug-remove-blames-absent-node.md): `members remove` named an absent node, and hid what it waited for
@@ -420,6 +421,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [renew-signs-for-first-authority](bug-renew-signs-for-first-authority.md): With several authorities in `ca.pem`, `init --renew` wrote a certificate that no node accepted
 - [repeated-accept-loss-forces-again](bug-repeated-accept-loss-forces-again.md): A repeated `--accept-loss` gave up events that were saved after the loss
 - [repeated-event-stalls-finals](bug-repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
+- [replay-begins-before-whole-lane-loss-is-heard](bug-replay-begins-before-whole-lane-loss-is-heard.md): With wide stamps, a loss of several lanes withheld two horizons of new finals
 - [resend-after-loss-counts-twice-on-one-owner](bug-resend-after-loss-counts-twice-on-one-owner.md): After `--accept-loss`, a resend counted on some owners only
 - [resend-after-whole-lane-loss-withholds-two-horizons](bug-resend-after-whole-lane-loss-withholds-two-horizons.md): After a lane had lost all its entries, one resend withheld two horizons of new finals
 - [resend-without-sent-counts-twice](bug-resend-without-sent-counts-twice.md): An event with no time of its own counted twice

@@ -151,7 +151,7 @@ seven outside scenarios and five runs with a checker of its own (together 507,85
 
 It did not judge P10, P58, P101, P102 and P109. The second tester found P10 and P102 kept. It and the third broke P6, P15, P26, P37, P41, P62, P63, P66, P79, P80, P91, P101, P103 and P104.
 The worst were [a silent drop in the Kafka sink](bug-sink-commits-past-failed-dead-letter.md), and [crashes in large new clusters](bug-large-new-cluster-crashes-at-start.md).
-The attacks on the fixes found four bugs that the fixes had caused, and four older ones. Each has [its file](bugs.md#one-file-for-each-later-bug).
+The attacks on the fixes found five bugs that the fixes had caused, and four older ones. Each has [its file](bugs.md#one-file-for-each-later-bug).
 
 Readers who had not written them checked the tests that these fixes changed. One had become weaker, and was restored: the fuzzer's edits of peer messages had cut off the new founding number, so most were dropped unread.
 

@@ -348,9 +348,8 @@ final class Shard {
         // Spilled ids were damaged.
         return;
       }
-      if (state.lostCopies.mayHaveMadeRepeat()
-          || state.lostCopies.mayPairFrom(
-              Math.max(state.finalBeforeMicros(), state.exactFromMicros()))) {
+      if (state.lostCopies.needsReplay(
+          fedBeforeMicros, Math.max(state.finalBeforeMicros(), state.exactFromMicros()))) {
         close();
         handle.needsReplay(state.lostCopies.known());
         return;

@@ -1469,6 +1469,23 @@ class GoneDisksTest {
         () -> assertThat(onFed).isEqualTo(onCutOff));
   }
 
+  /** Other lanes lose only their tails, and owners may hear of those first. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void aSignalCostsNoLaterFinalThoughTheLanesAreForcedOneByOne(int lane) {
+    boot(5, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "100s", "within", "20s"));
+    int survivor = ownersOutside(lane)[0];
+    save(survivor, Event.signal("before", KEY).withSent(world.nowMicros()));
+    world.runFor(SECOND);
+    loseAndTell(world.layout().holders(lane));
+    world.runFor(30 * SECOND);
+
+    long window = save(survivor, "new", 7);
+    world.runFor(25 * SECOND);
+
+    assertThat(finalSum(window, survivor)).isEqualTo(7);
+  }
+
   private int[] ownersOutside(int lane) {
     Set<Integer> holders = setOf(world.layout().holders(lane));
     return IntStream.of(ownersOfKey()).filter(node -> !holders.contains(node)).toArray();

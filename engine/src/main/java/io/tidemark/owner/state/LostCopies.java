@@ -51,7 +51,7 @@ public final class LostCopies {
       return;
     }
     Ranges times = losses.withheld().with(losses.doubtful()).within(heldFromMicros, Micros.NEVER);
-    suspectTimes = suspectTimes.with(times);
+    suspectTimes = suspectTimes.within(heldFromMicros, Micros.NEVER).with(times);
     for (Range range : times.list()) {
       // Which copies made the repeats so far has not been kept.
       mayHaveMadeRepeat |= bearsOnWindowsFrom(newestRepeatMicros, range.until());
@@ -71,9 +71,16 @@ public final class LostCopies {
     return earliestMicros + influence.neighboursMicros() >= window;
   }
 
-  /** If so, the shard must call nothing more final. */
-  public boolean mayHaveMadeRepeat() {
-    return mayHaveMadeRepeat;
+  /**
+   * If so, the shard must call nothing more final. Lanes are forced one by one, and the last may
+   * have lost all its entries. So this waits until all lanes have passed the lost times.
+   *
+   * @param window the first that the shard has still to compute
+   */
+  public boolean needsReplay(long frontierMicros, long window) {
+    return !suspectTimes.isEmpty()
+        && suspectTimes.list().get(0).until() <= frontierMicros
+        && (mayHaveMadeRepeat || mayPairFrom(window));
   }
 
   void noteCopy(long earliestMicros, long latestMicros, boolean isSignal) {
@@ -97,13 +104,9 @@ public final class LostCopies {
   }
 
   /**
-   * Whether a lost signal may pair in a window from that one on that lies beyond its lost times. If
-   * so, the shard must call nothing more final.
+   * Whether a lost signal may pair in a window from that one on that lies beyond its lost times.
    */
-  public boolean mayPairFrom(long window) {
-    if (suspectTimes.isEmpty()) {
-      return false;
-    }
+  private boolean mayPairFrom(long window) {
     long lastMidpointMicros =
         Math.min(newestSignalMicros, newestWideMicros)
             + influence.settings().withinMicros()
