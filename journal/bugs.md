@@ -421,6 +421,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [renew-signs-for-first-authority](bug-renew-signs-for-first-authority.md): With several authorities in `ca.pem`, `init --renew` wrote a certificate that no node accepted
 - [repeated-accept-loss-forces-again](bug-repeated-accept-loss-forces-again.md): A repeated `--accept-loss` gave up events that were saved after the loss
 - [repeated-event-stalls-finals](bug-repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
+- [replay-after-lost-older-history-withholds-two-horizons](bug-replay-after-lost-older-history-withholds-two-horizons.md): After lost older history, a replay gives up two horizons of new finals (a cost that was kept)
 - [replay-begins-before-whole-lane-loss-is-heard](bug-replay-begins-before-whole-lane-loss-is-heard.md): With wide stamps, a loss of several lanes withheld two horizons of new finals
 - [resend-after-loss-counts-twice-on-one-owner](bug-resend-after-loss-counts-twice-on-one-owner.md): After `--accept-loss`, a resend counted on some owners only
 - [resend-after-whole-lane-loss-withholds-two-horizons](bug-resend-after-whole-lane-loss-withholds-two-horizons.md): After a lane had lost all its entries, one resend withheld two horizons of new finals

@@ -153,6 +153,9 @@ It did not judge P10, P58, P101, P102 and P109. The second tester found P10 and 
 The worst were [a silent drop in the Kafka sink](bug-sink-commits-past-failed-dead-letter.md), and [crashes in large new clusters](bug-large-new-cluster-crashes-at-start.md).
 The attacks on the fixes found five bugs that the fixes had caused, and four older ones. Each has [its file](bugs.md#one-file-for-each-later-bug).
 
+`bench` ran on one busy machine, a few commits before the last, once each and at low rates. `everyday.json` on 400 nodes (100,000 events a second offered, 68,000 saved) and `failures.json` on 48 (100,000) passed.
+`attrition.json` on 48 nodes and eight shared cores (60,000) **failed**: events were shed, and 247,707 got no final receipt. It shed events [before the fixes](../BENCHMARKS.md) too. None of the three had a wrong, lost or doubled answer.
+
 Readers who had not written them checked the tests that these fixes changed. One had become weaker, and was restored: the fuzzer's edits of peer messages had cut off the new founding number, so most were dropped unread.
 
 ## Each promise

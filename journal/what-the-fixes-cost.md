@@ -92,6 +92,7 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 - In the times of an accepted loss, [a key without surviving events gives 503 for good](bug-last-finals-change-after-loss.md), and so may [a window whose pairs reach those times](bug-final-pairs-change-before-named-times.md).
   So do [the lists and look-ups of a key whose stored pairs had a lost signal](bug-stored-pairs-listed-without-lost-signal.md).
 - After an accepted loss, a resend of an event of the lost times [makes its owners replay two horizons](bug-resend-after-loss-counts-twice-on-one-owner.md), and their finals wait.
+- If older history was lost too, such a replay [withholds about two horizons of new windows](bug-replay-after-lost-older-history-withholds-two-horizons.md), which the command names.
 - With a heap under 240 MB, [a batch of several MB of JSON may get 413](bug-one-batch-ends-node-with-small-heap.md).
 - With a long `within` or wide stamps, an accepted loss [makes owners with recent signals replay two horizons](bug-lost-signal-pairs-on-one-owner.md).
 
