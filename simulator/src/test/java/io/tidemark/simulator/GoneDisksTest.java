@@ -1486,6 +1486,43 @@ class GoneDisksTest {
     assertThat(finalSum(window, survivor)).isEqualTo(7);
   }
 
+  /** Nodes 3 and 4 have read lane 1 since it was forced, but have never held it. */
+  @Test
+  void oneRunOfTheCommandIsEnoughForAForcedLaneThatLosesAllItsHolders() {
+    boot(5);
+    assertThat(world.layout().holders(1)).containsExactlyInAnyOrder(0, 1, 2);
+    List.of(0, 2).forEach(this::empty);
+    world.runFor(5 * SECOND);
+    runTheCommand(Set.of(0, 2), 7);
+    awaitWhole();
+    List.of(0, 1, 2).forEach(this::empty);
+    world.runFor(5 * SECOND);
+
+    runTheCommand(Set.of(0, 1, 2), 8);
+
+    List<String> reasons =
+        Arrays.stream(nodes).flatMap(node -> node.status().notReady().stream()).toList();
+    KnownBug.expectFailure(
+        "second-loss-of-whole-lane-looks-rolled-back",
+        () -> assertThat(reasons).noneMatch(reason -> reason.contains("has gone back")));
+
+    // The way out.
+    runTheCommand(Set.of(0, 1, 2), 9);
+    awaitWhole();
+    assertThat(finalSum(save(1, "new", 7))).isEqualTo(7);
+  }
+
+  /** Tells all nodes for 15 s. Unlike {@link #tell}, it forces a lane at most once. */
+  private void runTheCommand(Set<Integer> named, int run) {
+    for (int turn = 0; turn < 15; turn++) {
+      var telling = new DiskLoss.Telling(turn > 0, run, named);
+      for (Node node : nodes) {
+        node.considerGone(named, Declaration.ACCEPT_LOSS, telling, loss -> {});
+      }
+      world.runFor(SECOND);
+    }
+  }
+
   private int[] ownersOutside(int lane) {
     Set<Integer> holders = setOf(world.layout().holders(lane));
     return IntStream.of(ownersOfKey()).filter(node -> !holders.contains(node)).toArray();
