@@ -11,4 +11,7 @@ After `--accept-loss`, every key gave 503 for good in new windows that the comma
 
 **Test.** `GoneDisksTest.aSignalCostsNoLaterFinalThoughTheLanesAreForcedOneByOne`. Two of its five cases failed without the fix.
 
+**What may be left.** It waits only for the end of the earliest lost times that the owner remembers. After a second loss within two horizons, it may begin too soon again.
+A tester saw that twice, but older history was lost in both runs, which [has the same effect](bug-replay-after-lost-older-history-withholds-two-horizons.md).
+
 **Cost.** The replay begins up to a few seconds later.

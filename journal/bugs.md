@@ -435,6 +435,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [rot-and-backup-lose-event](bug-rot-and-backup-lose-event.md): Rot on one holder and a restored backup on the other lost a saved event
 - [rot-in-last-write-loses-event](bug-rot-in-last-write-loses-event.md): Damage to the last write before a power cut lost a saved event
 - [second-force-keeps-too-much](bug-second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
+- [second-loss-of-whole-lane-looks-rolled-back](bug-second-loss-of-whole-lane-looks-rolled-back.md): A lane that was forced before and then loses all its holders is taken for rolled back (open)
 - [send-holds-back-last-csv-row](bug-send-holds-back-last-csv-row.md): `send` kept a piped CSV row back until the next began
 - [send-saves-cut-off-row](bug-send-saves-cut-off-row.md): `send` saved a CSV row that was cut off
 - [set-aside-entries-not-taken-back](bug-set-aside-entries-not-taken-back.md): Sound entries stayed in set-aside journals once a lane had skipped past them

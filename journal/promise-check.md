@@ -151,7 +151,7 @@ seven outside scenarios and five runs with a checker of its own (together 507,85
 
 It did not judge P10, P58, P101, P102 and P109. The second tester found P10 and P102 kept. It and the third broke P6, P15, P26, P37, P41, P62, P63, P66, P79, P80, P91, P101, P103 and P104.
 The worst were [a silent drop in the Kafka sink](bug-sink-commits-past-failed-dead-letter.md), and [crashes in large new clusters](bug-large-new-cluster-crashes-at-start.md).
-The attacks on the fixes found five bugs that the fixes had caused, and four older ones. Each has [its file](bugs.md#one-file-for-each-later-bug).
+The attacks on the fixes found five bugs that the fixes had caused, [one cost that was kept](bug-replay-after-lost-older-history-withholds-two-horizons.md), and five older bugs. Each has [its file](bugs.md#one-file-for-each-later-bug).
 
 `bench` ran on one busy machine, a few commits before the last, once each and at low rates. `everyday.json` on 400 nodes (100,000 events a second offered, 68,000 saved) and `failures.json` on 48 (100,000) passed.
 `attrition.json` on 48 nodes and eight shared cores (60,000) **failed**: events were shed, and 247,707 got no final receipt. It shed events [before the fixes](../BENCHMARKS.md) too. None of the three had a wrong, lost or doubled answer.
