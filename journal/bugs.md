@@ -353,6 +353,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [list-overlooks-hung-disk](bug-list-overlooks-hung-disk.md): `members list` counted a node whose disk hangs
 - [list-overlooks-leaving-lane](bug-list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
 - [list-says-false-things](bug-list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
+- [logs-not-whole-after-faults](bug-logs-not-whole-after-faults.md): A node had not shown its logs whole 30 s after all faults had ended (open)
 - [long-audit-fails-under-keep](bug-long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
 - [long-away-after-keeps-node-out](bug-long-away-after-keeps-node-out.md): With a long `away_after`, a restarted node never took events again
 - [long-horizon-halts-partition](bug-long-horizon-halts-partition.md): A partition halted when two horizons needed over 2,097,152 pages
@@ -566,6 +567,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [whole-without-the-oldest-windows-neighbours](bug-whole-without-the-oldest-windows-neighbours.md): A node was whole while it lacked the windows just before the oldest kept one
 - [whole-without-the-only-finals-of-lost-times](bug-whole-without-the-only-finals-of-lost-times.md): After `--accept-loss`, nodes were `whole` without the finals of those times
 - [wide-stamp-exhausts-heap](bug-wide-stamp-exhausts-heap.md): With a wide `max_uncertainty` and a short window, one event exhausted the heap
+- [window-called-lost-is-passed-later](bug-window-called-lost-is-passed-later.md): A window that was called lost for good was later passed by a stream of finals (open)
 - [window-of-the-cut-is-final-zero](bug-window-of-the-cut-is-final-zero.md): After an accepted loss, the window of the cut was a final zero, and a wide surviving event was withheld
 - [wrong-clocks-deny-saved-event](bug-wrong-clocks-deny-saved-event.md): Wrong clocks could make a look-up deny a saved event
 - [wrong-final-from-paused-stand-in](bug-wrong-final-from-paused-stand-in.md): A stand-in that had been paused gave a second, wrong final

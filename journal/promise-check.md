@@ -5,7 +5,7 @@ No saved event was lost, and no final was wrong. "Kept" means only that the evid
 The checker wrote none of the code. Fixes were still coming in, so most of this ran at 95de744a and some at 13d03029. **Neither is the final code.**
 **A [later, partial check](#a-later-check) found P14 and P115 broken too.** P38's fault has since been [fixed](bug-pause-loses-hold.md), and its reproduction passes.
 So have [P42's](bug-ready-before-finals-are-counted.md) and [P115's](bug-rolled-back-lane-commits-before-it-stops.md). Clauses 124 and 110 then held with their seeds, once each, run by the fixes' authors.
-[A third](#a-third-check), [a fourth](#a-fourth-check), [a fifth](#a-fifth-check) and [a sixth](#a-sixth-check) found more, mostly through testers who read the code first.
+[A third](#a-third-check), [a fourth](#a-fourth-check), [a fifth](#a-fifth-check) and [a sixth](#a-sixth-check) found more, mostly through testers who read the code first. [The last](#the-last-check) is of the final code.
 
 ## What ran
 
@@ -157,6 +157,24 @@ The attacks on the fixes found five bugs that the fixes had caused, [one cost th
 `attrition.json` on 48 nodes and eight shared cores (60,000) **failed**: events were shed, and 247,707 got no final receipt. It shed events [before the fixes](../BENCHMARKS.md) too. None of the three had a wrong, lost or doubled answer.
 
 Readers who had not written them checked the tests that these fixes changed. One had become weaker, and was restored: the fuzzer's edits of peer messages had cut off the new founding number, so most were dropped unread.
+
+## The last check
+
+Another new checker held the final product code (d8c27437) against every promise, with seeds from 15000, on six shared cores, with lighter floods and without `--timed`. It is **partial**, and found no new bug.
+Its 22 runs passed: the trials `gone`, `replay`, `keep`, `stale`, `backup`, `growth` and part of `files`, 40 clauses, and three outside scenarios with 31 power cuts. `stalls`, part of `machines` and clause 124 ran a few commits earlier. It ran no Kafka.
+
+| Verdict | Promises |
+|---|---|
+| Broken by known issues, and shown again | P1, P2, P3, P45, P46 |
+| Broken by known issues, and not run again | P14, P19, P27, P31, P62, P73, P74, P79, P80, P101 |
+| Not judged | P10, P50, P54, P55, P56, P58, P84, P102, P106, P112, P114 |
+| Kept, but much of the promise was not tested | P16, P53, P57, P64, P65, P68, P70, P76, P81, P87, P91, P98, P104, P105, P113, P117 |
+| Kept | The other 78 |
+
+One part each of `failures`, `members`, `moves`, `no-spare`, `harms` and `warming` then passed too, with seeds from 15100. `fleet` and the fuzzers were not run.
+The 92 reproductions of b356b388's bugs passed on that code. They ran from copies that add `sent` and `read_committed`, and one of them now waits for at least one hold for each task, and not exactly one.
+Of the first 16,000 new seeds from 13100001, [one](bug-window-called-lost-is-passed-later.md) and [another](bug-logs-not-whole-after-faults.md) fail.
+With an empty Maven cache, `mvn -B verify` took 9:10 on two cores, while others were busy. It had taken 11:22 on an overloaded machine.
 
 ## Each promise
 
