@@ -228,349 +228,349 @@
 | A former owner decided to free its archives while its disk hung, and then became a stand-in again. When the disk came back, the old decision deleted windows from which the new shard had just recovered. The shard took that for damage, and its partitions started again. Nothing was lost, since the owners had those windows | the simulation, in 1 of 20,000 seeds: `DAMAGE_IS_REAL` in 8401234 | a shard claims its archive before it reads it, which cancels a release that was decided earlier; `HistoryTest.aReleaseThatWaitsForTheDiskIsCancelledByAClaim` |
 | The check called a commit unsynced that two disks had synced. A node that was still joining was removed at once, as its lane saves no event, and its disk was destroyed. 6 ms later a follower that had not heard of this committed an entry without events, on its own sync and that node's. The check looked at the emptied disk. We first suspected the journal's checkpoints | the simulation: `SAVED_IS_SYNCED` in seed 8417478, 1 of 20,000. A copy of the disk from just before its destruction had the entry | the check was wrong. In such a lane, and in no other, a destroyed disk counts with what it had synced; `AbandonedLaneTest`. Receipts are judged as before |
 | Behind two one-way cuts, a lane's leader and its home sent through different proxies. The leader allowed only for its own, near one, so the home always seemed to lag, and never got its lane back | the simulation: `RECOVERY` in seed 8529739 | the round trip counts the way by which the peer's messages come too; `ForwardingNetworkTest` |
-| After a flood, a node that had been nine times slower was called away and back until 12 s after healing. It got its seat in its own lane back after 24 s, and did not lead it after 30. | the simulation: `RECOVERY` in seed 8663100, at 33bbe359 | [it remembers its own delay](bug-flood-seed-8663100.md) |
+| After a flood, a node that had been nine times slower was called away and back until 12 s after healing. It got its seat in its own lane back after 24 s, and did not lead it after 30. | the simulation: `RECOVERY` in seed 8663100, at 33bbe359 | [it remembers its own delay](bugs/flood-seed-8663100.md) |
 | **Open.** On six nodes at 2,000,000 events a second, CPU per event is 21% higher than at e2f38a3 | [timing alternately](one-mechanism.md#nor-did-it-keep-its-speed-on-few-nodes) | |
 
 ## One file for each later bug
 
 From a close reading of b356b388, from testers, and from attacks on the fixes. Each file says who found it. [The README](../README.md#known-issues) names those that are open.
 
-- [404-before-changes-are-known](bug-404-before-changes-are-known.md): Feeds that might lack a new lane could vouch for a 404
-- [404-while-a-lane-is-in-doubt](bug-404-while-a-lane-is-in-doubt.md): A look-up denied a saved event while its lane was in doubt
-- [abandoned-bodies](bug-abandoned-bodies.md): Bodies whose client had gone stayed queued
-- [accept-loss-after-outage-expires-history](bug-accept-loss-after-outage-expires-history.md): After an outage longer than `keep`, an accepted loss made all earlier windows 410
-- [accept-loss-hides-the-remedy-for-damage](bug-accept-loss-hides-the-remedy-for-damage.md): `--accept-loss` waited for damaged journals, and did not say what to do
-- [accept-loss-never-returns](bug-accept-loss-never-returns.md): `--gone --accept-loss` never returned if all three holders came back empty
-- [accept-loss-splits-members](bug-accept-loss-splits-members.md): After an accepted loss, nodes kept different lists of members
-- [accept-loss-waits-for-removed-node](bug-accept-loss-waits-for-removed-node.md): `--gone --accept-loss` waited for a node that had been removed long before
-- [add-writes-unloadable-file](bug-add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
-- [ask-names-wrong-partition](bug-ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
-- [audit-aborts-when-a-folder-is-deleted](bug-audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it
-- [audit-exports-share-a-file](bug-audit-exports-share-a-file.md): The audit wrote both exports to one file, and exited with 0
-- [audit-fails-after-freed-archive](bug-audit-fails-after-freed-archive.md): The audit failed for good after rot in a freed archive
-- [audit-fails-after-power-cut](bug-audit-fails-after-power-cut.md): The audit called finals that a power cut had torn damage
-- [audit-fails-for-good-after-keep-is-raised](bug-audit-fails-for-good-after-keep-is-raised.md): The audit failed for good once `keep` had been raised
-- [audit-fails-for-good-after-power-cut-of-stand-in](bug-audit-fails-for-good-after-power-cut-of-stand-in.md): The audit failed for good after a stand-in had lost power
-- [audit-fails-on-new-owner](bug-audit-fails-on-new-owner.md): The audit called a newly added node damaged
-- [audit-fails-on-new-owner-under-hold](bug-audit-fails-on-new-owner-under-hold.md): Under a hold, the audit still called a newly added node damaged
-- [audit-files-signal-for-each-window](bug-audit-files-signal-for-each-window.md): With a long `within` or `max_uncertainty`, the audit filled memory and disk
-- [audit-forgets-damage-when-logs-vanish](bug-audit-forgets-damage-when-logs-vanish.md): The audit forgot damaged finals if the logs beside them vanished
-- [audit-of-flood-exhausts-heap](bug-audit-of-flood-exhausts-heap.md): The audit of a flooded window ran out of memory
-- [audit-passes-after-lane-is-lost](bug-audit-passes-after-lane-is-lost.md): The audit called the logs whole after a lane had lost all of its entries
-- [audit-skips-finals-found-later](bug-audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
-- [audit-walks-idle-time](bug-audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
-- [backup-of-earlier-cluster-is-accepted](bug-backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` is accepted (partly open)
-- [binary-ask-withdrawn-too-soon](bug-binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
-- [blank-learner-hides-a-loss](bug-blank-learner-hides-a-loss.md): A blank learner made the named loss too short
-- [busiest-empty-without-a-window](bug-busiest-empty-without-a-window.md): The busiest keys were an empty list while a partition had no final window
-- [busiest-mixes-windows](bug-busiest-mixes-windows.md): One list of the busiest keys had results of two windows
-- [ca-reads-commented-out-certificate](bug-ca-reads-commented-out-certificate.md): `--ca` read certificates that were commented out
-- [ca-reads-one-certificate](bug-ca-reads-one-certificate.md): `--ca` trusted only the first certificate of a bundle
-- [ca-refuses-file-with-key](bug-ca-refuses-file-with-key.md): `--ca` refused a file with a certificate and a private key
-- [catch-up-exhausts-heap](bug-catch-up-exhausts-heap.md): The catch-up after a stall ran a node out of memory
-- [check-demands-withheld-windows](bug-check-demands-withheld-windows.md): The promise check demanded finals that an accepted loss must withhold
-- [check-outlives-preview-window](bug-check-outlives-preview-window.md): A check that ended after a preview had given up its window halted the node
-- [chrony-polling-ends](bug-chrony-polling-ends.md): A passing lack of descriptors made a node refuse events for good
-- [client-accepts-another-cluster](bug-client-accepts-another-cluster.md): The Java client took another cluster's node for its own
-- [client-keeps-dead-connections](bug-client-keeps-dead-connections.md): The Java client's reads never gave up a connection that had silently died
-- [client-refuses-file-with-key](bug-client-refuses-file-with-key.md): The Java client refused a file with a certificate and a private key
-- [client-seldom-tries-its-seeds](bug-client-seldom-tries-its-seeds.md): A client was slow to find a cluster whose addresses had all changed
-- [commented-out-authority-trusted-on-jdk-25](bug-commented-out-authority-trusted-on-jdk-25.md): On JDK 25, an authority that was commented out was still trusted
-- [cut-off-survivor-gives-final-zeros](bug-cut-off-survivor-gives-final-zeros.md): After an accepted loss, all that a cut-off survivor had missed was read as final zeros
-- [damage-in-the-last-write](bug-damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
-- [damaged-start-loses-votes](bug-damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
-- [digest-holds-all-repeats](bug-digest-holds-all-repeats.md): A snapshot's digest held all repeats of a window at once
-- [direct-buffer-for-each-write](bug-direct-buffer-for-each-write.md): A slow disk cost a megabyte of direct memory for each waiting write, for good
-- [duplicate-notices-lack-founding-number](bug-duplicate-notices-lack-founding-number.md): A replacement that met its old process took a made-up founding number
-- [duration-not-read-back](bug-duration-not-read-back.md): Some durations were accepted, and could not be read back
-- [emptied-lane-is-founded-again](bug-emptied-lane-is-founded-again.md): A lane whose emptied holders started first began again
-- [emptied-nodes-ignore-removed-list](bug-emptied-nodes-ignore-removed-list.md): Emptied nodes founded the cluster anew, though their file listed a removed node
-- [emptied-while-running](bug-emptied-while-running.md): A node whose folder was emptied gave receipts for a journal that no longer existed
-- [event-list-not-marked-provisional](bug-event-list-not-marked-provisional.md): A window's list of events did not say whether it was final, and a final one could list a repeat
-- [evicted-frames-stay-queued](bug-evicted-frames-stay-queued.md): The frames of a connection that had to give way stayed in memory
-- [failed-access-stops-node](bug-failed-access-stops-node.md): One passing error from `access(2)` stopped a node
-- [failure-cost-counts-scrubbing](bug-failure-cost-counts-scrubbing.md): `FailureCostTest` measured the phase of the scrubbers
-- [files-readable-by-others](bug-files-readable-by-others.md): Two files in a data folder could be read by other users
-- [final-pair-list-turns-provisional](bug-final-pair-list-turns-provisional.md): An owner that parked windows called a final list of pairs provisional again
-- [final-pairs-change-before-named-times](bug-final-pairs-change-before-named-times.md): After an accepted loss, final pairs changed in a window that ends before the named times
-- [final-window-lists-a-repeat](bug-final-window-lists-a-repeat.md): During a preview, a final window listed a repeat as a counted event
-- [finals-in-parts-slow-a-subscriber](bug-finals-in-parts-slow-a-subscriber.md): A distant subscriber fell behind when finals were in parts
-- [finals-of-one-window-exhaust-heap](bug-finals-of-one-window-exhaust-heap.md): The finals of one window could run a partition's owners out of memory
-- [flood-seed-8663100](bug-flood-seed-8663100.md): After a flood, a node took 31.6 s to recover
-- [forced-closed-lane-ends-all-finals](bug-forced-closed-lane-ends-all-finals.md): After `--accept-loss` had forced a closed lane, no new window became final
-- [forced-closed-lane-looks-rolled-back](bug-forced-closed-lane-looks-rolled-back.md): A removed node's lane was stopped as having gone back, just after it had been forced
-- [forced-lane-stops-at-restart](bug-forced-lane-stops-at-restart.md): After an accepted loss, an old `*.damaged` file stopped every lane at the next restart
-- [forged-header-stops-lane](bug-forged-header-stops-lane.md): An event's bytes could pass for a record of a damaged journal
-- [forgotten-address-comes-back](bug-forgotten-address-comes-back.md): A forgotten address came back, and the cluster never started
-- [forgotten-marks-of-two-starts](bug-forgotten-marks-of-two-starts.md): Marks from before and after a restart could make an owner count a resend twice
-- [format-changed-again-but-not-raised](bug-format-changed-again-but-not-raised.md): The formats changed again, and again their versions did not
-- [format-changed-but-not-raised](bug-format-changed-but-not-raised.md): The formats changed, but their versions did not
-- [forwarded-asks](bug-forwarded-asks.md): One token filled an owner's heap with asks that other nodes forwarded
-- [forwarded-asks-cost-owner-its-lane](bug-forwarded-asks-cost-owner-its-lane.md): One token's forwarded asks kept an owner from taking events
-- [forwarded-asks-fill-link](bug-forwarded-asks-fill-link.md): Forwarded asks could fill a link between nodes
-- [full-btrfs-stops-node](bug-full-btrfs-stops-node.md): A full btrfs stopped a node whose ids had spilled
-- [gap-split-between-files](bug-gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files (partly open)
-- [get-calls-open-window-final](bug-get-calls-open-window-final.md): `get` called an open window final if it had no event yet
-- [given-up-disk-stops-lane](bug-given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
-- [gone-names-year-38504](bug-gone-names-year-38504.md): `--gone` named a time in the year 38504
-- [gone-never-starts-new-cluster](bug-gone-never-starts-new-cluster.md): With a founder that never started, `--gone` waited for ever, and `--accept-loss` named nothing
-- [gone-omits-a-lane-that-moved](bug-gone-omits-a-lane-that-moved.md): `--gone` did not at first name a lane that had lost all its holders
-- [gone-removes-on-one-missed-survey](bug-gone-removes-on-one-missed-survey.md): `--gone` removed a running node that missed one survey
-- [gone-silences-a-running-node](bug-gone-silences-a-running-node.md): A holder that had just started marked a running node as gone
-- [gossip-forgets-rollback](bug-gossip-forgets-rollback.md): Gossip forgot the entry that proved a rollback
-- [high-copy-rate-overflows](bug-high-copy-rate-overflows.md): A very high `copy_mb_per_s` stopped a node that copied
-- [history-copied-by-a-long-detour](bug-history-copied-by-a-long-detour.md): A node copied its history by a long detour, though a nearer node had it
-- [hold-look-ups-give-503](bug-hold-look-ups-give-503.md): Under a long hold with little memory, every look-up of an absent event gave 503
-- [holders-all-send-the-backlog](bug-holders-all-send-the-backlog.md): After a long cut, all of a lane's holders sent a relay the same backlog
-- [hot-window-exhausts-heap](bug-hot-window-exhausts-heap.md): One hot merchant's window ran all its owners out of memory, at every start
-- [http-swallows-engine-failure](bug-http-swallows-engine-failure.md): A failure of the engine in an HTTP call left the node running
-- [http10-partial-window](bug-http10-partial-window.md): Over HTTP/1.0, a window's listing could end early and look whole
-- [init-makes-absolute-data-relative](bug-init-makes-absolute-data-relative.md): `init` made an absolute data folder relative
-- [java-client-drops-signals-amount](bug-java-client-drops-signals-amount.md): The Java client dropped a signal's amount without a word
-- [java-client-leaves-its-hold](bug-java-client-leaves-its-hold.md): The Java client took another node's `frontier-passed` for the answer of the node with the hold
-- [java-client-saves-broken-names](bug-java-client-saves-broken-names.md): The Java client made one event of two
-- [java-lookup-denies-old-event](bug-java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
-- [joiner-loses-most-holders](bug-joiner-loses-most-holders.md): A node stays joining if most holders of its new lane are removed (open)
-- [joiners-blind-failure-detector](bug-joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
-- [joiners-never-join-after-accepted-loss](bug-joiners-never-join-after-accepted-loss.md): After `--accept-loss`, added nodes never became active
-- [journal-grows-without-inodes](bug-journal-grows-without-inodes.md): The journal's segment grew while no file could be created
-- [journal-rot-in-turn-loses-event](bug-journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
-- [json-names-stay](bug-json-names-stay.md): Long member names stayed on the heap
-- [keep-during-search-gives-410](bug-keep-during-search-gives-410.md): A look-up got a 410 for an event that was still kept
-- [keep-late-by-two-horizons](bug-keep-late-by-two-horizons.md): `keep` is late by two horizons (open)
-- [keep-not-noted-on-a-full-disk](bug-keep-not-noted-on-a-full-disk.md): A `keep` that was set on full disks failed the audit
-- [large-finals-end-subscriptions](bug-large-finals-end-subscriptions.md): A window with very many keys ended every stream that came to it
-- [large-finals-never-copied](bug-large-finals-never-copied.md): A window with over 64 MB of finals could not be copied
-- [large-new-cluster-crashes-at-start](bug-large-new-cluster-crashes-at-start.md): Nodes of a large new cluster crashed as it first started
-- [largest-limit-refuses-all](bug-largest-limit-refuses-all.md): The largest limit on connections refused every connection
-- [last-copy-waits-for-a-dead-source](bug-last-copy-waits-for-a-dead-source.md): The last copy of recent entries waited for a source that had failed
-- [last-finals-change-after-loss](bug-last-finals-change-after-loss.md): After an accepted loss, some finals may be given again without the lost events (open)
-- [late-deletion-loses-history](bug-late-deletion-loses-history.md): A deletion that waited for the disk lost history that its node needed again
-- [later-pages-of-pairs-get-no-wait](bug-later-pages-of-pairs-get-no-wait.md): Our own clients could not list sparse pairs
-- [launcher-takes-warning-for-flags](bug-launcher-takes-warning-for-flags.md): The launcher took a JVM's warning for a node's flags
-- [leap-of-both-clocks-moves-frontiers](bug-leap-of-both-clocks-moves-frontiers.md): A leap of both clocks of one node moved its lanes' frontiers
-- [linked-folder-removed](bug-linked-folder-removed.md): A linked `lanes/` was deleted at the first checkpoint
-- [list-overlooks-hung-disk](bug-list-overlooks-hung-disk.md): `members list` counted a node whose disk hangs
-- [list-overlooks-leaving-lane](bug-list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
-- [list-says-false-things](bug-list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
-- [logs-not-whole-after-faults](bug-logs-not-whole-after-faults.md): A node had not shown its logs whole 30 s after all faults had ended (open)
-- [long-audit-fails-under-keep](bug-long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
-- [long-away-after-keeps-node-out](bug-long-away-after-keeps-node-out.md): With a long `away_after`, a restarted node never took events again
-- [long-horizon-halts-partition](bug-long-horizon-halts-partition.md): A partition halted when two horizons needed over 2,097,152 pages
-- [long-reach-exhausts-heap](bug-long-reach-exhausts-heap.md): A `within` or `max_uncertainty` of thousands of windows kept them on the heap
-- [long-walk-back-never-ends](bug-long-walk-back-never-ends.md): The look-up of an id that was repeated for hours gave 503 every time
-- [long-within-looks-like-overload](bug-long-within-looks-like-overload.md): A long `within` looked like overload
-- [look-up-503-beside-lost-windows](bug-look-up-503-beside-lost-windows.md): Look-ups of intact events beside lost windows gave 503 for good
-- [look-up-denies-in-lost-windows](bug-look-up-denies-in-lost-windows.md): A look-up gave a final 404 for a time whose events were lost
-- [look-up-ignores-pace](bug-look-up-ignores-pace.md): At a slow pace, a healthy cluster could not deny an event
-- [look-up-lost-while-copying](bug-look-up-lost-while-copying.md): A look-up called an event lost while its owner was still copying its window
-- [look-up-of-event-left-in-lanes](bug-look-up-of-event-left-in-lanes.md): The look-up of a saved event that an owner has left in the lanes gives 503
-- [lookup-404-after-late-repeat](bug-lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
-- [lookup-gives-another-event](bug-lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
-- [loss-withholds-windows-before-it](bug-loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names (partly open)
-- [lost-event-read-as-zero-in-open-window](bug-lost-event-read-as-zero-in-open-window.md): After an accepted loss, a key whose event was lost was a final zero if its window was still open
-- [lost-lane-read-as-final-zeros](bug-lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
-- [lost-signal-pairs-on-one-owner](bug-lost-signal-pairs-on-one-owner.md): After `--accept-loss`, a lost signal paired with later events on some owners only
-- [many-key-asks](bug-many-key-asks.md): One ask that named very many keys held a node's loop for 50 to 120 ms
-- [many-open-windows-exhaust-heap](bug-many-open-windows-exhaust-heap.md): Very many open windows ran an owner out of memory
-- [many-partitions-freeze-all](bug-many-partitions-freeze-all.md): With many partitions, adding a node froze every node
-- [many-partitions-never-ready](bug-many-partitions-never-ready.md): With 4,096 partitions a cluster never got ready
-- [many-partitions-never-whole](bug-many-partitions-never-whole.md): With thousands of partitions, an emptied node did not become whole
-- [members-fails-on-host-with-underscore](bug-members-fails-on-host-with-underscore.md): One host with `_` in its name made `members remove --gone` fail
-- [members-rewrites-data-paths](bug-members-rewrites-data-paths.md): A change of members moved every node's data folder in the cluster file
-- [memory-mb-above-heap](bug-memory-mb-above-heap.md): A `memory_mb` above the heap turned spilling off
-- [nested-element-fails-batch](bug-nested-element-fails-batch.md): One deeply nested element failed its whole batch
-- [nested-file-hides-history](bug-nested-file-hides-history.md): A file that lay inside another's range hid the positions before it
-- [new-streams-keep-a-queue-full](bug-new-streams-keep-a-queue-full.md): After an overload, new streams kept a relay's network queue full
-- [nodes-trust-commented-out-authority](bug-nodes-trust-commented-out-authority.md): Nodes trusted an authority that was commented out
-- [old-news-looks-new](bug-old-news-looks-new.md): Old news of a dead node looked new
-- [old-terms-are-forgotten](bug-old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
-- [one-batch-ends-node-with-small-heap](bug-one-batch-ends-node-with-small-heap.md): One allowed batch ended a node with a small heap
-- [one-clock-outvotes-all](bug-one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
-- [one-id-many-copies-exhausts-heap](bug-one-id-many-copies-exhausts-heap.md): Many small copies of one id ran an owner out of memory
-- [one-page-of-pairs-blocks-reads](bug-one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes
-- [only-witness-of-rollback-is-away](bug-only-witness-of-rollback-is-away.md): A lane that went back gives finals while the only node that knows is away
-- [other-format-is-mended](bug-other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed
-- [output-errors-go-unnoticed](bug-output-errors-go-unnoticed.md): The commands never noticed that their output was lost
-- [page-says-false-things](bug-page-says-false-things.md): The web page said three false things
-- [pairs-of-empty-authorization-lists-all](bug-pairs-of-empty-authorization-lists-all.md): `pairs --authorization ""` listed every authorization's pairs
-- [parking-takes-finals-back](bug-parking-takes-finals-back.md): An owner that parked windows called provisional what it had called final
-- [passing-read-error-ruins-files](bug-passing-read-error-ruins-files.md): A read error that passed left garbage in the place of sound files
-- [pause-loses-hold](bug-pause-loses-hold.md): A live node lost its hold in a short pause
-- [peer-port-lockout](bug-peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting
-- [planned-restart-outlier](bug-planned-restart-outlier.md): A planned stop just before a final made that final late
-- [position-hangs-after-close](bug-position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed
-- [power-cut-drops-pooled-change](bug-power-cut-drops-pooled-change.md): A power cut after an accepted loss dropped a change of members, on some nodes or on all
-- [preview-counts-resend-again](bug-preview-counts-resend-again.md): In a stall, a resend counted again in provisional results
-- [preview-gives-up-window-as-zeros](bug-preview-gives-up-window-as-zeros.md): A window was read as zeros at the moment when a preview gave it up
-- [preview-of-long-window-exhausts-heap](bug-preview-of-long-window-exhausts-heap.md): With a long window, a short standstill ran the owners out of memory
-- [preview-waits-for-damaged-page](bug-preview-waits-for-damaged-page.md): A preview waited for ever for a damaged page of a window that it had given up
-- [provisional-list-lacks-keys](bug-provisional-list-lacks-keys.md): Provisional lists silently lacked keys when a window's totals did not fit
-- [python-example-dies-on-problem](bug-python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully
-- [python-example-replaces-sent](bug-python-example-replaces-sent.md): The Python example replaced an event's `sent`, and kept the new one to itself
-- [reads-of-open-window-exhaust-heap](bug-reads-of-open-window-exhaust-heap.md): Eight reads at once of an open window ran an owner out of memory
-- [ready-before-finals-are-counted](bug-ready-before-finals-are-counted.md): A restarted node said `ready` and `whole` while it counted a final again, for minutes
-- [ready-owner-refuses-empty-finals-under-hold](bug-ready-owner-refuses-empty-finals-under-hold.md): After a restart under a hold, a ready owner refused old empty finals
-- [refusal-omits-withheld-times](bug-refusal-omits-withheld-times.md): `--gone` did not name the earlier times that an accepted loss withholds
-- [relay-spins-at-contradicting-holder](bug-relay-spins-at-contradicting-holder.md): A relay asked a holder again and again, as fast as the network allowed
-- [relay-spins-at-holders-gap](bug-relay-spins-at-holders-gap.md): A relay asked one holder for ever for what it lacked
-- [removal-stops-stream-watchdog](bug-removal-stops-stream-watchdog.md): Once a row had closed, a stream on a node that had fallen behind never ended
-- [remove-blames-absent-node](bug-remove-blames-absent-node.md): `members remove` named an absent node, and hid what it waited for
-- [removed-holder-stalls-joiner](bug-removed-holder-stalls-joiner.md): A node stayed joining for good if a holder of its new lane was removed
-- [removed-joiners-lane-stops-node](bug-removed-joiners-lane-stops-node.md): The lane of a joiner that was removed could stop a node, or pass for one at risk
-- [removed-token-silences-subscription](bug-removed-token-silences-subscription.md): A subscription whose token had been removed fell silent
-- [renew-signs-for-first-authority](bug-renew-signs-for-first-authority.md): With several authorities in `ca.pem`, `init --renew` wrote a certificate that no node accepted
-- [repeated-accept-loss-forces-again](bug-repeated-accept-loss-forces-again.md): A repeated `--accept-loss` gave up events that were saved after the loss
-- [repeated-event-stalls-finals](bug-repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
-- [replay-after-lost-older-history-withholds-two-horizons](bug-replay-after-lost-older-history-withholds-two-horizons.md): After lost older history, a replay gives up two horizons of new finals (a cost that was kept)
-- [replay-begins-before-whole-lane-loss-is-heard](bug-replay-begins-before-whole-lane-loss-is-heard.md): With wide stamps, a loss of several lanes withheld two horizons of new finals
-- [resend-after-loss-counts-twice-on-one-owner](bug-resend-after-loss-counts-twice-on-one-owner.md): After `--accept-loss`, a resend counted on some owners only
-- [resend-after-whole-lane-loss-withholds-two-horizons](bug-resend-after-whole-lane-loss-withholds-two-horizons.md): After a lane had lost all its entries, one resend withheld two horizons of new finals
-- [resend-without-sent-counts-twice](bug-resend-without-sent-counts-twice.md): An event with no time of its own counted twice
-- [restart-forgets-found-damage](bug-restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
-- [restart-with-dead-member-stalls](bug-restart-with-dead-member-stalls.md): With one node dead, a joint restart of two others stopped their lanes and all finals
-- [restarts-forgive-a-jump](bug-restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
-- [restored-holder-hears-nobody](bug-restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
-- [rollback-unseen-though-finals-stored](bug-rollback-unseen-though-finals-stored.md): A rollback went unnoticed though other disks had finals that proved it
-- [rolled-back-lane-commits-before-it-stops](bug-rolled-back-lane-commits-before-it-stops.md): A lane that was known to have gone back committed once more, and finals changed
-- [rot-and-backup-lose-event](bug-rot-and-backup-lose-event.md): Rot on one holder and a restored backup on the other lost a saved event
-- [rot-in-last-write-loses-event](bug-rot-in-last-write-loses-event.md): Damage to the last write before a power cut lost a saved event
-- [second-force-keeps-too-much](bug-second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
-- [second-loss-of-whole-lane-looks-rolled-back](bug-second-loss-of-whole-lane-looks-rolled-back.md): A lane that was forced before and then loses all its holders is taken for rolled back (open)
-- [send-holds-back-last-csv-row](bug-send-holds-back-last-csv-row.md): `send` kept a piped CSV row back until the next began
-- [send-saves-cut-off-row](bug-send-saves-cut-off-row.md): `send` saved a CSV row that was cut off
-- [set-aside-entries-not-taken-back](bug-set-aside-entries-not-taken-back.md): Sound entries stayed in set-aside journals once a lane had skipped past them
-- [set-aside-entries-outvoted](bug-set-aside-entries-outvoted.md): Two holders outvoted the only one that had a saved event
-- [set-aside-entries-return-after-loss](bug-set-aside-entries-return-after-loss.md): Entries whose loss was accepted came back from an old `*.damaged` file
-- [short-horizon-shuts-clients-out](bug-short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
-- [simulated-loss-had-no-bound](bug-simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
-- [sink-bad-name-blocks-offsets](bug-sink-bad-name-blocks-offsets.md): One record with a bad name stopped the Kafka sink's offsets for good
-- [sink-changed-list-look-ups-make-backlog-late](bug-sink-changed-list-look-ups-make-backlog-late.md): After a change to `tidemark.ignore`, the Kafka sink's backlog grew late
-- [sink-commits-past-failed-dead-letter](bug-sink-commits-past-failed-dead-letter.md): The Kafka sink committed past a refused record whose dead letter Kafka had not taken
-- [sink-commits-past-unsaved-records-after-rebalance](bug-sink-commits-past-unsaved-records-after-rebalance.md): The Kafka sink committed past records that it never saved, if a rebalance came while it retried them
-- [sink-copy-follows-dead-letter-after-clock-step](bug-sink-copy-follows-dead-letter-after-clock-step.md): After the clocks stepped back, a held-up copy could follow the Kafka sink's dead letter
-- [sink-counts-aborted-records](bug-sink-counts-aborted-records.md): The Kafka sink counted the records of aborted transactions
-- [sink-counts-twice-after-ignore-changes](bug-sink-counts-twice-after-ignore-changes.md): The Kafka sink counted records twice after `tidemark.ignore` was changed
-- [sink-counts-twice-after-reset-and-changed-list](bug-sink-counts-twice-after-reset-and-changed-list.md): The Kafka sink counted records twice if `tidemark.ignore` was changed and the offsets were reset
-- [sink-counts-twice-by-another-time](bug-sink-counts-twice-by-another-time.md): After a change to `tidemark.ignore`, the Kafka sink counted a record again by another of its times
-- [sink-counts-wrapped-amount](bug-sink-counts-wrapped-amount.md): The Kafka sink counted an amount of 2^64 + 5 as 5
-- [sink-dead-letter-also-counts](bug-sink-dead-letter-also-counts.md): A record that the Kafka sink had dead-lettered as `in-the-future` counted after a crash
-- [sink-dead-letter-counts-after-field-is-read-again](bug-sink-dead-letter-counts-after-field-is-read-again.md): A saved record became a dead letter after a field was taken out of `tidemark.ignore`
-- [sink-dead-letter-has-a-copy-on-its-way](bug-sink-dead-letter-has-a-copy-on-its-way.md): A dead letter of the Kafka sink counted, because an earlier attempt's copy was still on its way
-- [sink-dead-letters-count-after-ignore-changes](bug-sink-dead-letters-count-after-ignore-changes.md): Dead letters of the Kafka sink counted after `tidemark.ignore` was changed, as they advised
-- [sink-dead-letters-counted-after-clocks-step-back](bug-sink-dead-letters-counted-after-clocks-step-back.md): After the clocks stepped back, the Kafka sink made dead letters of records that counted
-- [sink-dead-letters-slower-than-stream](bug-sink-dead-letters-slower-than-stream.md): After a short outage, a Kafka sink that easily carried its stream made dead letters of all of it
-- [sink-dies-without-read-right](bug-sink-dies-without-read-right.md): With the documented token, one late record stopped the Kafka sink for good
-- [sink-drops-part-of-a-record](bug-sink-drops-part-of-a-record.md): The Kafka sink dropped what followed a record's first JSON value, and counted a member that was given twice
-- [sink-fast-clocks-pass-backlog](bug-sink-fast-clocks-pass-backlog.md): Two polls of records from fast clocks moved the Kafka sink's hold past a backlog
-- [sink-fence-commits-old-offset-on-new-topic](bug-sink-fence-commits-old-offset-on-new-topic.md): The Kafka sink committed an old topic's offset on the topic that was made again, and skipped records
-- [sink-first-topic-has-no-hold](bug-sink-first-topic-has-no-hold.md): A Kafka sink's task without partitions had no hold, so a new one lost its first records
-- [sink-future-stamp-moves-hold](bug-sink-future-stamp-moves-hold.md): One record from a fast clock made the Kafka sink refuse its backlog
-- [sink-gives-producers-no-4s](bug-sink-gives-producers-no-4s.md): After an outage of Kafka, the first producer that was back moved the sink's hold past what the others had kept
-- [sink-heap-too-small-to-catch-up](bug-sink-heap-too-small-to-catch-up.md): A Kafka sink whose heap was too small never caught up after an outage
-- [sink-hold-follows-workers-clock](bug-sink-hold-follows-workers-clock.md): On a worker with a fast clock, the Kafka sink's hold held nothing back
-- [sink-hold-passes-added-partition](bug-sink-hold-passes-added-partition.md): The Kafka sink's holds passed a new partition before any task had it
-- [sink-idle-task-misses-others-holds](bug-sink-idle-task-misses-others-holds.md): A new partition lost its first records if it went to an idle task in another region
-- [sink-ids-collide-between-topics](bug-sink-ids-collide-between-topics.md): The Kafka sink made one event of two records in the same place
-- [sink-keeps-late-records-without-limit](bug-sink-keeps-late-records-without-limit.md): The Kafka sink kept any number of late records in memory
-- [sink-loses-backlog-with-its-holds-node](bug-sink-loses-backlog-with-its-holds-node.md): The Kafka sink lost its backlog with the node that had its holds
-- [sink-misses-added-partition](bug-sink-misses-added-partition.md): The Kafka sink did not read a new partition for 5 minutes
-- [sink-never-catches-up-at-its-bound](bug-sink-never-catches-up-at-its-bound.md): After one outage, a Kafka sink that kept 100,000 late records never caught up
-- [sink-never-catches-up-behind-its-hold](bug-sink-never-catches-up-behind-its-hold.md): After an outage longer than the horizon, a Kafka sink with a hold never caught up
-- [sink-new-settings-lose-holds](bug-sink-new-settings-lose-holds.md): A change to the Kafka sink's `tidemark.nodes` lost its holds
-- [sink-note-outlives-its-topic](bug-sink-note-outlives-its-topic.md): The Kafka sink made dead letters of a topic that was made again
-- [sink-note-written-to-new-topic](bug-sink-note-written-to-new-topic.md): The Kafka sink wrote the old topic's note of a refusal onto a topic that was made again
-- [sink-overlooks-late-records](bug-sink-overlooks-late-records.md): The Kafka sink moved its hold past a partition whose records came too late
-- [sink-pause-looks-like-silence](bug-sink-pause-looks-like-silence.md): A paused Kafka sink moved its hold past all that came meanwhile
-- [sink-paused-as-it-joins-forgets-its-partitions](bug-sink-paused-as-it-joins-forgets-its-partitions.md): A Kafka sink that was paused as it got its partitions ignored their notes, and committed no offsets
-- [sink-paused-as-it-leaves-commits-unsaved-records](bug-sink-paused-as-it-leaves-commits-unsaved-records.md): A Kafka sink that was paused as it gave up a partition later committed past records that were never saved
-- [sink-paused-worker-counts-dead-letters](bug-sink-paused-worker-counts-dead-letters.md): A Connect worker that woke from a pause made `in-the-future` dead letters count
-- [sink-rebalance-refuses-held-records](bug-sink-rebalance-refuses-held-records.md): A partition that moved to another task left its hold behind
-- [sink-refuses-good-record-by-low-bits](bug-sink-refuses-good-record-by-low-bits.md): The Kafka sink refused good records for digits in other fields
-- [sink-restart-passes-unread-partitions](bug-sink-restart-passes-unread-partitions.md): The Kafka sink moved its hold past partitions that it had not read yet
-- [sink-skips-start-of-new-topic-after-rebalance](bug-sink-skips-start-of-new-topic-after-rebalance.md): The Kafka sink skipped the first poll of a topic that was made again, if a rebalance came just then
-- [sink-stalls-when-another-topic-is-deleted](bug-sink-stalls-when-another-topic-is-deleted.md): Deleting one of a Kafka sink's topics stopped it for a minute
-- [sink-stays-on-node-that-refuses](bug-sink-stays-on-node-that-refuses.md): The Kafka sink stayed on a node that took its holds but refused its records
-- [sink-stuck-at-lost-windows](bug-sink-stuck-at-lost-windows.md): After an accepted loss, the Kafka sink stopped for good
-- [sink-stuck-on-late-backlog](bug-sink-stuck-on-late-backlog.md): After a long outage, the Kafka sink never caught up on a busy cluster
-- [sink-stuck-on-notes-of-many-partitions](bug-sink-stuck-on-notes-of-many-partitions.md): The Kafka sink stopped for good when one poll had refusals in over about 370 partitions
-- [sink-takes-stuck-watermark-for-silence](bug-sink-takes-stuck-watermark-for-silence.md): The Kafka sink took a high watermark that stood still for silence
-- [sink-takes-unreachable-broker-for-silence](bug-sink-takes-unreachable-broker-for-silence.md): The Kafka sink took one unreachable broker for a silent partition
-- [sink-task-dies-with-consumer-protocol](bug-sink-task-dies-with-consumer-protocol.md): With `group.protocol=consumer`, a Kafka sink's task failed for good in a rebalance
-- [sink-trusts-deposed-leader](bug-sink-trusts-deposed-leader.md): The Kafka sink trusted a leader that did not know that it was deposed
-- [sink-wrapped-amount-with-leading-zero](bug-sink-wrapped-amount-with-leading-zero.md): The Kafka sink still counted 2^64 + 5 as 5 if it had a leading zero
-- [skip-file-is-not-written-again](bug-skip-file-is-not-written-again.md): A skip's terms were never saved if the disk refused them once
-- [slow-audit-fails-on-running-cluster](bug-slow-audit-fails-on-running-cluster.md): A slow audit failed on a sound, running cluster
-- [slow-query-pins-evicted-pages](bug-slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
-- [snapshot-computes-lost-windows](bug-snapshot-computes-lost-windows.md): An owner that started from a snapshot stored lost windows as final zeros
-- [sniffer-releases-buffer-twice](bug-sniffer-releases-buffer-twice.md): A client's first bytes were released twice if its connection was closed on its way to an HTTP loop
-- [source-hides-gap-after-early-crash](bug-source-hides-gap-after-early-crash.md): A new Kafka source that crashed before its first flush left a silent gap
-- [source-never-starts-with-keep](bug-source-never-starts-with-keep.md): With `keep` set and one owner dead, a new Kafka source wrote nothing
-- [source-stalls-without-progress-topic](bug-source-stalls-without-progress-topic.md): The Kafka source stalled without its progress topic, and did not say why
-- [source-stops-after-quiet-time](bug-source-stops-after-quiet-time.md): After a quiet time longer than `keep`, a restarted Kafka source stopped
-- [sparse-pairs-never-listed](bug-sparse-pairs-never-listed.md): A page of sparse pairs could take longer than any read is given
-- [spilled-id-tables-use-up-mappings](bug-spilled-id-tables-use-up-mappings.md): A node with 134 partitions used up its memory mappings
-- [spilled-ids-unchecked](bug-spilled-ids-unchecked.md): One damaged scratch file made a node count resends twice
-- [stale-certificate](bug-stale-certificate.md): A new node kept the certificate of a mistyped host
-- [stall-exact-shard-counts-resend](bug-stall-exact-shard-counts-resend.md): In a stall, a resend counted in the last windows that the exact shards were fed
-- [stall-preview-runs-out-of-heap](bug-stall-preview-runs-out-of-heap.md): A stall under load can run an owner with a small heap out of memory
-- [stand-in-copies-old-history-at-once](bug-stand-in-copies-old-history-at-once.md): A new stand-in copied a lane's old history at once
-- [start-drops-synced-entries](bug-start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
-- [state-files-never-scrubbed](bug-state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
-- [status-blames-absent-region](bug-status-blames-absent-region.md): In a rolling restart, status said that a region was away
-- [stored-pairs-listed-without-lost-signal](bug-stored-pairs-listed-without-lost-signal.md): After an accepted loss, a stored window's pairs were listed without their lost signal
-- [stranger-writes-log-lines](bug-stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
-- [stream-behind-with-long-within](bug-stream-behind-with-long-within.md): With a long `within`, healthy nodes ended their streams with `behind`
-- [stream-ends-as-too-large](bug-stream-ends-as-too-large.md): A stream with a slow reader ended with `too-large`
-- [stream-stuck-at-lost-windows](bug-stream-stuck-at-lost-windows.md): After an accepted loss, streams waited for the lost windows for ever
-- [subscriber-gets-finals-twice-after-lost](bug-subscriber-gets-finals-twice-after-lost.md): A Java subscriber that went on after lost windows got some finals twice
-- [subscriber-on-slow-link-stalls](bug-subscriber-on-slow-link-stalls.md): A subscriber with history to read over a slow link never got it
-- [subscription-ends-through-stale-node](bug-subscription-ends-through-stale-node.md): A subscription ended when it asked for a new node through one that had not heard of it
-- [subscription-from-min-value-is-silent](bug-subscription-from-min-value-is-silent.md): A subscription from `Long.MIN_VALUE` gave nothing, and never ended
-- [subscription-never-learns-of-keep](bug-subscription-never-learns-of-keep.md): While an owner was dead, a subscription that `keep` had overtaken hung in silence
-- [sum-overflows-silently](bug-sum-overflows-silently.md): A sum that passed 64 bits was given as a final, negative total
-- [tail-keeps-to-replaced-nodes](bug-tail-keeps-to-replaced-nodes.md): `tail --dir` never found the nodes that had replaced all those it knew
-- [tail-of-empty-key-follows-all](bug-tail-of-empty-key-follows-all.md): `tail ""` followed all keys
-- [tail-of-quiet-key-ends-with-keep](bug-tail-of-quiet-key-ends-with-keep.md): A quiet stream could not move to another node once its last final was older than `keep`
-- [tasks-fail-if-cluster-is-down-at-start](bug-tasks-fail-if-cluster-is-down-at-start.md): Both connectors failed for good if no node answered as they started
-- [ten-byte-length](bug-ten-byte-length.md): One event halted all three owners of its key, at every start
-- [ten-byte-length-halts-all-owners](bug-ten-byte-length-halts-all-owners.md): One event halted all three owners of its key
-- [terms-lost-on-every-disk](bug-terms-lost-on-every-disk.md): A skip dropped acknowledged entries if the leader had lost the end of their term
-- [third-dead-owner-is-never-away](bug-third-dead-owner-is-never-away.md): Once half of the regions were dead, no further node counted as away, and some keys were not served
-- [tls-handshake-buffer](bug-tls-handshake-buffer.md): A stranger filled the heap behind a TLS hello
-- [tls-key-updates](bug-tls-key-updates.md): One connection filled the heap with answers to TLS key updates
-- [token-sent-in-clear](bug-token-sent-in-clear.md): A token went out in clear although an authority was given
-- [too-many-mappings](bug-too-many-mappings.md): Nodes with 200 partitions used up their memory mappings
-- [totals-never-spill](bug-totals-never-spill.md): With short windows, one batch ran every node out of memory, at every start
-- [trysend-saves-broken-names](bug-trysend-saves-broken-names.md): `trySend` still made one event of two
-- [two-rolled-back-drops-new-events](bug-two-rolled-back-drops-new-events.md): After two holders were rolled back, later events were in no final
-- [undone-removal-explains-a-loss](bug-undone-removal-explains-a-loss.md): A removal that had been undone was taken for the cause of a later loss
-- [unfinished-suspect-file-stays](bug-unfinished-suspect-file-stays.md): A small temporary file stayed for good in a series' folder
-- [unknown-hides-its-sent](bug-unknown-hides-its-sent.md): An `unknown` receipt did not say which `sent` to use
-- [unknown-then-not-found-then-counts](bug-unknown-then-not-found-then-counts.md): After `Unknown`, a look-up said "not saved", and the event then counted
-- [unreadable-chunk-blocks-start](bug-unreadable-chunk-blocks-start.md): A closed chunk that could not be read kept its node from starting
-- [unreadable-file-stops-scrubber-and-keep](bug-unreadable-file-stops-scrubber-and-keep.md): One unreadable chunk stopped all scrubbing, and `keep` in its lane
-- [unreadable-lane-file-blocks-start](bug-unreadable-lane-file-blocks-start.md): One unreadable file of a lane kept its node from starting
-- [unreadable-lane-file-ends-start-for-good](bug-unreadable-lane-file-ends-start-for-good.md): One unreadable file of a lane ended a start for good
-- [unreadable-segment-stops-other-partitions](bug-unreadable-segment-stops-other-partitions.md): One unreadable segment kept a starting node from computing its other partitions
-- [unstarted-joiner-blocks-removal](bug-unstarted-joiner-blocks-removal.md): While an added node had not been started, no node was whole and no removal ended
-- [unstarted-joiner-gives-up-the-past](bug-unstarted-joiner-gives-up-the-past.md): `--accept-loss` gave up the whole past for a joining node that had never run
-- [up-forgets-data-paths](bug-up-forgets-data-paths.md): `up` threw away edited `data` paths, and started empty nodes
-- [waiting-partitions-outgrow-budget](bug-waiting-partitions-outgrow-budget.md): Partitions whose events waited each grew to the whole budget
-- [walk-back-misses-copy-at-window-edge](bug-walk-back-misses-copy-at-window-edge.md): The walk over lost windows passed the copy that counts
-- [walk-back-stops-at-lost-windows](bug-walk-back-stops-at-lost-windows.md): A look-up gave 503 for an intact event that was sent again after a loss
-- [websocket-keys-take-a-body](bug-websocket-keys-take-a-body.md): Two old WebSocket headers gave a GET a body
-- [whole-though-a-chunk-is-missing](bug-whole-though-a-chunk-is-missing.md): A node said `whole` before it had looked for its files
-- [whole-though-a-chunk-is-unreadable](bug-whole-though-a-chunk-is-unreadable.md): A node that could not read a chunk said `whole`
-- [whole-with-a-damaged-journal](bug-whole-with-a-damaged-journal.md): A node with a damaged journal said `whole`, and a saved event was lost
-- [whole-without-a-journal](bug-whole-without-a-journal.md): A node without a journal stayed `whole`
-- [whole-without-the-oldest-windows-neighbours](bug-whole-without-the-oldest-windows-neighbours.md): A node was whole while it lacked the windows just before the oldest kept one
-- [whole-without-the-only-finals-of-lost-times](bug-whole-without-the-only-finals-of-lost-times.md): After `--accept-loss`, nodes were `whole` without the finals of those times
-- [wide-stamp-exhausts-heap](bug-wide-stamp-exhausts-heap.md): With a wide `max_uncertainty` and a short window, one event exhausted the heap
-- [window-called-lost-is-passed-later](bug-window-called-lost-is-passed-later.md): A window that was called lost for good was later passed by a stream of finals (open)
-- [window-of-the-cut-is-final-zero](bug-window-of-the-cut-is-final-zero.md): After an accepted loss, the window of the cut was a final zero, and a wide surviving event was withheld
-- [wrong-clocks-deny-saved-event](bug-wrong-clocks-deny-saved-event.md): Wrong clocks could make a look-up deny a saved event
-- [wrong-final-from-paused-stand-in](bug-wrong-final-from-paused-stand-in.md): A stand-in that had been paused gave a second, wrong final
-- [wrong-final-while-owner-warms-up](bug-wrong-final-while-owner-warms-up.md): A final changed while an owner fetched its last two horizons again
-- [wrong-final-while-warming-up](bug-wrong-final-while-warming-up.md): An owner that was catching up gave wrong finals for windows that its own archive had
-- [wrong-totals-for-a-whole-window](bug-wrong-totals-for-a-whole-window.md): A window's listing gave wrong final totals from behind a preview
+- [404-before-changes-are-known](bugs/404-before-changes-are-known.md): Feeds that might lack a new lane could vouch for a 404
+- [404-while-a-lane-is-in-doubt](bugs/404-while-a-lane-is-in-doubt.md): A look-up denied a saved event while its lane was in doubt
+- [abandoned-bodies](bugs/abandoned-bodies.md): Bodies whose client had gone stayed queued
+- [accept-loss-after-outage-expires-history](bugs/accept-loss-after-outage-expires-history.md): After an outage longer than `keep`, an accepted loss made all earlier windows 410
+- [accept-loss-hides-the-remedy-for-damage](bugs/accept-loss-hides-the-remedy-for-damage.md): `--accept-loss` waited for damaged journals, and did not say what to do
+- [accept-loss-never-returns](bugs/accept-loss-never-returns.md): `--gone --accept-loss` never returned if all three holders came back empty
+- [accept-loss-splits-members](bugs/accept-loss-splits-members.md): After an accepted loss, nodes kept different lists of members
+- [accept-loss-waits-for-removed-node](bugs/accept-loss-waits-for-removed-node.md): `--gone --accept-loss` waited for a node that had been removed long before
+- [add-writes-unloadable-file](bugs/add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
+- [ask-names-wrong-partition](bugs/ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
+- [audit-aborts-when-a-folder-is-deleted](bugs/audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it
+- [audit-exports-share-a-file](bugs/audit-exports-share-a-file.md): The audit wrote both exports to one file, and exited with 0
+- [audit-fails-after-freed-archive](bugs/audit-fails-after-freed-archive.md): The audit failed for good after rot in a freed archive
+- [audit-fails-after-power-cut](bugs/audit-fails-after-power-cut.md): The audit called finals that a power cut had torn damage
+- [audit-fails-for-good-after-keep-is-raised](bugs/audit-fails-for-good-after-keep-is-raised.md): The audit failed for good once `keep` had been raised
+- [audit-fails-for-good-after-power-cut-of-stand-in](bugs/audit-fails-for-good-after-power-cut-of-stand-in.md): The audit failed for good after a stand-in had lost power
+- [audit-fails-on-new-owner](bugs/audit-fails-on-new-owner.md): The audit called a newly added node damaged
+- [audit-fails-on-new-owner-under-hold](bugs/audit-fails-on-new-owner-under-hold.md): Under a hold, the audit still called a newly added node damaged
+- [audit-files-signal-for-each-window](bugs/audit-files-signal-for-each-window.md): With a long `within` or `max_uncertainty`, the audit filled memory and disk
+- [audit-forgets-damage-when-logs-vanish](bugs/audit-forgets-damage-when-logs-vanish.md): The audit forgot damaged finals if the logs beside them vanished
+- [audit-of-flood-exhausts-heap](bugs/audit-of-flood-exhausts-heap.md): The audit of a flooded window ran out of memory
+- [audit-passes-after-lane-is-lost](bugs/audit-passes-after-lane-is-lost.md): The audit called the logs whole after a lane had lost all of its entries
+- [audit-skips-finals-found-later](bugs/audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
+- [audit-walks-idle-time](bugs/audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
+- [backup-of-earlier-cluster-is-accepted](bugs/backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` is accepted (partly open)
+- [binary-ask-withdrawn-too-soon](bugs/binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
+- [blank-learner-hides-a-loss](bugs/blank-learner-hides-a-loss.md): A blank learner made the named loss too short
+- [busiest-empty-without-a-window](bugs/busiest-empty-without-a-window.md): The busiest keys were an empty list while a partition had no final window
+- [busiest-mixes-windows](bugs/busiest-mixes-windows.md): One list of the busiest keys had results of two windows
+- [ca-reads-commented-out-certificate](bugs/ca-reads-commented-out-certificate.md): `--ca` read certificates that were commented out
+- [ca-reads-one-certificate](bugs/ca-reads-one-certificate.md): `--ca` trusted only the first certificate of a bundle
+- [ca-refuses-file-with-key](bugs/ca-refuses-file-with-key.md): `--ca` refused a file with a certificate and a private key
+- [catch-up-exhausts-heap](bugs/catch-up-exhausts-heap.md): The catch-up after a stall ran a node out of memory
+- [check-demands-withheld-windows](bugs/check-demands-withheld-windows.md): The promise check demanded finals that an accepted loss must withhold
+- [check-outlives-preview-window](bugs/check-outlives-preview-window.md): A check that ended after a preview had given up its window halted the node
+- [chrony-polling-ends](bugs/chrony-polling-ends.md): A passing lack of descriptors made a node refuse events for good
+- [client-accepts-another-cluster](bugs/client-accepts-another-cluster.md): The Java client took another cluster's node for its own
+- [client-keeps-dead-connections](bugs/client-keeps-dead-connections.md): The Java client's reads never gave up a connection that had silently died
+- [client-refuses-file-with-key](bugs/client-refuses-file-with-key.md): The Java client refused a file with a certificate and a private key
+- [client-seldom-tries-its-seeds](bugs/client-seldom-tries-its-seeds.md): A client was slow to find a cluster whose addresses had all changed
+- [commented-out-authority-trusted-on-jdk-25](bugs/commented-out-authority-trusted-on-jdk-25.md): On JDK 25, an authority that was commented out was still trusted
+- [cut-off-survivor-gives-final-zeros](bugs/cut-off-survivor-gives-final-zeros.md): After an accepted loss, all that a cut-off survivor had missed was read as final zeros
+- [damage-in-the-last-write](bugs/damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
+- [damaged-start-loses-votes](bugs/damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
+- [digest-holds-all-repeats](bugs/digest-holds-all-repeats.md): A snapshot's digest held all repeats of a window at once
+- [direct-buffer-for-each-write](bugs/direct-buffer-for-each-write.md): A slow disk cost a megabyte of direct memory for each waiting write, for good
+- [duplicate-notices-lack-founding-number](bugs/duplicate-notices-lack-founding-number.md): A replacement that met its old process took a made-up founding number
+- [duration-not-read-back](bugs/duration-not-read-back.md): Some durations were accepted, and could not be read back
+- [emptied-lane-is-founded-again](bugs/emptied-lane-is-founded-again.md): A lane whose emptied holders started first began again
+- [emptied-nodes-ignore-removed-list](bugs/emptied-nodes-ignore-removed-list.md): Emptied nodes founded the cluster anew, though their file listed a removed node
+- [emptied-while-running](bugs/emptied-while-running.md): A node whose folder was emptied gave receipts for a journal that no longer existed
+- [event-list-not-marked-provisional](bugs/event-list-not-marked-provisional.md): A window's list of events did not say whether it was final, and a final one could list a repeat
+- [evicted-frames-stay-queued](bugs/evicted-frames-stay-queued.md): The frames of a connection that had to give way stayed in memory
+- [failed-access-stops-node](bugs/failed-access-stops-node.md): One passing error from `access(2)` stopped a node
+- [failure-cost-counts-scrubbing](bugs/failure-cost-counts-scrubbing.md): `FailureCostTest` measured the phase of the scrubbers
+- [files-readable-by-others](bugs/files-readable-by-others.md): Two files in a data folder could be read by other users
+- [final-pair-list-turns-provisional](bugs/final-pair-list-turns-provisional.md): An owner that parked windows called a final list of pairs provisional again
+- [final-pairs-change-before-named-times](bugs/final-pairs-change-before-named-times.md): After an accepted loss, final pairs changed in a window that ends before the named times
+- [final-window-lists-a-repeat](bugs/final-window-lists-a-repeat.md): During a preview, a final window listed a repeat as a counted event
+- [finals-in-parts-slow-a-subscriber](bugs/finals-in-parts-slow-a-subscriber.md): A distant subscriber fell behind when finals were in parts
+- [finals-of-one-window-exhaust-heap](bugs/finals-of-one-window-exhaust-heap.md): The finals of one window could run a partition's owners out of memory
+- [flood-seed-8663100](bugs/flood-seed-8663100.md): After a flood, a node took 31.6 s to recover
+- [forced-closed-lane-ends-all-finals](bugs/forced-closed-lane-ends-all-finals.md): After `--accept-loss` had forced a closed lane, no new window became final
+- [forced-closed-lane-looks-rolled-back](bugs/forced-closed-lane-looks-rolled-back.md): A removed node's lane was stopped as having gone back, just after it had been forced
+- [forced-lane-stops-at-restart](bugs/forced-lane-stops-at-restart.md): After an accepted loss, an old `*.damaged` file stopped every lane at the next restart
+- [forged-header-stops-lane](bugs/forged-header-stops-lane.md): An event's bytes could pass for a record of a damaged journal
+- [forgotten-address-comes-back](bugs/forgotten-address-comes-back.md): A forgotten address came back, and the cluster never started
+- [forgotten-marks-of-two-starts](bugs/forgotten-marks-of-two-starts.md): Marks from before and after a restart could make an owner count a resend twice
+- [format-changed-again-but-not-raised](bugs/format-changed-again-but-not-raised.md): The formats changed again, and again their versions did not
+- [format-changed-but-not-raised](bugs/format-changed-but-not-raised.md): The formats changed, but their versions did not
+- [forwarded-asks](bugs/forwarded-asks.md): One token filled an owner's heap with asks that other nodes forwarded
+- [forwarded-asks-cost-owner-its-lane](bugs/forwarded-asks-cost-owner-its-lane.md): One token's forwarded asks kept an owner from taking events
+- [forwarded-asks-fill-link](bugs/forwarded-asks-fill-link.md): Forwarded asks could fill a link between nodes
+- [full-btrfs-stops-node](bugs/full-btrfs-stops-node.md): A full btrfs stopped a node whose ids had spilled
+- [gap-split-between-files](bugs/gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files (partly open)
+- [get-calls-open-window-final](bugs/get-calls-open-window-final.md): `get` called an open window final if it had no event yet
+- [given-up-disk-stops-lane](bugs/given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
+- [gone-names-year-38504](bugs/gone-names-year-38504.md): `--gone` named a time in the year 38504
+- [gone-never-starts-new-cluster](bugs/gone-never-starts-new-cluster.md): With a founder that never started, `--gone` waited for ever, and `--accept-loss` named nothing
+- [gone-omits-a-lane-that-moved](bugs/gone-omits-a-lane-that-moved.md): `--gone` did not at first name a lane that had lost all its holders
+- [gone-removes-on-one-missed-survey](bugs/gone-removes-on-one-missed-survey.md): `--gone` removed a running node that missed one survey
+- [gone-silences-a-running-node](bugs/gone-silences-a-running-node.md): A holder that had just started marked a running node as gone
+- [gossip-forgets-rollback](bugs/gossip-forgets-rollback.md): Gossip forgot the entry that proved a rollback
+- [high-copy-rate-overflows](bugs/high-copy-rate-overflows.md): A very high `copy_mb_per_s` stopped a node that copied
+- [history-copied-by-a-long-detour](bugs/history-copied-by-a-long-detour.md): A node copied its history by a long detour, though a nearer node had it
+- [hold-look-ups-give-503](bugs/hold-look-ups-give-503.md): Under a long hold with little memory, every look-up of an absent event gave 503
+- [holders-all-send-the-backlog](bugs/holders-all-send-the-backlog.md): After a long cut, all of a lane's holders sent a relay the same backlog
+- [hot-window-exhausts-heap](bugs/hot-window-exhausts-heap.md): One hot merchant's window ran all its owners out of memory, at every start
+- [http-swallows-engine-failure](bugs/http-swallows-engine-failure.md): A failure of the engine in an HTTP call left the node running
+- [http10-partial-window](bugs/http10-partial-window.md): Over HTTP/1.0, a window's listing could end early and look whole
+- [init-makes-absolute-data-relative](bugs/init-makes-absolute-data-relative.md): `init` made an absolute data folder relative
+- [java-client-drops-signals-amount](bugs/java-client-drops-signals-amount.md): The Java client dropped a signal's amount without a word
+- [java-client-leaves-its-hold](bugs/java-client-leaves-its-hold.md): The Java client took another node's `frontier-passed` for the answer of the node with the hold
+- [java-client-saves-broken-names](bugs/java-client-saves-broken-names.md): The Java client made one event of two
+- [java-lookup-denies-old-event](bugs/java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
+- [joiner-loses-most-holders](bugs/joiner-loses-most-holders.md): A node stays joining if most holders of its new lane are removed (open)
+- [joiners-blind-failure-detector](bugs/joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
+- [joiners-never-join-after-accepted-loss](bugs/joiners-never-join-after-accepted-loss.md): After `--accept-loss`, added nodes never became active
+- [journal-grows-without-inodes](bugs/journal-grows-without-inodes.md): The journal's segment grew while no file could be created
+- [journal-rot-in-turn-loses-event](bugs/journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
+- [json-names-stay](bugs/json-names-stay.md): Long member names stayed on the heap
+- [keep-during-search-gives-410](bugs/keep-during-search-gives-410.md): A look-up got a 410 for an event that was still kept
+- [keep-late-by-two-horizons](bugs/keep-late-by-two-horizons.md): `keep` is late by two horizons (open)
+- [keep-not-noted-on-a-full-disk](bugs/keep-not-noted-on-a-full-disk.md): A `keep` that was set on full disks failed the audit
+- [large-finals-end-subscriptions](bugs/large-finals-end-subscriptions.md): A window with very many keys ended every stream that came to it
+- [large-finals-never-copied](bugs/large-finals-never-copied.md): A window with over 64 MB of finals could not be copied
+- [large-new-cluster-crashes-at-start](bugs/large-new-cluster-crashes-at-start.md): Nodes of a large new cluster crashed as it first started
+- [largest-limit-refuses-all](bugs/largest-limit-refuses-all.md): The largest limit on connections refused every connection
+- [last-copy-waits-for-a-dead-source](bugs/last-copy-waits-for-a-dead-source.md): The last copy of recent entries waited for a source that had failed
+- [last-finals-change-after-loss](bugs/last-finals-change-after-loss.md): After an accepted loss, some finals may be given again without the lost events (open)
+- [late-deletion-loses-history](bugs/late-deletion-loses-history.md): A deletion that waited for the disk lost history that its node needed again
+- [later-pages-of-pairs-get-no-wait](bugs/later-pages-of-pairs-get-no-wait.md): Our own clients could not list sparse pairs
+- [launcher-takes-warning-for-flags](bugs/launcher-takes-warning-for-flags.md): The launcher took a JVM's warning for a node's flags
+- [leap-of-both-clocks-moves-frontiers](bugs/leap-of-both-clocks-moves-frontiers.md): A leap of both clocks of one node moved its lanes' frontiers
+- [linked-folder-removed](bugs/linked-folder-removed.md): A linked `lanes/` was deleted at the first checkpoint
+- [list-overlooks-hung-disk](bugs/list-overlooks-hung-disk.md): `members list` counted a node whose disk hangs
+- [list-overlooks-leaving-lane](bugs/list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
+- [list-says-false-things](bugs/list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
+- [logs-not-whole-after-faults](bugs/logs-not-whole-after-faults.md): A node had not shown its logs whole 30 s after all faults had ended (open)
+- [long-audit-fails-under-keep](bugs/long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
+- [long-away-after-keeps-node-out](bugs/long-away-after-keeps-node-out.md): With a long `away_after`, a restarted node never took events again
+- [long-horizon-halts-partition](bugs/long-horizon-halts-partition.md): A partition halted when two horizons needed over 2,097,152 pages
+- [long-reach-exhausts-heap](bugs/long-reach-exhausts-heap.md): A `within` or `max_uncertainty` of thousands of windows kept them on the heap
+- [long-walk-back-never-ends](bugs/long-walk-back-never-ends.md): The look-up of an id that was repeated for hours gave 503 every time
+- [long-within-looks-like-overload](bugs/long-within-looks-like-overload.md): A long `within` looked like overload
+- [look-up-503-beside-lost-windows](bugs/look-up-503-beside-lost-windows.md): Look-ups of intact events beside lost windows gave 503 for good
+- [look-up-denies-in-lost-windows](bugs/look-up-denies-in-lost-windows.md): A look-up gave a final 404 for a time whose events were lost
+- [look-up-ignores-pace](bugs/look-up-ignores-pace.md): At a slow pace, a healthy cluster could not deny an event
+- [look-up-lost-while-copying](bugs/look-up-lost-while-copying.md): A look-up called an event lost while its owner was still copying its window
+- [look-up-of-event-left-in-lanes](bugs/look-up-of-event-left-in-lanes.md): The look-up of a saved event that an owner has left in the lanes gives 503
+- [lookup-404-after-late-repeat](bugs/lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
+- [lookup-gives-another-event](bugs/lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
+- [loss-withholds-windows-before-it](bugs/loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names (partly open)
+- [lost-event-read-as-zero-in-open-window](bugs/lost-event-read-as-zero-in-open-window.md): After an accepted loss, a key whose event was lost was a final zero if its window was still open
+- [lost-lane-read-as-final-zeros](bugs/lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
+- [lost-signal-pairs-on-one-owner](bugs/lost-signal-pairs-on-one-owner.md): After `--accept-loss`, a lost signal paired with later events on some owners only
+- [many-key-asks](bugs/many-key-asks.md): One ask that named very many keys held a node's loop for 50 to 120 ms
+- [many-open-windows-exhaust-heap](bugs/many-open-windows-exhaust-heap.md): Very many open windows ran an owner out of memory
+- [many-partitions-freeze-all](bugs/many-partitions-freeze-all.md): With many partitions, adding a node froze every node
+- [many-partitions-never-ready](bugs/many-partitions-never-ready.md): With 4,096 partitions a cluster never got ready
+- [many-partitions-never-whole](bugs/many-partitions-never-whole.md): With thousands of partitions, an emptied node did not become whole
+- [members-fails-on-host-with-underscore](bugs/members-fails-on-host-with-underscore.md): One host with `_` in its name made `members remove --gone` fail
+- [members-rewrites-data-paths](bugs/members-rewrites-data-paths.md): A change of members moved every node's data folder in the cluster file
+- [memory-mb-above-heap](bugs/memory-mb-above-heap.md): A `memory_mb` above the heap turned spilling off
+- [nested-element-fails-batch](bugs/nested-element-fails-batch.md): One deeply nested element failed its whole batch
+- [nested-file-hides-history](bugs/nested-file-hides-history.md): A file that lay inside another's range hid the positions before it
+- [new-streams-keep-a-queue-full](bugs/new-streams-keep-a-queue-full.md): After an overload, new streams kept a relay's network queue full
+- [nodes-trust-commented-out-authority](bugs/nodes-trust-commented-out-authority.md): Nodes trusted an authority that was commented out
+- [old-news-looks-new](bugs/old-news-looks-new.md): Old news of a dead node looked new
+- [old-terms-are-forgotten](bugs/old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
+- [one-batch-ends-node-with-small-heap](bugs/one-batch-ends-node-with-small-heap.md): One allowed batch ended a node with a small heap
+- [one-clock-outvotes-all](bugs/one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
+- [one-id-many-copies-exhausts-heap](bugs/one-id-many-copies-exhausts-heap.md): Many small copies of one id ran an owner out of memory
+- [one-page-of-pairs-blocks-reads](bugs/one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes
+- [only-witness-of-rollback-is-away](bugs/only-witness-of-rollback-is-away.md): A lane that went back gives finals while the only node that knows is away
+- [other-format-is-mended](bugs/other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed
+- [output-errors-go-unnoticed](bugs/output-errors-go-unnoticed.md): The commands never noticed that their output was lost
+- [page-says-false-things](bugs/page-says-false-things.md): The web page said three false things
+- [pairs-of-empty-authorization-lists-all](bugs/pairs-of-empty-authorization-lists-all.md): `pairs --authorization ""` listed every authorization's pairs
+- [parking-takes-finals-back](bugs/parking-takes-finals-back.md): An owner that parked windows called provisional what it had called final
+- [passing-read-error-ruins-files](bugs/passing-read-error-ruins-files.md): A read error that passed left garbage in the place of sound files
+- [pause-loses-hold](bugs/pause-loses-hold.md): A live node lost its hold in a short pause
+- [peer-port-lockout](bugs/peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting
+- [planned-restart-outlier](bugs/planned-restart-outlier.md): A planned stop just before a final made that final late
+- [position-hangs-after-close](bugs/position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed
+- [power-cut-drops-pooled-change](bugs/power-cut-drops-pooled-change.md): A power cut after an accepted loss dropped a change of members, on some nodes or on all
+- [preview-counts-resend-again](bugs/preview-counts-resend-again.md): In a stall, a resend counted again in provisional results
+- [preview-gives-up-window-as-zeros](bugs/preview-gives-up-window-as-zeros.md): A window was read as zeros at the moment when a preview gave it up
+- [preview-of-long-window-exhausts-heap](bugs/preview-of-long-window-exhausts-heap.md): With a long window, a short standstill ran the owners out of memory
+- [preview-waits-for-damaged-page](bugs/preview-waits-for-damaged-page.md): A preview waited for ever for a damaged page of a window that it had given up
+- [provisional-list-lacks-keys](bugs/provisional-list-lacks-keys.md): Provisional lists silently lacked keys when a window's totals did not fit
+- [python-example-dies-on-problem](bugs/python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully
+- [python-example-replaces-sent](bugs/python-example-replaces-sent.md): The Python example replaced an event's `sent`, and kept the new one to itself
+- [reads-of-open-window-exhaust-heap](bugs/reads-of-open-window-exhaust-heap.md): Eight reads at once of an open window ran an owner out of memory
+- [ready-before-finals-are-counted](bugs/ready-before-finals-are-counted.md): A restarted node said `ready` and `whole` while it counted a final again, for minutes
+- [ready-owner-refuses-empty-finals-under-hold](bugs/ready-owner-refuses-empty-finals-under-hold.md): After a restart under a hold, a ready owner refused old empty finals
+- [refusal-omits-withheld-times](bugs/refusal-omits-withheld-times.md): `--gone` did not name the earlier times that an accepted loss withholds
+- [relay-spins-at-contradicting-holder](bugs/relay-spins-at-contradicting-holder.md): A relay asked a holder again and again, as fast as the network allowed
+- [relay-spins-at-holders-gap](bugs/relay-spins-at-holders-gap.md): A relay asked one holder for ever for what it lacked
+- [removal-stops-stream-watchdog](bugs/removal-stops-stream-watchdog.md): Once a row had closed, a stream on a node that had fallen behind never ended
+- [remove-blames-absent-node](bugs/remove-blames-absent-node.md): `members remove` named an absent node, and hid what it waited for
+- [removed-holder-stalls-joiner](bugs/removed-holder-stalls-joiner.md): A node stayed joining for good if a holder of its new lane was removed
+- [removed-joiners-lane-stops-node](bugs/removed-joiners-lane-stops-node.md): The lane of a joiner that was removed could stop a node, or pass for one at risk
+- [removed-token-silences-subscription](bugs/removed-token-silences-subscription.md): A subscription whose token had been removed fell silent
+- [renew-signs-for-first-authority](bugs/renew-signs-for-first-authority.md): With several authorities in `ca.pem`, `init --renew` wrote a certificate that no node accepted
+- [repeated-accept-loss-forces-again](bugs/repeated-accept-loss-forces-again.md): A repeated `--accept-loss` gave up events that were saved after the loss
+- [repeated-event-stalls-finals](bugs/repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
+- [replay-after-lost-older-history-withholds-two-horizons](bugs/replay-after-lost-older-history-withholds-two-horizons.md): After lost older history, a replay gives up two horizons of new finals (a cost that was kept)
+- [replay-begins-before-whole-lane-loss-is-heard](bugs/replay-begins-before-whole-lane-loss-is-heard.md): With wide stamps, a loss of several lanes withheld two horizons of new finals
+- [resend-after-loss-counts-twice-on-one-owner](bugs/resend-after-loss-counts-twice-on-one-owner.md): After `--accept-loss`, a resend counted on some owners only
+- [resend-after-whole-lane-loss-withholds-two-horizons](bugs/resend-after-whole-lane-loss-withholds-two-horizons.md): After a lane had lost all its entries, one resend withheld two horizons of new finals
+- [resend-without-sent-counts-twice](bugs/resend-without-sent-counts-twice.md): An event with no time of its own counted twice
+- [restart-forgets-found-damage](bugs/restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
+- [restart-with-dead-member-stalls](bugs/restart-with-dead-member-stalls.md): With one node dead, a joint restart of two others stopped their lanes and all finals
+- [restarts-forgive-a-jump](bugs/restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
+- [restored-holder-hears-nobody](bugs/restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
+- [rollback-unseen-though-finals-stored](bugs/rollback-unseen-though-finals-stored.md): A rollback went unnoticed though other disks had finals that proved it
+- [rolled-back-lane-commits-before-it-stops](bugs/rolled-back-lane-commits-before-it-stops.md): A lane that was known to have gone back committed once more, and finals changed
+- [rot-and-backup-lose-event](bugs/rot-and-backup-lose-event.md): Rot on one holder and a restored backup on the other lost a saved event
+- [rot-in-last-write-loses-event](bugs/rot-in-last-write-loses-event.md): Damage to the last write before a power cut lost a saved event
+- [second-force-keeps-too-much](bugs/second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
+- [second-loss-of-whole-lane-looks-rolled-back](bugs/second-loss-of-whole-lane-looks-rolled-back.md): A lane that was forced before and then loses all its holders is taken for rolled back (open)
+- [send-holds-back-last-csv-row](bugs/send-holds-back-last-csv-row.md): `send` kept a piped CSV row back until the next began
+- [send-saves-cut-off-row](bugs/send-saves-cut-off-row.md): `send` saved a CSV row that was cut off
+- [set-aside-entries-not-taken-back](bugs/set-aside-entries-not-taken-back.md): Sound entries stayed in set-aside journals once a lane had skipped past them
+- [set-aside-entries-outvoted](bugs/set-aside-entries-outvoted.md): Two holders outvoted the only one that had a saved event
+- [set-aside-entries-return-after-loss](bugs/set-aside-entries-return-after-loss.md): Entries whose loss was accepted came back from an old `*.damaged` file
+- [short-horizon-shuts-clients-out](bugs/short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
+- [simulated-loss-had-no-bound](bugs/simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
+- [sink-bad-name-blocks-offsets](bugs/sink-bad-name-blocks-offsets.md): One record with a bad name stopped the Kafka sink's offsets for good
+- [sink-changed-list-look-ups-make-backlog-late](bugs/sink-changed-list-look-ups-make-backlog-late.md): After a change to `tidemark.ignore`, the Kafka sink's backlog grew late
+- [sink-commits-past-failed-dead-letter](bugs/sink-commits-past-failed-dead-letter.md): The Kafka sink committed past a refused record whose dead letter Kafka had not taken
+- [sink-commits-past-unsaved-records-after-rebalance](bugs/sink-commits-past-unsaved-records-after-rebalance.md): The Kafka sink committed past records that it never saved, if a rebalance came while it retried them
+- [sink-copy-follows-dead-letter-after-clock-step](bugs/sink-copy-follows-dead-letter-after-clock-step.md): After the clocks stepped back, a held-up copy could follow the Kafka sink's dead letter
+- [sink-counts-aborted-records](bugs/sink-counts-aborted-records.md): The Kafka sink counted the records of aborted transactions
+- [sink-counts-twice-after-ignore-changes](bugs/sink-counts-twice-after-ignore-changes.md): The Kafka sink counted records twice after `tidemark.ignore` was changed
+- [sink-counts-twice-after-reset-and-changed-list](bugs/sink-counts-twice-after-reset-and-changed-list.md): The Kafka sink counted records twice if `tidemark.ignore` was changed and the offsets were reset
+- [sink-counts-twice-by-another-time](bugs/sink-counts-twice-by-another-time.md): After a change to `tidemark.ignore`, the Kafka sink counted a record again by another of its times
+- [sink-counts-wrapped-amount](bugs/sink-counts-wrapped-amount.md): The Kafka sink counted an amount of 2^64 + 5 as 5
+- [sink-dead-letter-also-counts](bugs/sink-dead-letter-also-counts.md): A record that the Kafka sink had dead-lettered as `in-the-future` counted after a crash
+- [sink-dead-letter-counts-after-field-is-read-again](bugs/sink-dead-letter-counts-after-field-is-read-again.md): A saved record became a dead letter after a field was taken out of `tidemark.ignore`
+- [sink-dead-letter-has-a-copy-on-its-way](bugs/sink-dead-letter-has-a-copy-on-its-way.md): A dead letter of the Kafka sink counted, because an earlier attempt's copy was still on its way
+- [sink-dead-letters-count-after-ignore-changes](bugs/sink-dead-letters-count-after-ignore-changes.md): Dead letters of the Kafka sink counted after `tidemark.ignore` was changed, as they advised
+- [sink-dead-letters-counted-after-clocks-step-back](bugs/sink-dead-letters-counted-after-clocks-step-back.md): After the clocks stepped back, the Kafka sink made dead letters of records that counted
+- [sink-dead-letters-slower-than-stream](bugs/sink-dead-letters-slower-than-stream.md): After a short outage, a Kafka sink that easily carried its stream made dead letters of all of it
+- [sink-dies-without-read-right](bugs/sink-dies-without-read-right.md): With the documented token, one late record stopped the Kafka sink for good
+- [sink-drops-part-of-a-record](bugs/sink-drops-part-of-a-record.md): The Kafka sink dropped what followed a record's first JSON value, and counted a member that was given twice
+- [sink-fast-clocks-pass-backlog](bugs/sink-fast-clocks-pass-backlog.md): Two polls of records from fast clocks moved the Kafka sink's hold past a backlog
+- [sink-fence-commits-old-offset-on-new-topic](bugs/sink-fence-commits-old-offset-on-new-topic.md): The Kafka sink committed an old topic's offset on the topic that was made again, and skipped records
+- [sink-first-topic-has-no-hold](bugs/sink-first-topic-has-no-hold.md): A Kafka sink's task without partitions had no hold, so a new one lost its first records
+- [sink-future-stamp-moves-hold](bugs/sink-future-stamp-moves-hold.md): One record from a fast clock made the Kafka sink refuse its backlog
+- [sink-gives-producers-no-4s](bugs/sink-gives-producers-no-4s.md): After an outage of Kafka, the first producer that was back moved the sink's hold past what the others had kept
+- [sink-heap-too-small-to-catch-up](bugs/sink-heap-too-small-to-catch-up.md): A Kafka sink whose heap was too small never caught up after an outage
+- [sink-hold-follows-workers-clock](bugs/sink-hold-follows-workers-clock.md): On a worker with a fast clock, the Kafka sink's hold held nothing back
+- [sink-hold-passes-added-partition](bugs/sink-hold-passes-added-partition.md): The Kafka sink's holds passed a new partition before any task had it
+- [sink-idle-task-misses-others-holds](bugs/sink-idle-task-misses-others-holds.md): A new partition lost its first records if it went to an idle task in another region
+- [sink-ids-collide-between-topics](bugs/sink-ids-collide-between-topics.md): The Kafka sink made one event of two records in the same place
+- [sink-keeps-late-records-without-limit](bugs/sink-keeps-late-records-without-limit.md): The Kafka sink kept any number of late records in memory
+- [sink-loses-backlog-with-its-holds-node](bugs/sink-loses-backlog-with-its-holds-node.md): The Kafka sink lost its backlog with the node that had its holds
+- [sink-misses-added-partition](bugs/sink-misses-added-partition.md): The Kafka sink did not read a new partition for 5 minutes
+- [sink-never-catches-up-at-its-bound](bugs/sink-never-catches-up-at-its-bound.md): After one outage, a Kafka sink that kept 100,000 late records never caught up
+- [sink-never-catches-up-behind-its-hold](bugs/sink-never-catches-up-behind-its-hold.md): After an outage longer than the horizon, a Kafka sink with a hold never caught up
+- [sink-new-settings-lose-holds](bugs/sink-new-settings-lose-holds.md): A change to the Kafka sink's `tidemark.nodes` lost its holds
+- [sink-note-outlives-its-topic](bugs/sink-note-outlives-its-topic.md): The Kafka sink made dead letters of a topic that was made again
+- [sink-note-written-to-new-topic](bugs/sink-note-written-to-new-topic.md): The Kafka sink wrote the old topic's note of a refusal onto a topic that was made again
+- [sink-overlooks-late-records](bugs/sink-overlooks-late-records.md): The Kafka sink moved its hold past a partition whose records came too late
+- [sink-pause-looks-like-silence](bugs/sink-pause-looks-like-silence.md): A paused Kafka sink moved its hold past all that came meanwhile
+- [sink-paused-as-it-joins-forgets-its-partitions](bugs/sink-paused-as-it-joins-forgets-its-partitions.md): A Kafka sink that was paused as it got its partitions ignored their notes, and committed no offsets
+- [sink-paused-as-it-leaves-commits-unsaved-records](bugs/sink-paused-as-it-leaves-commits-unsaved-records.md): A Kafka sink that was paused as it gave up a partition later committed past records that were never saved
+- [sink-paused-worker-counts-dead-letters](bugs/sink-paused-worker-counts-dead-letters.md): A Connect worker that woke from a pause made `in-the-future` dead letters count
+- [sink-rebalance-refuses-held-records](bugs/sink-rebalance-refuses-held-records.md): A partition that moved to another task left its hold behind
+- [sink-refuses-good-record-by-low-bits](bugs/sink-refuses-good-record-by-low-bits.md): The Kafka sink refused good records for digits in other fields
+- [sink-restart-passes-unread-partitions](bugs/sink-restart-passes-unread-partitions.md): The Kafka sink moved its hold past partitions that it had not read yet
+- [sink-skips-start-of-new-topic-after-rebalance](bugs/sink-skips-start-of-new-topic-after-rebalance.md): The Kafka sink skipped the first poll of a topic that was made again, if a rebalance came just then
+- [sink-stalls-when-another-topic-is-deleted](bugs/sink-stalls-when-another-topic-is-deleted.md): Deleting one of a Kafka sink's topics stopped it for a minute
+- [sink-stays-on-node-that-refuses](bugs/sink-stays-on-node-that-refuses.md): The Kafka sink stayed on a node that took its holds but refused its records
+- [sink-stuck-at-lost-windows](bugs/sink-stuck-at-lost-windows.md): After an accepted loss, the Kafka sink stopped for good
+- [sink-stuck-on-late-backlog](bugs/sink-stuck-on-late-backlog.md): After a long outage, the Kafka sink never caught up on a busy cluster
+- [sink-stuck-on-notes-of-many-partitions](bugs/sink-stuck-on-notes-of-many-partitions.md): The Kafka sink stopped for good when one poll had refusals in over about 370 partitions
+- [sink-takes-stuck-watermark-for-silence](bugs/sink-takes-stuck-watermark-for-silence.md): The Kafka sink took a high watermark that stood still for silence
+- [sink-takes-unreachable-broker-for-silence](bugs/sink-takes-unreachable-broker-for-silence.md): The Kafka sink took one unreachable broker for a silent partition
+- [sink-task-dies-with-consumer-protocol](bugs/sink-task-dies-with-consumer-protocol.md): With `group.protocol=consumer`, a Kafka sink's task failed for good in a rebalance
+- [sink-trusts-deposed-leader](bugs/sink-trusts-deposed-leader.md): The Kafka sink trusted a leader that did not know that it was deposed
+- [sink-wrapped-amount-with-leading-zero](bugs/sink-wrapped-amount-with-leading-zero.md): The Kafka sink still counted 2^64 + 5 as 5 if it had a leading zero
+- [skip-file-is-not-written-again](bugs/skip-file-is-not-written-again.md): A skip's terms were never saved if the disk refused them once
+- [slow-audit-fails-on-running-cluster](bugs/slow-audit-fails-on-running-cluster.md): A slow audit failed on a sound, running cluster
+- [slow-query-pins-evicted-pages](bugs/slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
+- [snapshot-computes-lost-windows](bugs/snapshot-computes-lost-windows.md): An owner that started from a snapshot stored lost windows as final zeros
+- [sniffer-releases-buffer-twice](bugs/sniffer-releases-buffer-twice.md): A client's first bytes were released twice if its connection was closed on its way to an HTTP loop
+- [source-hides-gap-after-early-crash](bugs/source-hides-gap-after-early-crash.md): A new Kafka source that crashed before its first flush left a silent gap
+- [source-never-starts-with-keep](bugs/source-never-starts-with-keep.md): With `keep` set and one owner dead, a new Kafka source wrote nothing
+- [source-stalls-without-progress-topic](bugs/source-stalls-without-progress-topic.md): The Kafka source stalled without its progress topic, and did not say why
+- [source-stops-after-quiet-time](bugs/source-stops-after-quiet-time.md): After a quiet time longer than `keep`, a restarted Kafka source stopped
+- [sparse-pairs-never-listed](bugs/sparse-pairs-never-listed.md): A page of sparse pairs could take longer than any read is given
+- [spilled-id-tables-use-up-mappings](bugs/spilled-id-tables-use-up-mappings.md): A node with 134 partitions used up its memory mappings
+- [spilled-ids-unchecked](bugs/spilled-ids-unchecked.md): One damaged scratch file made a node count resends twice
+- [stale-certificate](bugs/stale-certificate.md): A new node kept the certificate of a mistyped host
+- [stall-exact-shard-counts-resend](bugs/stall-exact-shard-counts-resend.md): In a stall, a resend counted in the last windows that the exact shards were fed
+- [stall-preview-runs-out-of-heap](bugs/stall-preview-runs-out-of-heap.md): A stall under load can run an owner with a small heap out of memory
+- [stand-in-copies-old-history-at-once](bugs/stand-in-copies-old-history-at-once.md): A new stand-in copied a lane's old history at once
+- [start-drops-synced-entries](bugs/start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
+- [state-files-never-scrubbed](bugs/state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
+- [status-blames-absent-region](bugs/status-blames-absent-region.md): In a rolling restart, status said that a region was away
+- [stored-pairs-listed-without-lost-signal](bugs/stored-pairs-listed-without-lost-signal.md): After an accepted loss, a stored window's pairs were listed without their lost signal
+- [stranger-writes-log-lines](bugs/stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
+- [stream-behind-with-long-within](bugs/stream-behind-with-long-within.md): With a long `within`, healthy nodes ended their streams with `behind`
+- [stream-ends-as-too-large](bugs/stream-ends-as-too-large.md): A stream with a slow reader ended with `too-large`
+- [stream-stuck-at-lost-windows](bugs/stream-stuck-at-lost-windows.md): After an accepted loss, streams waited for the lost windows for ever
+- [subscriber-gets-finals-twice-after-lost](bugs/subscriber-gets-finals-twice-after-lost.md): A Java subscriber that went on after lost windows got some finals twice
+- [subscriber-on-slow-link-stalls](bugs/subscriber-on-slow-link-stalls.md): A subscriber with history to read over a slow link never got it
+- [subscription-ends-through-stale-node](bugs/subscription-ends-through-stale-node.md): A subscription ended when it asked for a new node through one that had not heard of it
+- [subscription-from-min-value-is-silent](bugs/subscription-from-min-value-is-silent.md): A subscription from `Long.MIN_VALUE` gave nothing, and never ended
+- [subscription-never-learns-of-keep](bugs/subscription-never-learns-of-keep.md): While an owner was dead, a subscription that `keep` had overtaken hung in silence
+- [sum-overflows-silently](bugs/sum-overflows-silently.md): A sum that passed 64 bits was given as a final, negative total
+- [tail-keeps-to-replaced-nodes](bugs/tail-keeps-to-replaced-nodes.md): `tail --dir` never found the nodes that had replaced all those it knew
+- [tail-of-empty-key-follows-all](bugs/tail-of-empty-key-follows-all.md): `tail ""` followed all keys
+- [tail-of-quiet-key-ends-with-keep](bugs/tail-of-quiet-key-ends-with-keep.md): A quiet stream could not move to another node once its last final was older than `keep`
+- [tasks-fail-if-cluster-is-down-at-start](bugs/tasks-fail-if-cluster-is-down-at-start.md): Both connectors failed for good if no node answered as they started
+- [ten-byte-length](bugs/ten-byte-length.md): One event halted all three owners of its key, at every start
+- [ten-byte-length-halts-all-owners](bugs/ten-byte-length-halts-all-owners.md): One event halted all three owners of its key
+- [terms-lost-on-every-disk](bugs/terms-lost-on-every-disk.md): A skip dropped acknowledged entries if the leader had lost the end of their term
+- [third-dead-owner-is-never-away](bugs/third-dead-owner-is-never-away.md): Once half of the regions were dead, no further node counted as away, and some keys were not served
+- [tls-handshake-buffer](bugs/tls-handshake-buffer.md): A stranger filled the heap behind a TLS hello
+- [tls-key-updates](bugs/tls-key-updates.md): One connection filled the heap with answers to TLS key updates
+- [token-sent-in-clear](bugs/token-sent-in-clear.md): A token went out in clear although an authority was given
+- [too-many-mappings](bugs/too-many-mappings.md): Nodes with 200 partitions used up their memory mappings
+- [totals-never-spill](bugs/totals-never-spill.md): With short windows, one batch ran every node out of memory, at every start
+- [trysend-saves-broken-names](bugs/trysend-saves-broken-names.md): `trySend` still made one event of two
+- [two-rolled-back-drops-new-events](bugs/two-rolled-back-drops-new-events.md): After two holders were rolled back, later events were in no final
+- [undone-removal-explains-a-loss](bugs/undone-removal-explains-a-loss.md): A removal that had been undone was taken for the cause of a later loss
+- [unfinished-suspect-file-stays](bugs/unfinished-suspect-file-stays.md): A small temporary file stayed for good in a series' folder
+- [unknown-hides-its-sent](bugs/unknown-hides-its-sent.md): An `unknown` receipt did not say which `sent` to use
+- [unknown-then-not-found-then-counts](bugs/unknown-then-not-found-then-counts.md): After `Unknown`, a look-up said "not saved", and the event then counted
+- [unreadable-chunk-blocks-start](bugs/unreadable-chunk-blocks-start.md): A closed chunk that could not be read kept its node from starting
+- [unreadable-file-stops-scrubber-and-keep](bugs/unreadable-file-stops-scrubber-and-keep.md): One unreadable chunk stopped all scrubbing, and `keep` in its lane
+- [unreadable-lane-file-blocks-start](bugs/unreadable-lane-file-blocks-start.md): One unreadable file of a lane kept its node from starting
+- [unreadable-lane-file-ends-start-for-good](bugs/unreadable-lane-file-ends-start-for-good.md): One unreadable file of a lane ended a start for good
+- [unreadable-segment-stops-other-partitions](bugs/unreadable-segment-stops-other-partitions.md): One unreadable segment kept a starting node from computing its other partitions
+- [unstarted-joiner-blocks-removal](bugs/unstarted-joiner-blocks-removal.md): While an added node had not been started, no node was whole and no removal ended
+- [unstarted-joiner-gives-up-the-past](bugs/unstarted-joiner-gives-up-the-past.md): `--accept-loss` gave up the whole past for a joining node that had never run
+- [up-forgets-data-paths](bugs/up-forgets-data-paths.md): `up` threw away edited `data` paths, and started empty nodes
+- [waiting-partitions-outgrow-budget](bugs/waiting-partitions-outgrow-budget.md): Partitions whose events waited each grew to the whole budget
+- [walk-back-misses-copy-at-window-edge](bugs/walk-back-misses-copy-at-window-edge.md): The walk over lost windows passed the copy that counts
+- [walk-back-stops-at-lost-windows](bugs/walk-back-stops-at-lost-windows.md): A look-up gave 503 for an intact event that was sent again after a loss
+- [websocket-keys-take-a-body](bugs/websocket-keys-take-a-body.md): Two old WebSocket headers gave a GET a body
+- [whole-though-a-chunk-is-missing](bugs/whole-though-a-chunk-is-missing.md): A node said `whole` before it had looked for its files
+- [whole-though-a-chunk-is-unreadable](bugs/whole-though-a-chunk-is-unreadable.md): A node that could not read a chunk said `whole`
+- [whole-with-a-damaged-journal](bugs/whole-with-a-damaged-journal.md): A node with a damaged journal said `whole`, and a saved event was lost
+- [whole-without-a-journal](bugs/whole-without-a-journal.md): A node without a journal stayed `whole`
+- [whole-without-the-oldest-windows-neighbours](bugs/whole-without-the-oldest-windows-neighbours.md): A node was whole while it lacked the windows just before the oldest kept one
+- [whole-without-the-only-finals-of-lost-times](bugs/whole-without-the-only-finals-of-lost-times.md): After `--accept-loss`, nodes were `whole` without the finals of those times
+- [wide-stamp-exhausts-heap](bugs/wide-stamp-exhausts-heap.md): With a wide `max_uncertainty` and a short window, one event exhausted the heap
+- [window-called-lost-is-passed-later](bugs/window-called-lost-is-passed-later.md): A window that was called lost for good was later passed by a stream of finals (open)
+- [window-of-the-cut-is-final-zero](bugs/window-of-the-cut-is-final-zero.md): After an accepted loss, the window of the cut was a final zero, and a wide surviving event was withheld
+- [wrong-clocks-deny-saved-event](bugs/wrong-clocks-deny-saved-event.md): Wrong clocks could make a look-up deny a saved event
+- [wrong-final-from-paused-stand-in](bugs/wrong-final-from-paused-stand-in.md): A stand-in that had been paused gave a second, wrong final
+- [wrong-final-while-owner-warms-up](bugs/wrong-final-while-owner-warms-up.md): A final changed while an owner fetched its last two horizons again
+- [wrong-final-while-warming-up](bugs/wrong-final-while-warming-up.md): An owner that was catching up gave wrong finals for windows that its own archive had
+- [wrong-totals-for-a-whole-window](bugs/wrong-totals-for-a-whole-window.md): A window's listing gave wrong final totals from behind a preview

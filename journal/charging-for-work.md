@@ -99,7 +99,7 @@ between cache and platter brought that to 3.3 s and 60 MB in the history. A whol
 ## The test
 
 `FailureCostTest` kills a region at two sizes, and divides all bytes beyond calm by the nodes lost. From 6 to 18 nodes that grew from
-144 to 341 MB with the replay, and grew from 60 to 76 with snapshots. The limit was 1.5 times, and is [now 1.3](bug-failure-cost-counts-scrubbing.md). The slowest window may take a second.
+144 to 341 MB with the replay, and grew from 60 to 76 with snapshots. The limit was 1.5 times, and is [now 1.3](bugs/failure-cost-counts-scrubbing.md). The slowest window may take a second.
 
 ## Overload in the random seeds
 

@@ -23,7 +23,7 @@ that over. This one rule lets a starting node defer, mends a machine whose monot
 `clock accept` from one node to all, with no message of its own. It is safe because the peer's word alone moves nothing:
 most wall clocks must say the same. The steady time is copied, not reset to the clocks, or a rolling restart would forgive every jump.
 
-It takes [two peers](bug-one-clock-outvotes-all.md) to keep a starting node from believing the clocks, or one that has heard another see the jump too.
+It takes [two peers](bugs/one-clock-outvotes-all.md) to keep a starting node from believing the clocks, or one that has heard another see the jump too.
 
 **What we got wrong.** At first a node told its steady time as a point. The simulation then failed in 1 of 1,000 seeds:
 after two days without a majority, a node's steady time had drifted by 15 s, its peer restarted and took that over as fresh,

@@ -17,7 +17,7 @@ No record counted twice, and none both counted and was a dead letter. All 1,052 
 At the end of each step in the first run, the frontier was 2 to 5 s behind the present, and once 8 s.
 
 The 62,765 were refused with `frontier-passed`. A hold died with its node, so the restarted nodes' frontiers went straight to the present, past all that had come during the outage.
-The sink could not prevent that, since it can place a hold only on a node that already runs. [Holds now outlive a restart](bug-sink-loses-backlog-with-its-holds-node.md).
+The sink could not prevent that, since it can place a hold only on a node that already runs. [Holds now outlive a restart](bugs/sink-loses-backlog-with-its-holds-node.md).
 
 ## Do the tests notice?
 

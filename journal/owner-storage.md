@@ -29,7 +29,7 @@ Per-key totals of open windows always stay on the heap: with a long `grace` or `
 **A stall.** Lanes may run on to the present while open windows fit in a quarter of the budget. After that
 their backlog waits on their own disks, and a `ProvisionalPreview`, a second set of shards that is fed from the present,
 gives provisional results. We planned to give it a made-up frontier and a scratch archive. It is simpler with
-neither: without a frontier nothing in it can be final, and it just forgets its oldest windows, [though not their ids](bug-preview-counts-resend-again.md). The price:
+neither: without a frontier nothing in it can be final, and it just forgets its oldest windows, [though not their ids](bugs/preview-counts-resend-again.md). The price:
 in a long stall under load, provisional results for the windows between the two are too low until it ends.
 
 **Later.** Damage older than two horizons no longer cuts the archive. It is a gap, and only that gap is

@@ -3,8 +3,8 @@
 All 120 promises in [ALL-PROMISES.md](../check/ALL-PROMISES.md) were judged. **117 were kept. P38 and P42 were broken, and so was P94, which was then fixed.**
 No saved event was lost, and no final was wrong. "Kept" means only that the evidence below showed no breach. These runs do not make the faults of the README's known issues, which still stand against the promises.
 The checker wrote none of the code. Fixes were still coming in, so most of this ran at 95de744a and some at 13d03029. **Neither is the final code.**
-**A [later, partial check](#a-later-check) found P14 and P115 broken too.** P38's fault has since been [fixed](bug-pause-loses-hold.md), and its reproduction passes.
-So have [P42's](bug-ready-before-finals-are-counted.md) and [P115's](bug-rolled-back-lane-commits-before-it-stops.md). Clauses 124 and 110 then held with their seeds, once each, run by the fixes' authors.
+**A [later, partial check](#a-later-check) found P14 and P115 broken too.** P38's fault has since been [fixed](bugs/pause-loses-hold.md), and its reproduction passes.
+So have [P42's](bugs/ready-before-finals-are-counted.md) and [P115's](bugs/rolled-back-lane-commits-before-it-stops.md). Clauses 124 and 110 then held with their seeds, once each, run by the fixes' authors.
 [A third](#a-third-check), [a fourth](#a-fourth-check), [a fifth](#a-fifth-check) and [a sixth](#a-sixth-check) found more, mostly through testers who read the code first. [The last](#the-last-check) is of the final code.
 
 ## What ran
@@ -28,9 +28,9 @@ It judged 968,322 events through 1,349 faults, 434 of them power cuts. All 18 sc
 |---|---|---|
 | `machines` 0, check 94 | A busy node was silent for about 0.7 s. Another holder took its lane and moved the frontier to the present, so its held events got `frontier-passed`. A pause of 0.7 s does the same at 13d03029, and status still lists the hold | **P38 is broken.** The documents say only that a hold dies with its node. The refusals are explicit, and nothing saved is lost |
 | Clause 124 | 92 million events of one key with one stamp took about 9 minutes to become final. After a restart that final was a 503, though the node said `ready` and `whole`. At a later start it came again, exact, after about 7 minutes | **P42 is broken** for that time, in which the node reads two horizons (an hour here) again. No document bounds it. The clause allows 60 s, and was not changed |
-| Clause 119 | One token's forwarded asks kept an owner from taking anybody's events | **P94 was broken.** [Fixed](bug-forwarded-asks-cost-owner-its-lane.md), and the same clause held at 13d03029 |
+| Clause 119 | One token's forwarded asks kept an owner from taking anybody's events | **P94 was broken.** [Fixed](bugs/forwarded-asks-cost-owner-its-lane.md), and the same clause held at 13d03029 |
 | Clause 108 | Its first step, a hold just after `up`, got `unavailable` | Nothing was judged. The node did not lead its lane just then, probably for want of a core. It held at 13d03029 |
-| The reproduction of [sink-stuck-on-late-backlog](bug-sink-stuck-on-late-backlog.md) | The sink committed no offset in 70 s | Nothing was lost or doubled. [With spare processors it catches up](suspects/clients.md) |
+| The reproduction of [sink-stuck-on-late-backlog](bugs/sink-stuck-on-late-backlog.md) | The sink committed no offset in 70 s | Nothing was lost or doubled. [With spare processors it catches up](suspects/clients.md) |
 | `no-spare` 0 | Every promise was kept, but one forgery found no failed read to alter | The check's fault. That forgery now makes its own. The same record then passed |
 | Clauses 124 and 126, at first | One misread a receipt, and the other wrote too large an offset | The new clauses' own code. Both were corrected, and run with the same seed |
 
@@ -49,7 +49,7 @@ Clauses 119 to 127 are new. Only 119 and 124 have been seen to fail for the syst
 
 ## Earlier checks
 
-Two partial checks came before, with seeds from 7100 (04ea2bab to 968632cd) and from 8200 (a313a9e8). The first found that two rollbacks on six nodes went unnoticed and lost 40 events, against P115. That was [fixed](bug-two-rolled-back-drops-new-events.md).
+Two partial checks came before, with seeds from 7100 (04ea2bab to 968632cd) and from 8200 (a313a9e8). The first found that two rollbacks on six nodes went unnoticed and lost 40 events, against P115. That was [fixed](bugs/two-rolled-back-drops-new-events.md).
 They also ended with the three failures above. In the first, clause 49 and the scenarios `disk4` and `journals_apart5` expected what the fixes had changed, and new code in 109, 110 and `harms` was wrong. Each was corrected, and held with the same seed or record.
 
 ## A later check
@@ -67,7 +67,7 @@ No check was changed, and no failure was run again.
 |---|---|---|
 | `journals_apart5` 9508 | One of five nodes was killed. Just as its lanes began to change holders, all lost power, and entries were damaged in every journal, none on all that had it. After the start, no node served entries 515 to 634 of one lane, and finals stalled until the run ended, 200 s later. Status named the entries | **P14 is broken.** No final was wrong, but those saved events were only in `*.damaged` files. What is probably the first of them was damaged on one holder, and still in the other two's files, which did not take it back. The cause was not found |
 | Clause 110 | Two holders of a lane were rolled back together. The lane stopped, and `--accept-loss` named the lost time. But finals that had counted 6 of the 40 lost events were given again without them. The third holder's finals differed 0.2 s before the lane stopped, though nodes that had read further had been in touch with the pair for 4 s | **P115 is broken** for that moment, and those finals were still given 20 s later. Nothing saved after the rollback was lost. Probably a race: `RollbackCheck` has its proof only once the new term has committed an entry, which also moves the frontier |
-| A hold, and a pause of 0.7 s or 2 s | A hold on one node was still lost. One on all three holders outlived both pauses, and kill -9 of all nodes | **P38 was still broken at edbde930.** After [its fix](bug-pause-loses-hold.md), at 851375d9, the hold was kept in all five cases. Nothing else ran at that commit |
+| A hold, and a pause of 0.7 s or 2 s | A hold on one node was still lost. One on all three holders outlived both pauses, and kill -9 of all nodes | **P38 was still broken at edbde930.** After [its fix](bugs/pause-loses-hold.md), at 851375d9, the hold was kept in all five cases. Nothing else ran at that commit |
 
 These did not run: clause 124, so P42's verdict is not renewed; `machines` 1; and `failures`, `members`, `fleet`, `no-spare`, `files`, `moves`, `warming`, `stale`, `replay` and `keep`. Nor did the other outside scenarios, or anything with Kafka.
 
@@ -81,12 +81,12 @@ P10, P50, P54, P55, P58, P59, P61, P67, P69, P70, P72, P73, P76, P79, P80, P81, 
 
 | Broken | By | Since |
 |---|---|---|
-| P1, P2, P3 | Two disks that were harmed at once, which is beyond assumption 1 | [Partly fixed](bug-rolled-back-lane-commits-before-it-stops.md). Three known issues are left |
-| P40 | A resend in a stall counted again in provisional results | [Fixed](bug-preview-counts-resend-again.md) |
-| P44 | A 404 after all clocks had stepped back | [Fixed](bug-wrong-clocks-deny-saved-event.md) |
-| P62, P95, P96 | A long `within` ran owners out of memory | [Fixed](bug-long-reach-exhausts-heap.md) |
-| P74 | A joining node whose holders were removed | [Open](bug-joiner-loses-most-holders.md) |
-| P88 | The audit after a power cut | [Fixed](bug-audit-fails-after-power-cut.md) |
+| P1, P2, P3 | Two disks that were harmed at once, which is beyond assumption 1 | [Partly fixed](bugs/rolled-back-lane-commits-before-it-stops.md). Three known issues are left |
+| P40 | A resend in a stall counted again in provisional results | [Fixed](bugs/preview-counts-resend-again.md) |
+| P44 | A 404 after all clocks had stepped back | [Fixed](bugs/wrong-clocks-deny-saved-event.md) |
+| P62, P95, P96 | A long `within` ran owners out of memory | [Fixed](bugs/long-reach-exhausts-heap.md) |
+| P74 | A joining node whose holders were removed | [Open](bugs/joiner-loses-most-holders.md) |
+| P88 | The audit after a power cut | [Fixed](bugs/audit-fails-after-power-cut.md) |
 
 The other testers broke P80 and P89 after an accepted loss, P38, P97 and P100 in the Java client, and P101 in the Kafka sink, in several ways. Those are fixed, but for the README's known issues.
 
@@ -97,7 +97,7 @@ The other testers broke P80 and P89 after an accepted loss, P38, P97 and P100 in
 | The outside check, at six commits from 58ad5926 to 821d8a62: 37 runs with seeds from 9700, and `journals_apart5` 9508, which had failed. 2,454,289 events and 3,772 faults, 858 of them power cuts | 35 held. `keep_power` 9706 trusted logs that `keep` had cut, and `members_old` 9754 took a stand-in for an owner. Both rules were replaced, and both seeds then held |
 | The 92 reproductions of b356b388's bugs, at the same commits | All passed. Five could not judge at first, mostly for want of processors |
 
-Clause 47 was changed, since the audit now [rightly fails after an accepted loss](bug-audit-passes-after-lane-is-lost.md). It requires that finding, for the time without power alone, and no other.
+Clause 47 was changed, since the audit now [rightly fails after an accepted loss](bugs/audit-passes-after-lane-is-lost.md). It requires that finding, for the time without power alone, and no other.
 
 ## A fourth check
 
@@ -109,10 +109,10 @@ The first held its records against every promise, with seeds from 31001, on four
 | Broken | By | Since |
 |---|---|---|
 | P1, P2, P3, P26 | Two disks that were harmed at once, which is beyond assumption 1 | The README's first three known issues |
-| P40 | A resend in a stall counted in provisional results | [Fixed](bug-stall-exact-shard-counts-resend.md) |
-| P62, P95 | A stall ran owners with 96 MB out of memory | [Fixed, but for the catch-up after a disk fell behind](bug-stall-preview-runs-out-of-heap.md) |
-| P74 | A joining node whose holders were removed | [Open](bug-joiner-loses-most-holders.md) |
-| P101 | The Kafka sink, [at lost windows](bug-sink-stuck-at-lost-windows.md) and [after a pause](bug-sink-paused-worker-counts-dead-letters.md) | Fixed |
+| P40 | A resend in a stall counted in provisional results | [Fixed](bugs/stall-exact-shard-counts-resend.md) |
+| P62, P95 | A stall ran owners with 96 MB out of memory | [Fixed, but for the catch-up after a disk fell behind](bugs/stall-preview-runs-out-of-heap.md) |
+| P74 | A joining node whose holders were removed | [Open](bugs/joiner-loses-most-holders.md) |
+| P101 | The Kafka sink, [at lost windows](bugs/sink-stuck-at-lost-windows.md) and [after a pause](bugs/sink-paused-worker-counts-dead-letters.md) | Fixed |
 
 One of its own runs broke that checker's rule of no 503 in a calm cluster, with reads of parked windows under `memory_mb=1`. guarantees.md allows that, so P42 was ruled kept, and the rule was not changed.
 The other testers broke P2 and P101 in the Kafka sink, and P57, P74, P81 and P88 with the operator's tools. The attacks on the fixes broke P41, P80, P88, P101 and P110. Each has [its file](bugs.md#one-file-for-each-later-bug).
@@ -124,12 +124,12 @@ The first held its records against every promise, with seeds from 11000, on four
 seven outside scenarios (586,066 copies and 813 faults, 221 of them power cuts), and 13 runs with a checker of its own.
 107 promises were kept in those records, and 7 were not judged (P10, P69, P76, P101, P102, P106, P109). P1, P2, P3, P45, P46 and P80 were broken by six known issues, which it showed on real processes.
 
-The other testers broke P3, P4, P13, P31, P41, P47, P54, P80, P81, P91, P98, P101, P102, P103 and P110. The worst was [a silent loss in the Kafka sink](bug-sink-commits-past-unsaved-records-after-rebalance.md).
+The other testers broke P3, P4, P13, P31, P41, P47, P54, P80, P81, P91, P98, P101, P102, P103 and P110. The worst was [a silent loss in the Kafka sink](bugs/sink-commits-past-unsaved-records-after-rebalance.md).
 Each has [its file](bugs.md#one-file-for-each-later-bug).
 
 Three of the checker's own forgeries could not be noticed as they were written, one of them in `check/doctor.py`. They were mended.
 A new rule of its own wanted `malformed` for an event without a time, in a batch that was refused whole as `overloaded`. The checker narrowed that rule, and judged the same record again.
-[The check now allows more after an accepted loss](bug-check-demands-withheld-windows.md). Two readers forged histories against those changes, and each found them too loose in places.
+[The check now allows more after an accepted loss](bugs/check-demands-withheld-windows.md). Two readers forged histories against those changes, and each found them too loose in places.
 
 After those fixes, another checker made 55 runs with seeds from 12000, at several commits up to bea6d03e: 32 of `check/run`, most with a lighter flood, 14 outside scenarios (977,464 copies and 1,558 faults,
 424 of them power cuts), 7 of its own, and two that failed through its own options. One flood was too small to make the large chunk that the trial waits for, and `within=1s` made the check send stamps that are rightly refused.
@@ -144,14 +144,14 @@ seven outside scenarios and five runs with a checker of its own (together 507,85
 | Broken | By | Since |
 |---|---|---|
 | P1, P45, P46 | The README's known issues | Open |
-| P2, P3, P19, P27, P80 | [A resend after an accepted loss](bug-resend-after-loss-counts-twice-on-one-owner.md), and known issues | That one is fixed, but for the rests that its file names |
-| P2, P57, P79, P80 | [A forced lane that was closed](bug-forced-closed-lane-ends-all-finals.md) | Fixed |
-| P16, P80 | [An accepted loss after a long outage](bug-accept-loss-after-outage-expires-history.md) | Fixed |
-| P73 | [`keep` with a long horizon](bug-keep-late-by-two-horizons.md) | Open |
+| P2, P3, P19, P27, P80 | [A resend after an accepted loss](bugs/resend-after-loss-counts-twice-on-one-owner.md), and known issues | That one is fixed, but for the rests that its file names |
+| P2, P57, P79, P80 | [A forced lane that was closed](bugs/forced-closed-lane-ends-all-finals.md) | Fixed |
+| P16, P80 | [An accepted loss after a long outage](bugs/accept-loss-after-outage-expires-history.md) | Fixed |
+| P73 | [`keep` with a long horizon](bugs/keep-late-by-two-horizons.md) | Open |
 
 It did not judge P10, P58, P101, P102 and P109. The second tester found P10 and P102 kept. It and the third broke P6, P15, P26, P37, P41, P62, P63, P66, P79, P80, P91, P101, P103 and P104.
-The worst were [a silent drop in the Kafka sink](bug-sink-commits-past-failed-dead-letter.md), and [crashes in large new clusters](bug-large-new-cluster-crashes-at-start.md).
-The attacks on the fixes found five bugs that the fixes had caused, [one cost that was kept](bug-replay-after-lost-older-history-withholds-two-horizons.md), and five older bugs. Each has [its file](bugs.md#one-file-for-each-later-bug).
+The worst were [a silent drop in the Kafka sink](bugs/sink-commits-past-failed-dead-letter.md), and [crashes in large new clusters](bugs/large-new-cluster-crashes-at-start.md).
+The attacks on the fixes found five bugs that the fixes had caused, [one cost that was kept](bugs/replay-after-lost-older-history-withholds-two-horizons.md), and five older bugs. Each has [its file](bugs.md#one-file-for-each-later-bug).
 
 `bench` ran on one busy machine, a few commits before the last, once each and at low rates. `everyday.json` on 400 nodes (100,000 events a second offered, 68,000 saved) and `failures.json` on 48 (100,000) passed.
 `attrition.json` on 48 nodes and eight shared cores (60,000) **failed**: events were shed, and 247,707 got no final receipt. It shed events [before the fixes](../BENCHMARKS.md) too. None of the three had a wrong, lost or doubled answer.
@@ -173,7 +173,7 @@ Its 22 runs passed: the trials `gone`, `replay`, `keep`, `stale`, `backup`, `gro
 
 One part each of `failures`, `members`, `moves`, `no-spare`, `harms` and `warming` then passed too, with seeds from 15100. `fleet` and the fuzzers were not run.
 The 92 reproductions of b356b388's bugs passed on that code. They ran from copies that add `sent` and `read_committed`, and one of them now waits for at least one hold for each task, and not exactly one.
-Of the first 16,000 new seeds from 13100001, [one](bug-window-called-lost-is-passed-later.md) and [another](bug-logs-not-whole-after-faults.md) fail.
+Of the first 16,000 new seeds from 13100001, [one](bugs/window-called-lost-is-passed-later.md) and [another](bugs/logs-not-whole-after-faults.md) fail.
 With an empty Maven cache, `mvn -B verify` took 9:10 on two cores, while others were busy. It had taken 11:22 on an overloaded machine.
 
 ## Each promise

@@ -11,7 +11,7 @@ An owner counted as up to date if it had *once* caught up since its start.
 |---|---|
 | 404 unless the feeds look late | Not built. It is a timeout, so a slow link still gives a wrong 404, and the simulation could not check it exactly. |
 | 404 once the frontier has passed the call's arrival, less `grace` | Our first plan, dropped while reading the Kafka sink. It holds the frontier back and looks up late records, so its own hold would have given it 503s. |
-| Each entry says when it was written, and feeds carry the lowest such time | Built first. It cost 8 bytes an entry and no message, but [wrong clocks could fool it](bug-wrong-clocks-deny-saved-event.md). |
+| Each entry says when it was written, and feeds carry the lowest such time | Built first. It cost 8 bytes an entry and no message, but [wrong clocks could fool it](bugs/wrong-clocks-deny-saved-event.md). |
 | The owner sends a barrier up its feeds, and it comes back behind the events | **Kept.** It is Raft's read index over all lanes. A found event waits for nothing. |
 
 The simulation requires that no event is denied that was committed before the call (`NO_FALSE_DENIALS`; the plant

@@ -47,7 +47,7 @@ end, and the damaged window is an ordinary gap. A recomputation needs no scratch
 
 An owner forgets the id of a copy that lies between two others. The old copier cleared those marks, since two owners may forget different copies
 ([stand-in-owners.md](stand-in-owners.md)). Files are now copied as they are. So each window names its author, and a start trusts only the marks of one
-author, which must be its own node. [Every start is a new author](bug-forgotten-marks-of-two-starts.md). Where it can't trust the marks, a start forgets the middles of an id with many copies by itself.
+author, which must be its own node. [Every start is a new author](bugs/forgotten-marks-of-two-starts.md). Where it can't trust the marks, a start forgets the middles of an id with many copies by itself.
 
 ## What changed for users
 

@@ -25,29 +25,29 @@ that were often shared with other clusters and with builds. A case that worked w
 | Case | Settings | Result |
 |---|---|---|
 | `low` | `window=10ms within=0 partitions=1 memory_mb=1 away_after=1s copy_mb_per_s=1 copy_delay=0 clock_faults=0` | Worked |
-| `high` | `window=1h match_device=true`, and the largest `keep`, `memory_mb`, `away_after`, `copy_mb_per_s`, `copy_delay` and `clock_faults` | [Never whole after a kill](bug-long-away-after-keeps-node-out.md). Works now |
+| `high` | `window=1h match_device=true`, and the largest `keep`, `memory_mb`, `away_after`, `copy_mb_per_s`, `copy_delay` and `clock_faults` | [Never whole after a kill](bugs/long-away-after-keeps-node-out.md). Works now |
 | `slow-pace` | `pace=10 away_after=36500d clock_faults=off` | The same. Works now |
 | `slow-pace-short-times` | `pace=10 window=10ms away_after=1s horizon=1s keep=1us` | Worked |
 | `shortest-keep`, `short-keep` | `keep=1us horizon=1s copy_delay=0`; `keep=5s horizon=1s window=10ms` | Worked |
 | `long-horizon`, `long-grace` | `horizon=1d`, without and with `grace=1d` | Worked |
 | `long-window-short-horizon` | `window=1h horizon=500ms keep=1us memory_mb=1` | Worked |
 | `all-longest` | `window=1h keep=1us`, and 1 d for `horizon`, `within`, `max_uncertainty` and `grace` | Worked |
-| `long-within`, `wide-stamps-allowed` | `within=1d`; `max_uncertainty=1d` with narrow stamps | [The audit did not end](bug-audit-files-signal-for-each-window.md). They work now, with `window=9s` and with `max_uncertainty=10000s` |
-| | `window=10ms horizon=1d max_uncertainty=1d` | [Out of memory](bug-wide-stamp-exhausts-heap.md). **Refused now** |
+| `long-within`, `wide-stamps-allowed` | `within=1d`; `max_uncertainty=1d` with narrow stamps | [The audit did not end](bugs/audit-files-signal-for-each-window.md). They work now, with `window=9s` and with `max_uncertainty=10000s` |
+| | `window=10ms horizon=1d max_uncertainty=1d` | [Out of memory](bugs/wide-stamp-exhausts-heap.md). **Refused now** |
 | `wide-stamps` | `window=9s horizon=1d max_uncertainty=1d` | Worked |
 | `stamps-over-many-windows` | `window=10ms memory_mb=1`, and 10 s for `horizon`, `within`, `max_uncertainty` and `grace` | Worked |
 | `stamps-over-most-windows` | `window=10ms`, and 100 s for `horizon`, `within` and `max_uncertainty` | Worked |
-| `short-horizon` | `window=10ms`, and 20 ms for the same four, with exact clocks | Finals were right, but [connections were closed](bug-short-horizon-shuts-clients-out.md): 6,435 copies had no receipt. Now 20 |
-| `shortest-horizon` | `horizon=2us max_uncertainty=2us` | [Never started](bug-short-horizon-shuts-clients-out.md). Now it runs, and refuses every event as `past-horizon` |
+| `short-horizon` | `window=10ms`, and 20 ms for the same four, with exact clocks | Finals were right, but [connections were closed](bugs/short-horizon-shuts-clients-out.md): 6,435 copies had no receipt. Now 20 |
+| `shortest-horizon` | `horizon=2us max_uncertainty=2us` | [Never started](bugs/short-horizon-shuts-clients-out.md). Now it runs, and refuses every event as `past-horizon` |
 | `narrow-stamps` | `max_uncertainty=2us`, with exact clocks | Worked |
 | `five-replicas` | `replicas=5 partitions=1 window=10ms memory_mb=1` | Worked |
 | `least-memory` | `memory_mb=1`, with 5,000 events a second offered | Worked |
 | `odd-kinds` | Quotes, a tab and an emoji in one kind, and 2,000 letters in the other | Worked |
-| `largest-limits` | Every limit at 2^63 - 1, `copy_delay=30.000001d` | Works, after [two](bug-largest-limit-refuses-all.md) [fixes](bug-duration-not-read-back.md) that came from reading |
+| `largest-limits` | Every limit at 2^63 - 1, `copy_delay=30.000001d` | Works, after [two](bugs/largest-limit-refuses-all.md) [fixes](bugs/duration-not-read-back.md) that came from reading |
 
-Reading also found [a `memory_mb` above the heap](bug-memory-mb-above-heap.md), and [a long `within` that looked like overload](bug-long-within-looks-like-overload.md).
+Reading also found [a `memory_mb` above the heap](bugs/memory-mb-above-heap.md), and [a long `within` that looked like overload](bugs/long-within-looks-like-overload.md).
 
-With `partitions=4096`, the first three cases [did not become whole in time](bug-many-partitions-never-whole.md). Now all four work, but slowly. The times are from one run each, and all
+With `partitions=4096`, the first three cases [did not become whole in time](bugs/many-partitions-never-whole.md). Now all four work, but slowly. The times are from one run each, and all
 but the first were on a disk in memory:
 
 | Also | Nodes | Whole after a kill | an emptied disk | a kill of all |

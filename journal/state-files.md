@@ -14,7 +14,7 @@ Seven classes each kept a small file in a way of their own. Reading them side by
 
 All are now a `host.StateFile`, as is each history's `coverage`. It has the layout that `lanes/cluster` had, so a folder of an older format is still
 refused by its number. A `StateSaver` writes one for a loop. It keeps only the newest value, and retries from a timer, so a full disk holds no thread.
-It also [reads its file every 10 s](bug-state-files-never-scrubbed.md), and writes it anew if it has been harmed.
+It also [reads its file every 10 s](bugs/state-files-never-scrubbed.md), and writes it anew if it has been harmed.
 
 | Question | Options | Choice |
 |---|---|---|

@@ -346,7 +346,7 @@ Someone who had not written them read these four changes, and ran nothing.
 
 ## A plant that a second defence hid
 
-No seed found `whole-without-relearning` any more: [the poll after a restart](bug-rolled-back-lane-commits-before-it-stops.md) now stops the lane in seed 214 before its logs differ, which breaks only `RECOVERY`.
+No seed found `whole-without-relearning` any more: [the poll after a restart](bugs/rolled-back-lane-commits-before-it-stops.md) now stops the lane in seed 214 before its logs differ, which breaks only `RECOVERY`.
 The plant now takes out that poll too and must break the same promises as before, and seed 214 breaks `LOGS_AGREE` again, but nothing if only the poll is taken out.
 
 ## Six events that were 6 s late, once

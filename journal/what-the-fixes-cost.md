@@ -20,9 +20,9 @@ d432ffa6 was timed alternately against b356b388, three times each, on one 32-cor
 
 So the nodes use perhaps 5 to 8% more CPU, which three runs can't tell from noise. Spilling, JSON ingest, faults and 400 nodes were not timed.
 
-Two later fixes cost more, and are not in that table: [a second sync before each receipt](bug-rot-in-last-write-loses-event.md), and [ids of 12 bytes in place of 8](bug-long-horizon-halts-partition.md).
+Two later fixes cost more, and are not in that table: [a second sync before each receipt](bugs/rot-in-last-write-loses-event.md), and [ids of 12 bytes in place of 8](bugs/long-horizon-halts-partition.md).
 
-The fixes from ae74d5b2 to c0501619, among them [a sync of each stored window](bug-audit-fails-after-power-cut.md) and [barriers for look-ups](bug-wrong-clocks-deny-saved-event.md), were timed in the same way,
+The fixes from ae74d5b2 to c0501619, among them [a sync of each stored window](bugs/audit-fails-after-power-cut.md) and [barriers for look-ups](bugs/wrong-clocks-deny-saved-event.md), were timed in the same way,
 with `steady.json --nodes 6 --rate 200000 --seconds 20 --seed 9301`. Every answer was right.
 
 | Median (range) | ae74d5b2 | c0501619 |
@@ -48,61 +48,61 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 ## What users must change
 
 - Data folders (format 8) and the peers' messages (format 8) differ from b356b388's, and there is no migration. Java clients and nodes must be upgraded together.
-- The peers' messages went from format 7 to 8 [for the founding number](bug-backup-of-earlier-cluster-is-accepted.md). Nodes of the two refuse each other, so upgrade all at once. Folders of format 8 are kept.
-- A node's client address [must have a host that a URL can have](bug-members-fails-on-host-with-underscore.md), so no `_`.
-- [Every event needs `sent` or its own stamp.](bug-resend-without-sent-counts-twice.md) A CSV row needs all its cells, and a line end.
-- A stream may send [an id without data](bug-tail-of-quiet-key-ends-with-keep.md). Java's `findEvent` without `sent` [throws if it finds nothing](bug-java-lookup-denies-old-event.md).
-- The Kafka sink's token [must also be able to read](bug-sink-dies-without-read-right.md). With an authority, [`http://` addresses are refused](bug-token-sent-in-clear.md).
-- `within` and `max_uncertainty` may each span [at most 10,000 windows](bug-wide-stamp-exhausts-heap.md). `memory_mb` counts [up to half of the heap](bug-memory-mb-above-heap.md).
-- Other binary clients must learn [to read large windows in pages](bug-large-finals-end-subscriptions.md). A page of pairs [may be short or empty](bug-sparse-pairs-never-listed.md) though more follow.
-- With `keep`, the Kafka source [needs a second topic](bug-source-stops-after-quiet-time.md). The sink's [own ids](bug-sink-ids-collide-between-topics.md) and the names of its holds have changed, so stop it cleanly before an upgrade.
-  It [reads two private fields of the worker](bug-sink-takes-unreachable-broker-for-silence.md), and without them keeps finals a horizon back.
-- The sink [refuses to start without `read_committed`](bug-sink-counts-aborted-records.md). With a hold it [needs the right `DescribeConfigs`](bug-sink-takes-stuck-watermark-for-silence.md), and uses [a private method of Kafka's admin client](bug-sink-trusts-deposed-leader.md).
-- Java's `findEvent` is empty only [once the event can no longer be saved](bug-unknown-then-not-found-then-counts.md), and fails until then. A signal [with an amount](bug-java-client-drops-signals-amount.md) is refused there too.
-- The sink [refuses to start with `group.protocol=consumer`](bug-sink-task-dies-with-consumer-protocol.md).
-- The sink [refuses `id` and `key` in `tidemark.ignore`](bug-sink-counts-twice-after-ignore-changes.md), reads [a third private field](bug-sink-misses-added-partition.md) and [each record's bytes](bug-sink-counts-wrapped-amount.md), and needs `jackson-core`.
-  Its notes in committed offsets [take up to 3,300 bytes](bug-sink-note-written-to-new-topic.md), and each such offset [names its topic's id](bug-sink-fence-commits-old-offset-on-new-topic.md).
-- A sink [commits how far it may send](bug-sink-dead-letter-counts-after-field-is-read-again.md) before it sends, up to once a poll, which was not timed. Finals [wait for a sink that has no partition yet](bug-sink-first-topic-has-no-hold.md).
-  A new source [reads six private fields of the worker](bug-source-hides-gap-after-early-crash.md). A cluster that is started anew [needs a new `id`](bug-backup-of-earlier-cluster-is-accepted.md).
-- To the sink, an ignored `sent` within 1 s of the Kafka timestamp [stands for it](bug-sink-changed-list-look-ups-make-backlog-late.md). A first backlog whose unused times are over a horizon old [is taken at a fifth of the speed](bug-sink-counts-twice-after-reset-and-changed-list.md).
-- A look-up that needs lost windows [gives 410 `lost`](bug-sink-stuck-at-lost-windows.md), where it gave 503. A Java subscriber goes on after them [with `Position.skipTo`](bug-subscriber-gets-finals-twice-after-lost.md).
+- The peers' messages went from format 7 to 8 [for the founding number](bugs/backup-of-earlier-cluster-is-accepted.md). Nodes of the two refuse each other, so upgrade all at once. Folders of format 8 are kept.
+- A node's client address [must have a host that a URL can have](bugs/members-fails-on-host-with-underscore.md), so no `_`.
+- [Every event needs `sent` or its own stamp.](bugs/resend-without-sent-counts-twice.md) A CSV row needs all its cells, and a line end.
+- A stream may send [an id without data](bugs/tail-of-quiet-key-ends-with-keep.md). Java's `findEvent` without `sent` [throws if it finds nothing](bugs/java-lookup-denies-old-event.md).
+- The Kafka sink's token [must also be able to read](bugs/sink-dies-without-read-right.md). With an authority, [`http://` addresses are refused](bugs/token-sent-in-clear.md).
+- `within` and `max_uncertainty` may each span [at most 10,000 windows](bugs/wide-stamp-exhausts-heap.md). `memory_mb` counts [up to half of the heap](bugs/memory-mb-above-heap.md).
+- Other binary clients must learn [to read large windows in pages](bugs/large-finals-end-subscriptions.md). A page of pairs [may be short or empty](bugs/sparse-pairs-never-listed.md) though more follow.
+- With `keep`, the Kafka source [needs a second topic](bugs/source-stops-after-quiet-time.md). The sink's [own ids](bugs/sink-ids-collide-between-topics.md) and the names of its holds have changed, so stop it cleanly before an upgrade.
+  It [reads two private fields of the worker](bugs/sink-takes-unreachable-broker-for-silence.md), and without them keeps finals a horizon back.
+- The sink [refuses to start without `read_committed`](bugs/sink-counts-aborted-records.md). With a hold it [needs the right `DescribeConfigs`](bugs/sink-takes-stuck-watermark-for-silence.md), and uses [a private method of Kafka's admin client](bugs/sink-trusts-deposed-leader.md).
+- Java's `findEvent` is empty only [once the event can no longer be saved](bugs/unknown-then-not-found-then-counts.md), and fails until then. A signal [with an amount](bugs/java-client-drops-signals-amount.md) is refused there too.
+- The sink [refuses to start with `group.protocol=consumer`](bugs/sink-task-dies-with-consumer-protocol.md).
+- The sink [refuses `id` and `key` in `tidemark.ignore`](bugs/sink-counts-twice-after-ignore-changes.md), reads [a third private field](bugs/sink-misses-added-partition.md) and [each record's bytes](bugs/sink-counts-wrapped-amount.md), and needs `jackson-core`.
+  Its notes in committed offsets [take up to 3,300 bytes](bugs/sink-note-written-to-new-topic.md), and each such offset [names its topic's id](bugs/sink-fence-commits-old-offset-on-new-topic.md).
+- A sink [commits how far it may send](bugs/sink-dead-letter-counts-after-field-is-read-again.md) before it sends, up to once a poll, which was not timed. Finals [wait for a sink that has no partition yet](bugs/sink-first-topic-has-no-hold.md).
+  A new source [reads six private fields of the worker](bugs/source-hides-gap-after-early-crash.md). A cluster that is started anew [needs a new `id`](bugs/backup-of-earlier-cluster-is-accepted.md).
+- To the sink, an ignored `sent` within 1 s of the Kafka timestamp [stands for it](bugs/sink-changed-list-look-ups-make-backlog-late.md). A first backlog whose unused times are over a horizon old [is taken at a fifth of the speed](bugs/sink-counts-twice-after-reset-and-changed-list.md).
+- A look-up that needs lost windows [gives 410 `lost`](bugs/sink-stuck-at-lost-windows.md), where it gave 503. A Java subscriber goes on after them [with `Position.skipTo`](bugs/subscriber-gets-finals-twice-after-lost.md).
 
 ## Availability
 
-- A new cluster [saves nothing until all of its nodes have started](bug-emptied-lane-is-founded-again.md).
-- A lane that is [seen to have gone back](bug-two-rolled-back-drops-new-events.md) stops until an operator accepts the loss.
-- Holders that start together with one that has set entries aside [wait for that one](bug-set-aside-entries-outvoted.md), if it then stays away.
-- After an accepted loss, emptied owners [take about two horizons longer](bug-whole-without-the-only-finals-of-lost-times.md) to be `whole`.
-- A node is `ready` only [once it has counted its backlog](bug-ready-before-finals-are-counted.md).
-- A hung node with holds [delays finals by up to 5 s](bug-pause-loses-hold.md), or by up to a horizon if only its disk hangs. Holds that [outlive a restart](bug-sink-loses-backlog-with-its-holds-node.md) delay them by up to a horizon too.
-- After an accepted loss, a lost window that no surviving owner had computed [gives 503 for good](bug-lost-lane-read-as-final-zeros.md), for every key, and [the audit fails](bug-audit-passes-after-lane-is-lost.md).
-- With a hold, the Kafka sink keeps finals back while [a replica lags](bug-sink-takes-stuck-watermark-for-silence.md), and [for 4 s after any trouble](bug-sink-gives-producers-no-4s.md). Its dead letters [come up to a horizon later](bug-sink-dead-letter-has-a-copy-on-its-way.md).
-- After an outage a worker holds [about a horizon's worth of late records](bug-sink-never-catches-up-behind-its-hold.md), [up to a limit](bug-sink-keeps-late-records-without-limit.md).
-  Its records [wait while Kafka's coordinator is away](bug-sink-paused-worker-counts-dead-letters.md).
-- If two holders of a lane restart together while any other member is silent, [finals wait 3 s, or up to `away_after`](bug-restart-with-dead-member-stalls.md).
-- A subscription [ends at lost windows](bug-stream-stuck-at-lost-windows.md), with the new code `lost`, and must be started again after them.
-- A `within` of more windows than fit in `memory_mb` [is finalized very slowly](bug-long-reach-exhausts-heap.md). Before, the node ran out of memory.
-- A 404 [takes a round trip to every lane](bug-wrong-clocks-deny-saved-event.md). With 300 ms each way on every link that was 1.95 s, against 1.46 s before, and beyond 2 s the answer is 503.
-- A failure of the engine during an HTTP call [stops the node](bug-http-swallows-engine-failure.md).
-- If no lane keeps a majority, the windows between a loss and its acceptance [give 503 for good](bug-cut-off-survivor-gives-final-zeros.md), even if they were empty.
-- An owner that is short of memory in a stall or a hold [gives 503 for its older open windows](bug-stall-exact-shard-counts-resend.md), where it gave provisional results that might be wrong.
-  With a heap of 256 MB and 25,000 events a second, a hold of about 17 s was enough, when the budget was still 128 MB. A heap under 800 MB [spills sooner](bug-stall-preview-runs-out-of-heap.md), and one under 240 MB has smaller buffers for its feeds.
-- With `keep`, a node that can't get the windows just before its oldest one [is not `whole` until `keep` passes them](bug-whole-without-the-oldest-windows-neighbours.md).
-- While a lane is in doubt, [an absent event gives 503](bug-404-while-a-lane-is-in-doubt.md).
-- In the times of an accepted loss, [a key without surviving events gives 503 for good](bug-last-finals-change-after-loss.md), and so may [a window whose pairs reach those times](bug-final-pairs-change-before-named-times.md).
-  So do [the lists and look-ups of a key whose stored pairs had a lost signal](bug-stored-pairs-listed-without-lost-signal.md).
-- After an accepted loss, a resend of an event of the lost times [makes its owners replay two horizons](bug-resend-after-loss-counts-twice-on-one-owner.md), and their finals wait.
-- If older history was lost too, such a replay [withholds about two horizons of new windows](bug-replay-after-lost-older-history-withholds-two-horizons.md), which the command names.
-- With a heap under 240 MB, [a batch of several MB of JSON may get 413](bug-one-batch-ends-node-with-small-heap.md).
-- With a long `within` or wide stamps, an accepted loss [makes owners with recent signals replay two horizons](bug-lost-signal-pairs-on-one-owner.md).
+- A new cluster [saves nothing until all of its nodes have started](bugs/emptied-lane-is-founded-again.md).
+- A lane that is [seen to have gone back](bugs/two-rolled-back-drops-new-events.md) stops until an operator accepts the loss.
+- Holders that start together with one that has set entries aside [wait for that one](bugs/set-aside-entries-outvoted.md), if it then stays away.
+- After an accepted loss, emptied owners [take about two horizons longer](bugs/whole-without-the-only-finals-of-lost-times.md) to be `whole`.
+- A node is `ready` only [once it has counted its backlog](bugs/ready-before-finals-are-counted.md).
+- A hung node with holds [delays finals by up to 5 s](bugs/pause-loses-hold.md), or by up to a horizon if only its disk hangs. Holds that [outlive a restart](bugs/sink-loses-backlog-with-its-holds-node.md) delay them by up to a horizon too.
+- After an accepted loss, a lost window that no surviving owner had computed [gives 503 for good](bugs/lost-lane-read-as-final-zeros.md), for every key, and [the audit fails](bugs/audit-passes-after-lane-is-lost.md).
+- With a hold, the Kafka sink keeps finals back while [a replica lags](bugs/sink-takes-stuck-watermark-for-silence.md), and [for 4 s after any trouble](bugs/sink-gives-producers-no-4s.md). Its dead letters [come up to a horizon later](bugs/sink-dead-letter-has-a-copy-on-its-way.md).
+- After an outage a worker holds [about a horizon's worth of late records](bugs/sink-never-catches-up-behind-its-hold.md), [up to a limit](bugs/sink-keeps-late-records-without-limit.md).
+  Its records [wait while Kafka's coordinator is away](bugs/sink-paused-worker-counts-dead-letters.md).
+- If two holders of a lane restart together while any other member is silent, [finals wait 3 s, or up to `away_after`](bugs/restart-with-dead-member-stalls.md).
+- A subscription [ends at lost windows](bugs/stream-stuck-at-lost-windows.md), with the new code `lost`, and must be started again after them.
+- A `within` of more windows than fit in `memory_mb` [is finalized very slowly](bugs/long-reach-exhausts-heap.md). Before, the node ran out of memory.
+- A 404 [takes a round trip to every lane](bugs/wrong-clocks-deny-saved-event.md). With 300 ms each way on every link that was 1.95 s, against 1.46 s before, and beyond 2 s the answer is 503.
+- A failure of the engine during an HTTP call [stops the node](bugs/http-swallows-engine-failure.md).
+- If no lane keeps a majority, the windows between a loss and its acceptance [give 503 for good](bugs/cut-off-survivor-gives-final-zeros.md), even if they were empty.
+- An owner that is short of memory in a stall or a hold [gives 503 for its older open windows](bugs/stall-exact-shard-counts-resend.md), where it gave provisional results that might be wrong.
+  With a heap of 256 MB and 25,000 events a second, a hold of about 17 s was enough, when the budget was still 128 MB. A heap under 800 MB [spills sooner](bugs/stall-preview-runs-out-of-heap.md), and one under 240 MB has smaller buffers for its feeds.
+- With `keep`, a node that can't get the windows just before its oldest one [is not `whole` until `keep` passes them](bugs/whole-without-the-oldest-windows-neighbours.md).
+- While a lane is in doubt, [an absent event gives 503](bugs/404-while-a-lane-is-in-doubt.md).
+- In the times of an accepted loss, [a key without surviving events gives 503 for good](bugs/last-finals-change-after-loss.md), and so may [a window whose pairs reach those times](bugs/final-pairs-change-before-named-times.md).
+  So do [the lists and look-ups of a key whose stored pairs had a lost signal](bugs/stored-pairs-listed-without-lost-signal.md).
+- After an accepted loss, a resend of an event of the lost times [makes its owners replay two horizons](bugs/resend-after-loss-counts-twice-on-one-owner.md), and their finals wait.
+- If older history was lost too, such a replay [withholds about two horizons of new windows](bugs/replay-after-lost-older-history-withholds-two-horizons.md), which the command names.
+- With a heap under 240 MB, [a batch of several MB of JSON may get 413](bugs/one-batch-ends-node-with-small-heap.md).
+- With a long `within` or wide stamps, an accepted loss [makes owners with recent signals replay two horizons](bugs/lost-signal-pairs-on-one-owner.md).
 
 ## Where the documents now promise less
 
-- A jump of most clocks that only one running node has seen is believed by nodes that start. It [can't be told from that node's own bad clock](bug-one-clock-outvotes-all.md).
-- A new Kafka source [may leave out the oldest seconds](bug-source-never-starts-with-keep.md) that `keep` is about to remove, after nine tries, and logs that. Before, it never started in that case.
-- Provisional listings of a window whose keys [don't fit in `memory_mb`](bug-provisional-list-lacks-keys.md) may be refused. With [more open windows than fit](bug-many-open-windows-exhaust-heap.md), reads of the newest, and look-ups that find nothing, wait or give 503. Before, the node ran out of memory.
-- Three failed reads of [spilled ids](bug-spilled-ids-unchecked.md) start those partitions again from their archives.
+- A jump of most clocks that only one running node has seen is believed by nodes that start. It [can't be told from that node's own bad clock](bugs/one-clock-outvotes-all.md).
+- A new Kafka source [may leave out the oldest seconds](bugs/source-never-starts-with-keep.md) that `keep` is about to remove, after nine tries, and logs that. Before, it never started in that case.
+- Provisional listings of a window whose keys [don't fit in `memory_mb`](bugs/provisional-list-lacks-keys.md) may be refused. With [more open windows than fit](bugs/many-open-windows-exhaust-heap.md), reads of the newest, and look-ups that find nothing, wait or give 503. Before, the node ran out of memory.
+- Three failed reads of [spilled ids](bugs/spilled-ids-unchecked.md) start those partitions again from their archives.
 - A stopping node answers `unknown` if its lane has just lost its majority. It always did, and no other answer is true then, but members.md did not say so ([the check](promise-check.md)).
 - OpenAPI now has an exception that the contract always had: ids that were chosen to collide in a digest ([the disagreements](suspects/disagreements.md)).
-- With windows of under a second, the audit [takes the loss of the last second of one node's stored finals for lag](bug-audit-fails-after-power-cut.md).
-- A new cluster goes on without [a founder that never started](bug-gone-never-starts-new-cluster.md) only by `--accept-loss`. Plain `--gone` now refuses, where it waited for ever.
+- With windows of under a second, the audit [takes the loss of the last second of one node's stored finals for lag](bugs/audit-fails-after-power-cut.md).
+- A new cluster goes on without [a founder that never started](bugs/gone-never-starts-new-cluster.md) only by `--accept-loss`. Plain `--gone` now refuses, where it waited for ever.

@@ -19,7 +19,7 @@ Of four bugs planted to try that comparison, it found three within seconds. It m
 | Sums beyond 64 bits go wrong when events are taken out again, or in a block | dismissed | 300,000 windows against `BigInteger`, 49,210 of them beyond 64 bits |
 | The check for rollbacks stops a sound lane whose old terms are forgotten | dismissed | An unknown term is never compared. 400 of those seeds remembered 2 terms in place of 256 |
 | The simulator looks up settled events only with `keep = 0` | fixed | It now does so under any `keep`, for the newest one too, and accepts a 410 only if the event's own window is removed. A planted 410 that came before the search failed seed 37 |
-| The fuzzer's `archive` target hangs | fixed | [audit-walks-idle-time](../bug-audit-walks-idle-time.md) |
+| The fuzzer's `archive` target hangs | fixed | [audit-walks-idle-time](../bugs/audit-walks-idle-time.md) |
 | The fuzzer's `journal` target allocates 1.9 GB | fixed | The target itself formatted the list of damage once for each entry of a long range that it knew to be damaged. It now skips such a range |
 | The fuzzer's `restart` target allocates 128 MB, where 126 are allowed | dismissed | That input damages 30 files. Without Jazzer's hooks it takes 60 MB, and an undamaged start 36. The allowance is unchanged, so a long run may report this again |
 

@@ -2,8 +2,8 @@
 
 | What was suspected | Verdict | Evidence |
 |---|---|---|
-| Finals that the audit finds only at its second look are not compared, so harm to them is missed. | fixed | [audit-skips-finals-found-later](../bug-audit-skips-finals-found-later.md) |
-| A folder or a file that is deleted while the audit runs ends it without a report. | fixed | [audit-aborts-when-a-folder-is-deleted](../bug-audit-aborts-when-a-folder-is-deleted.md) |
-| The audit of a flood needs a heap that grows with the flood. | fixed | [audit-of-flood-exhausts-heap](../bug-audit-of-flood-exhausts-heap.md). It still holds each owner's finals of one window, packed |
-| After a power cut, the audit reports torn finals as damage, although nothing is wrong. | fixed | [audit-fails-after-power-cut](../bug-audit-fails-after-power-cut.md) |
-| A folder whose logs vanish during the audit is taken for deleted, and damage to its finals is forgotten. | fixed | [audit-forgets-damage-when-logs-vanish](../bug-audit-forgets-damage-when-logs-vanish.md) |
+| Finals that the audit finds only at its second look are not compared, so harm to them is missed. | fixed | [audit-skips-finals-found-later](../bugs/audit-skips-finals-found-later.md) |
+| A folder or a file that is deleted while the audit runs ends it without a report. | fixed | [audit-aborts-when-a-folder-is-deleted](../bugs/audit-aborts-when-a-folder-is-deleted.md) |
+| The audit of a flood needs a heap that grows with the flood. | fixed | [audit-of-flood-exhausts-heap](../bugs/audit-of-flood-exhausts-heap.md). It still holds each owner's finals of one window, packed |
+| After a power cut, the audit reports torn finals as damage, although nothing is wrong. | fixed | [audit-fails-after-power-cut](../bugs/audit-fails-after-power-cut.md) |
+| A folder whose logs vanish during the audit is taken for deleted, and damage to its finals is forgotten. | fixed | [audit-forgets-damage-when-logs-vanish](../bugs/audit-forgets-damage-when-logs-vanish.md) |

@@ -8,7 +8,7 @@ public final class KnownBug {
    * Passes only if the promise is broken. Bring the bug about before the call, so that a test which
    * could not run is not taken for one that shows it.
    *
-   * @param name as in {@code journal/bug-NAME.md}
+   * @param name as in {@code journal/bugs/NAME.md}
    * @param promise asserts what ought to hold
    */
   public static void expectFailure(String name, Runnable promise) {

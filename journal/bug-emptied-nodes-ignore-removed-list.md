@@ -1,5 +1,0 @@
-# Emptied nodes founded the cluster anew, though their file listed a removed node
-
-See [bug-emptied-lane-is-founded-again.md](bug-emptied-lane-is-founded-again.md).
-
-**Found by.** The independent review of b356b388, with a reproduction on its code.

@@ -1,5 +1,0 @@
-# A full btrfs stopped a node whose ids had spilled
-
-Spilled ids were memory mappings. See [spilled-ids-unchecked](bug-spilled-ids-unchecked.md).
-
-**Found by.** The independent review of b356b388, with a reproduction on its code.

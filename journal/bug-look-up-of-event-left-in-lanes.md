@@ -1,13 +1,0 @@
-# The look-up of a saved event that an owner has left in the lanes gives 503
-
-**Open.** No answer is wrong, and the event is found once the frontier has come near.
-
-**How it showed.** Three nodes with `memory_mb=16` took 15,000 events a second under a hold of 35 to 55 s. About three in ten look-ups of saved events gave 503.
-
-**Found by.** The check of the fix of [hold-look-ups-give-503](bug-hold-look-ups-give-503.md), on real processes.
-
-**Cause.** The exact shard has not been fed the event, and the preview has given up its window and kept only a hash of its id. A stall does the same.
-
-**Fix.** None has been tried. The owner would have to search all lanes for each such look-up, or keep the preview's pages on its disk for the whole stall.
-
-**Test.** `PreviewLookUpsTest.anEventThatWasLeftInTheLanesIsFound`, which is expected to fail.

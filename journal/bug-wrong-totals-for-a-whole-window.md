@@ -1,5 +1,0 @@
-# A window's listing gave wrong final totals from behind a preview
-
-The cause, the fix and the tests are those of [wrong-final-while-warming-up](bug-wrong-final-while-warming-up.md).
-
-**Found by.** The independent review of b356b388, with a reproduction on its code.

@@ -1,0 +1,5 @@
+# A full btrfs stopped a node whose ids had spilled
+
+Spilled ids were memory mappings. See [spilled-ids-unchecked](spilled-ids-unchecked.md).
+
+**Found by.** The independent review of b356b388, with a reproduction on its code.
