@@ -1,11 +1,15 @@
 package io.tidemark.membership;
 
+import io.tidemark.cluster.Settings;
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
 import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
 import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -42,13 +46,17 @@ public final class LostHistory {
   private final StateSaver<List<Item>> saver;
   private final Set<Item> items = new LinkedHashSet<>();
   private volatile LostWindows windows;
+  private final Settings settings;
+  private IncompleteWindows incomplete;
   private volatile boolean durable = true;
 
   /** Blocks while it reads the disk. If the file is damaged, other nodes say what was in it. */
   public LostHistory(Host host) throws IOException {
+    settings = host.layout().settings();
     saver = new StateSaver<>(host, FILE, saved -> durable = saved.size() == items.size());
     FILE.read(host.disk()).ifPresent(items::addAll);
     windows = LostWindows.of(entries());
+    incomplete = incompleteWithout(entries(), settings);
   }
 
   /** For an audit: what one folder has. It is nothing if the file is missing or damaged. */
@@ -82,6 +90,7 @@ public final class LostHistory {
             item.lane() == UNKNOWN_LANE ? item.entries() : item);
         durable = false;
         windows = LostWindows.of(entries());
+        incomplete = incompleteWithout(entries(), settings);
         saver.save(List.copyOf(items));
       }
     }
@@ -97,6 +106,31 @@ public final class LostHistory {
   /** Of all forced lanes. Any thread may ask. */
   public LostWindows windows() {
     return windows;
+  }
+
+  /** The windows whose results may depend on what all lanes have lost. */
+  public IncompleteWindows incomplete() {
+    return incomplete;
+  }
+
+  /**
+   * The windows whose results may depend on those entries. A lost event may have paired with one in
+   * a neighbouring window, and would have made a repeat of a copy up to two horizons after it.
+   */
+  public static IncompleteWindows incompleteWithout(List<MissingEntries> lost, Settings settings) {
+    long neighboursMicros = 2 * settings.maxUncertaintyMicros() + settings.withinMicros();
+    Ranges totals = Ranges.NONE;
+    Ranges pairs = Ranges.NONE;
+    for (MissingEntries entries : lost) {
+      // No event follows the frontier of a closed lane.
+      if (entries.fromMicros() != Micros.NEVER) {
+        long last = entries.untilMicros() + 2 * settings.horizonMicros() + neighboursMicros;
+        long until = Math.min(Micros.NEVER, settings.windowOf(last) + settings.windowMicros());
+        totals = totals.with(settings.windowOf(entries.fromMicros()), until);
+        pairs = pairs.with(settings.windowOf(entries.fromMicros() - neighboursMicros), until);
+      }
+    }
+    return IncompleteWindows.inAllPartitions(totals.within(Range.ALL), pairs.within(Range.ALL));
   }
 
   /** Whether a restart would find all that this node knows of. Any thread may ask. */
