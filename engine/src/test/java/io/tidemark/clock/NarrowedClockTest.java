@@ -52,7 +52,7 @@ class NarrowedClockTest {
               new Gossip(host, checked, new ClusterProgress(host.layout()), new ChangeLog(host));
           return (from, message) -> {
             WireReader in = new WireReader(message);
-            if (in.int8() == MessageTopic.CLOCK.ordinal()) {
+            if (in.int8() == MessageTopic.CLOCK.code()) {
               clock.receive(from, in);
             } else {
               gossip.receive(from, in);

@@ -47,7 +47,7 @@ class AbandonedLaneTest {
   void itIsNotAtRiskWhenOneDiskIsLostLater(int lost) {
     addJoiner();
     // Without surveys it founds its lane, but never becomes active.
-    world.network().drop((from, to, message) -> message[0] == MessageTopic.SURVEY.ordinal());
+    world.network().drop((from, to, message) -> message[0] == MessageTopic.SURVEY.code());
     world.machine(JOINER).start();
     world.runFor(5 * SECOND);
     world.machine(JOINER).kill();

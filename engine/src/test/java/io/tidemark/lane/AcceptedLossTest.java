@@ -81,7 +81,7 @@ class AcceptedLossTest {
                 nodes[2].receive(from, message);
                 WireReader in = new WireReader(message, 0, message.length - Founding.TRAILER_BYTES);
                 // Only what is for a follower: the node's own streams serve all the rest.
-                if (in.int8() == MessageTopic.ROUTE.ordinal()
+                if (in.int8() == MessageTopic.ROUTE.code()
                     && (message[1] == FEED || message[1] == GONE)) {
                   streams.receive(from, in);
                 }

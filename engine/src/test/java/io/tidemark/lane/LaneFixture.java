@@ -79,23 +79,23 @@ final class LaneFixture {
 
   /** In a small cluster, the topic and the lane take a byte each. */
   static boolean isAppend(byte[] message) {
-    return message[0] == MessageTopic.LANE.ordinal() && message[2] == 1;
+    return message[0] == MessageTopic.LANE.code() && message[2] == 1;
   }
 
   static boolean isReport(byte[] message) {
-    return message[0] == MessageTopic.LANE.ordinal() && message[2] == 0;
+    return message[0] == MessageTopic.LANE.code() && message[2] == 0;
   }
 
   static boolean isHelloReply(byte[] message) {
-    return message[0] == MessageTopic.LANE.ordinal() && message[2] == 4;
+    return message[0] == MessageTopic.LANE.code() && message[2] == 4;
   }
 
   static boolean isAbout(int lane, byte[] message) {
-    return message[0] == MessageTopic.LANE.ordinal() && message[1] == lane;
+    return message[0] == MessageTopic.LANE.code() && message[1] == lane;
   }
 
   static boolean isOnDetour(byte[] message) {
-    return message[0] == MessageTopic.LINK.ordinal();
+    return message[0] == MessageTopic.LINK.code();
   }
 
   Lane lane(int node, int lane) {
@@ -205,7 +205,7 @@ final class LaneFixture {
       @Override
       public void receive(int from, byte[] message) {
         WireReader in = new WireReader(message);
-        store.receive(opened, MessageTopic.values()[in.int8()], from, in);
+        store.receive(opened, MessageTopic.of(in.int8()), from, in);
       }
 
       @Override

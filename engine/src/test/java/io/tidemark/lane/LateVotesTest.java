@@ -37,7 +37,7 @@ class LateVotesTest {
     boolean led = false;
     for (byte[] vote : votes) {
       WireReader in = new WireReader(vote);
-      onNodeOne(() -> fixture.lanes(1).receive(MessageTopic.values()[in.int8()], 2, in));
+      onNodeOne(() -> fixture.lanes(1).receive(MessageTopic.of(in.int8()), 2, in));
       led |= world.runUntil(stale::leads, 20 * MILLI);
     }
 

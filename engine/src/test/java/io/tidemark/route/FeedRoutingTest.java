@@ -112,7 +112,7 @@ class FeedRoutingTest {
     fixture
         .world
         .network()
-        .drop((from, to, message) -> from == relay && message[0] == MessageTopic.ROUTE.ordinal());
+        .drop((from, to, message) -> from == relay && message[0] == MessageTopic.ROUTE.code());
 
     assertThat(Math.max(announced, fixture.worstLag(3 * SECOND, followers)))
         .isLessThan(calm + 150 * MILLI);
@@ -171,7 +171,7 @@ class FeedRoutingTest {
         .network()
         .drop(
             (from, to, message) -> {
-              boolean isFollow = message[0] == MessageTopic.ROUTE.ordinal() && message[1] == 0;
+              boolean isFollow = message[0] == MessageTopic.ROUTE.code() && message[1] == 0;
               requests[from] += isFollow && to == relay ? 1 : 0;
               return false;
             });
@@ -275,7 +275,7 @@ class FeedRoutingTest {
         .network()
         .drop(
             (from, to, message) -> {
-              if (from == relay && message[0] == MessageTopic.ROUTE.ordinal()) {
+              if (from == relay && message[0] == MessageTopic.ROUTE.code()) {
                 written.add(to);
               }
               return false;
@@ -404,10 +404,7 @@ class FeedRoutingTest {
     fixture.world.runFor(8 * SECOND);
     int calm = feedMessagesIn(SECOND, to -> true).size();
     Cancellable noCommits =
-        fixture
-            .world
-            .network()
-            .drop((from, to, message) -> message[0] == MessageTopic.LANE.ordinal());
+        fixture.world.network().drop((from, to, message) -> message[0] == MessageTopic.LANE.code());
     fixture.world.runFor(8 * SECOND);
     assertThat(feedMessagesIn(SECOND, to -> true).size()).isLessThan(6 * calm);
 
@@ -461,7 +458,7 @@ class FeedRoutingTest {
   }
 
   private static boolean isRoute(byte[] message, int type) {
-    return message[0] == MessageTopic.ROUTE.ordinal() && message[1] == type;
+    return message[0] == MessageTopic.ROUTE.code() && message[1] == type;
   }
 
   /** Node 2 replays 26 s in many small messages, and what it sends at first is this much late. */

@@ -81,7 +81,7 @@ final class RouteFixture {
           open(host.self(), Micros.BEGINNING);
           return (from, message) -> {
             WireReader in = new WireReader(message);
-            MessageTopic topic = MessageTopic.values()[in.int8()];
+            MessageTopic topic = MessageTopic.of(in.int8());
             gossip.failureDetector().regions().heardFrom(from);
             switch (topic) {
               case ROUTE, BARRIER -> routing.streams().receive(from, in);

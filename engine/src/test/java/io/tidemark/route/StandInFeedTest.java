@@ -65,8 +65,7 @@ class StandInFeedTest {
         world
             .network()
             .drop(
-                (from, to, message) ->
-                    to == standIn && message[0] == MessageTopic.HISTORY.ordinal());
+                (from, to, message) -> to == standIn && message[0] == MessageTopic.HISTORY.code());
     world.machine(absent).kill();
     assertThat(world.runUntil(() -> standsInBeyond(committed), 60 * SECOND)).isTrue();
 

@@ -31,7 +31,7 @@ class FuzzCoverageTest {
     Set<MessageTopic> seen = new HashSet<>();
     PeerMessages.play(
         message -> {
-          seen.add(MessageTopic.values()[message[0]]);
+          seen.add(MessageTopic.of(message[0]));
           return message;
         });
     assertThat(seen).isEqualTo(EnumSet.complementOf(EnumSet.of(MessageTopic.LINK)));

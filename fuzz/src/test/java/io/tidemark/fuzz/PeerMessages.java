@@ -31,7 +31,7 @@ final class PeerMessages implements FuzzTarget {
     int[] passed = new int[TOPICS];
     play(
         message -> {
-          int topic = message[0];
+          int topic = MessageTopic.of(message[0]).ordinal();
           Edit next = edits.get(topic).peek();
           if (next == null || passed[topic]++ < next.skip()) {
             return message;
@@ -46,7 +46,7 @@ final class PeerMessages implements FuzzTarget {
    * The topic that agrees on the trailer has it edited too.
    */
   static byte[] edit(byte[] message, Edit edit) {
-    if (message[0] == MessageTopic.FOUNDING.ordinal()) {
+    if (message[0] == MessageTopic.FOUNDING.code()) {
       return edit.applyTo(message);
     }
     int end = message.length - Founding.TRAILER_BYTES;

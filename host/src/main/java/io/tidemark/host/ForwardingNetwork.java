@@ -146,7 +146,7 @@ public final class ForwardingNetwork implements Network {
   }
 
   private void receive(int hop, int from, byte[] message, Receiver engine) {
-    if (message.length == 0 || message[0] != MessageTopic.LINK.ordinal()) {
+    if (message.length == 0 || message[0] != MessageTopic.LINK.code()) {
       if (isPeer(from) && MessageTopic.takesDetours(message)) {
         link(from).heard(host.loop().nowMicros());
         link(from).inboundHop = hop;

@@ -1,39 +1,74 @@
 package io.tidemark.host;
 
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
-/** A message's first byte: which part of the node it is for. The order is part of the format. */
+/**
+ * A message's first byte: which part of the node it is for. A topic keeps its code for ever, and
+ * the code of a deleted topic is not used again.
+ */
 public enum MessageTopic {
-  LANE,
-  LANE_TAIL,
-  CHANGES,
-
-  ROUTE,
-  GOSSIP,
-  QUERY,
-  SURVEY,
-  ARCHIVE,
-  BACKPRESSURE,
-  RETENTION,
-  CLOCK,
-  HISTORY,
-  HOLDS,
+  LANE(0),
+  LANE_TAIL(1),
+  CHANGES(2),
+  ROUTE(3),
+  GOSSIP(4),
+  QUERY(5),
+  SURVEY(6),
+  ARCHIVE(7),
+  BACKPRESSURE(8),
+  RETENTION(9),
+  CLOCK(10),
+  HISTORY(11),
+  HOLDS(12),
   /**
    * A feed's credit with a new barrier. It takes detours, since a feed whose credit is lost goes on
    * for a while.
    */
-  BARRIER,
-  READ_INDEX,
-  FOUNDING,
+  BARRIER(13),
+  READ_INDEX(14),
+  FOUNDING(15),
   /** For the network itself, which pings peers and forwards messages round broken links. */
-  LINK;
+  LINK(16);
+
+  private static final @Nullable MessageTopic[] BY_CODE = new MessageTopic[Byte.MAX_VALUE + 1];
+
+  static {
+    for (MessageTopic topic : values()) {
+      if (BY_CODE[topic.code] != null) {
+        throw new IllegalStateException("Two topics have the code " + topic.code);
+      }
+      BY_CODE[topic.code] = topic;
+    }
+  }
+
+  private final int code;
+
+  MessageTopic(int code) {
+    this.code = code;
+  }
+
+  /** Throws {@link MalformedException} if no topic has this code. */
+  public static MessageTopic of(int code) {
+    MessageTopic topic = code >= 0 && code < BY_CODE.length ? BY_CODE[code] : null;
+    if (topic == null) {
+      throw new MalformedException("No topic has the code " + code + ".");
+    }
+    return topic;
+  }
+
+  /** The topic's number on the wire. */
+  public int code() {
+    return code;
+  }
 
   /**
    * Whether a message may go round a broken link. A feed turns to a stand-in instead, and a clock
    * can be narrowed only over a short round trip.
    */
   public static boolean takesDetours(byte[] message) {
-    return message.length > 0 && message[0] != ROUTE.ordinal() && message[0] != CLOCK.ordinal();
+    return message.length > 0 && message[0] != ROUTE.code() && message[0] != CLOCK.code();
   }
 
   public WireWriter message() {
@@ -41,6 +76,6 @@ public enum MessageTopic {
   }
 
   public WireWriter message(int capacity) {
-    return new WireWriter(capacity).int8(ordinal());
+    return new WireWriter(capacity).int8(code());
   }
 }

@@ -33,7 +33,7 @@ class ForwardingNetworkTest {
 
   private record Message(int from, int to, byte[] bytes) {
     boolean is(MessageTopic topic) {
-      return bytes[0] == topic.ordinal();
+      return bytes[0] == topic.code();
     }
 
     boolean isLink(int kind) {
@@ -101,7 +101,7 @@ class ForwardingNetworkTest {
     loop.runFor(2 * SECOND);
     assertThat(delivered).hasSize(1);
     assertThat(delivered.get(0).from).isZero();
-    assertThat(delivered.get(0).bytes).containsExactly(MessageTopic.QUERY.ordinal(), 42);
+    assertThat(delivered.get(0).bytes).containsExactly(MessageTopic.QUERY.code(), 42);
   }
 
   @Test

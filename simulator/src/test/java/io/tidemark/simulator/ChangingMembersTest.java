@@ -280,7 +280,7 @@ class ChangingMembersTest {
             .network()
             .drop(
                 (from, to, message) ->
-                    world.layout().version() > 0 && message[0] == MessageTopic.LANE.ordinal());
+                    world.layout().version() > 0 && message[0] == MessageTopic.LANE.code());
     simulatedCluster.call(0, node -> node.propose(change, outcome -> {}));
     assertThat(world.runUntil(() -> world.layout().version() > 0, 15 * SECOND)).isTrue();
     world.runFor(SECOND);

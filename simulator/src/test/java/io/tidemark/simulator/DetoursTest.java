@@ -89,7 +89,7 @@ class DetoursTest {
     // The one node that it reaches forwards its messages, but has no news of it to pass on.
     world
         .network()
-        .drop((from, to, message) -> from * to == 0 && message[0] == MessageTopic.GOSSIP.ordinal());
+        .drop((from, to, message) -> from * to == 0 && message[0] == MessageTopic.GOSSIP.code());
     world.machine(0).start();
     assertThat(world.runUntil(seated, 30 * SECOND)).isTrue();
     assertThat(world.runUntil(() -> !seated.getAsBoolean(), 10 * SECOND)).isFalse();

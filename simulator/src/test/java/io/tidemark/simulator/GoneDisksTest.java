@@ -388,7 +388,7 @@ class GoneDisksTest {
   }
 
   private static boolean isOfFirstLane(int kind, byte[] message) {
-    return message[0] == MessageTopic.LANE.ordinal() && message[1] == 0 && message[2] == kind;
+    return message[0] == MessageTopic.LANE.code() && message[1] == 0 && message[2] == kind;
   }
 
   @Test
@@ -864,7 +864,7 @@ class GoneDisksTest {
             .drop(
                 (from, to, message) ->
                     setOf(lost).contains(from) != setOf(lost).contains(to)
-                        && message[0] == MessageTopic.LANE.ordinal()
+                        && message[0] == MessageTopic.LANE.code()
                         && message[1] == 0);
     long window = save(0, "lost", 7);
     assertThat(world.runUntil(() -> isFinal(window), 10 * SECOND)).isTrue();
@@ -1046,7 +1046,7 @@ class GoneDisksTest {
             .drop(
                 (from, to, message) ->
                     setOf(lost).contains(from) != setOf(lost).contains(to)
-                        && message[0] == MessageTopic.LANE.ordinal()
+                        && message[0] == MessageTopic.LANE.code()
                         && message[1] == 0);
     save(0, Event.signal("lost", KEY).withSent(world.nowMicros()));
     world.runFor(6 * SECOND);
@@ -1117,7 +1117,7 @@ class GoneDisksTest {
     Cancellable cut =
         world
             .network()
-            .drop((from, to, message) -> to == 2 && message[0] != MessageTopic.GOSSIP.ordinal());
+            .drop((from, to, message) -> to == 2 && message[0] != MessageTopic.GOSSIP.code());
     world.runFor(3 * SECOND);
     long lost = save(0, "lost", 7);
     assertThat(finalSum(lost)).isEqualTo(7);
@@ -1639,14 +1639,13 @@ class GoneDisksTest {
   }
 
   private static boolean isAboutArchives(byte[] message) {
-    return message[0] == MessageTopic.ARCHIVE.ordinal()
-        || message[0] == MessageTopic.HISTORY.ordinal()
-            && message[1] == SeriesKind.ARCHIVE.ordinal();
+    return message[0] == MessageTopic.ARCHIVE.code()
+        || message[0] == MessageTopic.HISTORY.code() && message[1] == SeriesKind.ARCHIVE.ordinal();
   }
 
   private static boolean bringsEntryUpTo(byte[] message, long number) {
     WireReader in = new WireReader(message);
-    if (in.int8() != MessageTopic.HISTORY.ordinal() || in.natural() != SeriesKind.LANE.ordinal()) {
+    if (in.int8() != MessageTopic.HISTORY.code() || in.natural() != SeriesKind.LANE.ordinal()) {
       return false;
     }
     in.natural(); // The lane.

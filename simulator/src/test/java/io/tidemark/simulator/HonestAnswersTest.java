@@ -181,9 +181,7 @@ class HonestAnswersTest {
   void aNodeIsBehindWhenOthersHaveFinalsThatItCannotGetButNotInAStall() {
     boot(6, Map.of());
     long window = world.layout().settings().windowOf(world.nowMicros());
-    world
-        .network()
-        .drop((from, to, message) -> to == 0 && message[0] == MessageTopic.QUERY.ordinal());
+    world.network().drop((from, to, message) -> to == 0 && message[0] == MessageTopic.QUERY.code());
     world.network().isolate(1);
     world.runFor(13 * SECOND);
     assertThat(nodes[0].whyBehind(window, 13 * SECOND)).contains("can't get its finals");
@@ -191,7 +189,7 @@ class HonestAnswersTest {
     assertThat(nodes[0].whyBehind(window, SECOND)).as("while it reads history").isNull();
 
     world.network().heal();
-    world.network().drop((from, to, message) -> message[0] == MessageTopic.LANE.ordinal());
+    world.network().drop((from, to, message) -> message[0] == MessageTopic.LANE.code());
     long stalled = world.layout().settings().windowOf(world.nowMicros());
     world.runFor(13 * SECOND);
     assertThat(nodes).allMatch(node -> node.whyBehind(stalled, 13 * SECOND) == null);

@@ -255,7 +255,7 @@ class JournalDamageTest {
   }
 
   private void drop(MessageTopic topic) {
-    world.network().drop((from, to, message) -> message[0] == topic.ordinal());
+    world.network().drop((from, to, message) -> message[0] == topic.code());
   }
 
   /** The power cut takes the marks too, so that both writes look torn. */

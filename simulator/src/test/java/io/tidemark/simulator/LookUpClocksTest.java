@@ -94,7 +94,7 @@ class LookUpClocksTest {
         .network()
         .drop(
             (from, to, message) ->
-                message[0] == MessageTopic.READ_INDEX.ordinal() && world.nowMicros() < untilMicros);
+                message[0] == MessageTopic.READ_INDEX.code() && world.nowMicros() < untilMicros);
     assertThat(lookUp("unpaid")).isInstanceOf(Answer.NotFound.class);
     assertThat(world.nowMicros()).isGreaterThan(untilMicros);
   }
@@ -104,7 +104,7 @@ class LookUpClocksTest {
         .network()
         .drop(
             (from, to, message) ->
-                message[0] == MessageTopic.ROUTE.ordinal()
+                message[0] == MessageTopic.ROUTE.code()
                     && new String(message, StandardCharsets.ISO_8859_1).contains(HELD_UP));
     EventWriter run = new EventWriter(64);
     run.add(Event.authorization(HELD_UP, KEY, 42).withSent(world.nowMicros()));

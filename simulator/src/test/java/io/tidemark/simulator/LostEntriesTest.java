@@ -190,7 +190,7 @@ class LostEntriesTest {
                 .network()
                 .drop(
                     (from, to, message) ->
-                        to == holders[1] && message[0] != MessageTopic.GOSSIP.ordinal());
+                        to == holders[1] && message[0] != MessageTopic.GOSSIP.code());
     world.runFor(2 * SECOND);
     List<SimulatedDisk> backups = backUp(holders[0], holders[2]);
     long window = save("shop");
@@ -230,8 +230,7 @@ class LostEntriesTest {
     Cancellable noGossip =
         world
             .network()
-            .drop(
-                (from, to, message) -> to == third && message[0] == MessageTopic.GOSSIP.ordinal());
+            .drop((from, to, message) -> to == third && message[0] == MessageTopic.GOSSIP.code());
     cut.cancel();
     world.runFor(3 * SECOND);
     noGossip.cancel();
@@ -659,11 +658,11 @@ class LostEntriesTest {
   }
 
   private static boolean isGossip(byte[] message) {
-    return message[0] == MessageTopic.GOSSIP.ordinal();
+    return message[0] == MessageTopic.GOSSIP.code();
   }
 
   private static boolean isHelloReply(byte[] message) {
-    return message[0] == MessageTopic.LANE.ordinal() && message[2] == 4;
+    return message[0] == MessageTopic.LANE.code() && message[2] == 4;
   }
 
   /** The third node hears no gossip either, so nothing is left that knows of the event. */

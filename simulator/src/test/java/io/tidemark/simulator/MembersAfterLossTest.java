@@ -207,7 +207,7 @@ class MembersAfterLossTest {
   }
 
   private static boolean isReport(byte[] message, int lane) {
-    return message[0] == MessageTopic.LANE.ordinal() && message[1] == lane && message[2] == REPORT;
+    return message[0] == MessageTopic.LANE.code() && message[1] == lane && message[2] == REPORT;
   }
 
   /** A node learns who holds other lanes only once after its start. */

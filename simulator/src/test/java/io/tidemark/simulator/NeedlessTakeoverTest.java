@@ -70,7 +70,7 @@ class NeedlessTakeoverTest {
     lanes.onOpen(lane -> host.loop().every(appendPeriodMicros, () -> append(lane)));
     return (from, message) -> {
       WireReader in = new WireReader(message);
-      lanes.receive(MessageTopic.values()[in.int8()], from, in);
+      lanes.receive(MessageTopic.of(in.int8()), from, in);
     };
   }
 

@@ -249,7 +249,7 @@ class SnapshotTest {
     // The node must now judge the proposal itself.
     world
         .network()
-        .drop((from, to, message) -> to == node && message[0] == MessageTopic.CHANGES.ordinal());
+        .drop((from, to, message) -> to == node && message[0] == MessageTopic.CHANGES.code());
     simulatedCluster.call(holder, service -> service.liftHold("kafka", "token"));
     assertThat(world.runUntil(() -> world.machine(node).host().layout().version() > 0, 2 * SECOND))
         .isTrue();
@@ -427,7 +427,7 @@ class SnapshotTest {
   }
 
   private static boolean isArchiveMessage(byte[] message) {
-    return message[0] == MessageTopic.ARCHIVE.ordinal();
+    return message[0] == MessageTopic.ARCHIVE.code();
   }
 
   private long snapshotsAfterPause(long micros) {

@@ -64,10 +64,7 @@ class UnfinishedChangesTest {
     long window = world.layout().settings().windowOf(world.nowMicros());
 
     Set<Integer> unheard =
-        Set.of(
-            MessageTopic.ROUTE.ordinal(),
-            MessageTopic.ARCHIVE.ordinal(),
-            MessageTopic.QUERY.ordinal());
+        Set.of(MessageTopic.ROUTE.code(), MessageTopic.ARCHIVE.code(), MessageTopic.QUERY.code());
     world.network().drop((from, to, message) -> to == 0 && unheard.contains((int) message[0]));
     world.runFor(20 * SECOND);
 

@@ -76,7 +76,7 @@ class RemovedBeforeBirthTest {
   }
 
   private static boolean isReport(byte[] message) {
-    if (message[0] != MessageTopic.LANE.ordinal()) {
+    if (message[0] != MessageTopic.LANE.code()) {
       return false;
     }
     WireReader in = new WireReader(message);

@@ -56,7 +56,7 @@ public record JournalFixture(Journal journal, History history) {
   /** For a node with no replication above its journal. */
   public void receive(int from, byte[] message) {
     WireReader in = new WireReader(message);
-    if (in.int8() == MessageTopic.HISTORY.ordinal()) {
+    if (in.int8() == MessageTopic.HISTORY.code()) {
       history.receive(from, in);
     } else {
       journal.receive(from, in);

@@ -626,7 +626,7 @@ class JournalTest {
   }
 
   private void stopCopying() {
-    world.network().drop((from, to, message) -> message[0] == MessageTopic.HISTORY.ordinal());
+    world.network().drop((from, to, message) -> message[0] == MessageTopic.HISTORY.code());
   }
 
   private void commitOn(int node, long term) {

@@ -48,7 +48,7 @@ class UnconfirmedEntriesTest {
         });
     booted
         .network()
-        .drop((from, to, message) -> !isCopying && message[0] == MessageTopic.HISTORY.ordinal());
+        .drop((from, to, message) -> !isCopying && message[0] == MessageTopic.HISTORY.code());
     return booted;
   }
 

@@ -32,7 +32,7 @@ public final class WrongDigests {
   }
 
   private static boolean hasDigest(byte[] message) {
-    if (message[0] != MessageTopic.ARCHIVE.ordinal() || message[1] != DIGEST) {
+    if (message[0] != MessageTopic.ARCHIVE.code() || message[1] != DIGEST) {
       return false;
     }
     WireReader in = new WireReader(message, 2, message.length - 2);

@@ -10,8 +10,9 @@ public final class NetworkUsage {
   private long payloadBytes;
 
   void add(byte[] message, int payload) {
-    messages[message[0]]++;
-    bytes[message[0]] += message.length;
+    int topic = MessageTopic.of(message[0]).ordinal();
+    messages[topic]++;
+    bytes[topic] += message.length;
     payloadBytes += payload;
   }
 

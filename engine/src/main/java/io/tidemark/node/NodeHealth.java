@@ -1,0 +1,290 @@
+package io.tidemark.node;
+
+import io.tidemark.clock.CheckedClock;
+import io.tidemark.clock.Clock;
+import io.tidemark.clock.NarrowedClock;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
+import io.tidemark.gossip.ClusterProgress;
+import io.tidemark.gossip.FailureDetector;
+import io.tidemark.history.History;
+import io.tidemark.history.SeriesKind;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
+import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
+import io.tidemark.ingest.Ingest;
+import io.tidemark.lane.Frontier;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.lane.store.LaneLog;
+import io.tidemark.membership.ChangeLog;
+import io.tidemark.owner.Owner;
+import io.tidemark.route.Feeds;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What a node says about itself: its status, and why it is not ready, not whole or behind. */
+final class NodeHealth {
+  /** A stream that has waited this long is ended, if the node is out of touch by then. */
+  private static final long CUT_OFF_MICROS = 2 * Timing.SILENCE_MICROS;
+
+  /** Longer, since an owner that is in touch may only be slow to read its history. */
+  private static final long OVERDUE_MICROS = Timing.GIVE_UP_MICROS;
+
+  private final Host host;
+  private final long startedAtMicros;
+  private final Founding founding;
+  private final CheckedClock checkedClock;
+  private final NarrowedClock clock;
+  private final ChangeLog changes;
+  private final FailureDetector failureDetector;
+  private final ClusterProgress progress;
+  private final History history;
+  private final Journal store;
+  private final FencedLanes lanes;
+  private final LossHandling losses;
+  private final Ingest ingest;
+  private final Owner owner;
+
+  NodeHealth(
+      Host host,
+      long startedAtMicros,
+      Founding founding,
+      CheckedClock checkedClock,
+      NarrowedClock clock,
+      ChangeLog changes,
+      FailureDetector failureDetector,
+      ClusterProgress progress,
+      History history,
+      Journal store,
+      FencedLanes lanes,
+      LossHandling losses,
+      Ingest ingest,
+      Owner owner) {
+    this.host = host;
+    this.startedAtMicros = startedAtMicros;
+    this.founding = founding;
+    this.checkedClock = checkedClock;
+    this.clock = clock;
+    this.changes = changes;
+    this.failureDetector = failureDetector;
+    this.progress = progress;
+    this.history = history;
+    this.store = store;
+    this.lanes = lanes;
+    this.losses = losses;
+    this.ingest = ingest;
+    this.owner = owner;
+  }
+
+  NodeStatus status() {
+    Optional<Feeds> feeds = owner.feeds();
+    Clock.Reading now = clock.read();
+    return new NodeStatus(
+        name(host.self()),
+        copies(),
+        feeds.map(Feeds::frontier).orElse(Frontier.UNKNOWN).micros(),
+        feeds.stream()
+            .flatMapToInt(open -> IntStream.of(open.heldBackBy()))
+            .mapToObj(this::name)
+            .toList(),
+        now == null ? host.clock().read() : now.own(),
+        now == null ? null : now.narrowed(),
+        checkedClock.jumpMicros(),
+        checkedClock.estimateMicros(),
+        owner.caughtUp(),
+        store.unavailableEntries(),
+        history.scrubProgress(SeriesKind.LANE),
+        history.scrubProgress(SeriesKind.ARCHIVE),
+        ingest.holds().byName(ingest.promisedMicros()));
+  }
+
+  PeerStatus peerStatus() {
+    Counters counters = host.counters();
+    Clock.Reading now = clock.read();
+    return new PeerStatus(
+        host.self(),
+        host.loop().nowMicros() - startedAtMicros,
+        now == null ? host.clock().read() : now.own(),
+        now == null ? null : now.narrowed(),
+        counters.get(Counter.EVENTS_SAVED),
+        Arrays.stream(Refusal.values()).mapToLong(counters::get).sum(),
+        copies(),
+        failureDetector.gone());
+  }
+
+  @Nullable String whyBehind(long window, long waitedMicros) {
+    Settings settings = host.layout().settings();
+    if (waitedMicros > settings.paced(CUT_OFF_MICROS) && failureDetector.inTouchMicros() == 0) {
+      return "This node does not hear from most of the cluster, so it may have fallen behind.";
+    }
+    long overdue = progress.frontier() - window - settings.windowMicros();
+    long pairsMicros = settings.withinMicros() + settings.maxUncertaintyMicros();
+    return Math.min(overdue - pairsMicros, waitedMicros) > settings.paced(OVERDUE_MICROS)
+        ? "The cluster's frontier is %d s past window %d, but this node can't get its finals."
+            .formatted(overdue / Micros.SECOND, window)
+        : null;
+  }
+
+  /**
+   * Of two nodes from different clusters, either may have the wrong folder. One that has caught up
+   * in its own lane has heard from that lane's other holders, so it goes on.
+   */
+  Optional<String> doubtAboutFolder() {
+    Lane own = lanes.get(host.self());
+    return own != null && own.caughtUp() ? Optional.empty() : founding.conflict();
+  }
+
+  private ReplicaStatus copies() {
+    Layout layout = host.layout();
+    // While its disk hangs it counts as away: it hears no lane, and others take over its keys.
+    boolean atWork = !store.isStalled();
+    return new ReplicaStatus(
+        layout.version(),
+        lanes.all().stream().map(lane -> ReplicaStatus.HeldLane.of(lane, atWork)).toList(),
+        atWork ? owner.caughtUpPartitions() : List.of(),
+        notReady(),
+        notWhole(),
+        hasItsData(),
+        IntStream.of(store.lanes())
+            .filter(lane -> lane < layout.cluster().size() && store.log(lane).committed() > 0)
+            .mapToObj(this::stored)
+            .toList());
+  }
+
+  private List<String> notReady() {
+    List<String> reasons = new ArrayList<>();
+    doubtAboutFolder().ifPresent(reasons::add);
+    changes.disagreement().ifPresent(reasons::add);
+    Receipt.Refused blocker = ingest.blocker();
+    if (blocker != null) {
+      reasons.add(blocker.detail());
+    }
+    if (store.diskFull()) {
+      reasons.add("Its own disk is full.");
+    }
+    if (store.isStalled()) {
+      reasons.add("Its own disk has stopped finishing writes.");
+    }
+    lanes.blockerToFounding().ifPresent(reasons::add);
+    reasons.addAll(lanes.blockersToForcing());
+    store
+        .unavailableEntries()
+        .forEach(entries -> reasons.add(entries.describe(host.layout().cluster())));
+    for (Lane lane : begunLanes()) {
+      if (lane.rolledBackToMicros().isPresent()) {
+        reasons.add(
+            name(lane.id())
+                + "'s lane has gone back, and lacks entries that it had committed. Name its holders whose disks were restored: see 'tidemark members remove --help'.");
+      } else if (lane.stranded()) {
+        reasons.add(
+            name(lane.id())
+                + "'s lane has lost most of its disks. See 'tidemark members remove --help'.");
+      } else if (!lane.caughtUp()) {
+        reasons.add(
+            "Its copy of "
+                + name(lane.id())
+                + "'s lane is catching up, or waits to hear from its other holders.");
+      }
+    }
+    if (!owner.isReady()) {
+      reasons.add("It is catching up on the results of its keys.");
+    }
+    return reasons;
+  }
+
+  /** What this node lacks of all that the newest layout gives it. */
+  private List<String> notWhole() {
+    List<String> reasons = new ArrayList<>();
+    for (int lane : host.layout().lanesHeldBy(host.self())) {
+      Lane copy = lanes.get(lane);
+      if ((copy == null || !copy.caughtUp()) && !awaitsItsHome(lane)) {
+        reasons.add("It does not yet hold " + name(lane) + "'s lane.");
+      }
+    }
+    lanes.missingMemberships().ifPresent(reasons::add);
+    reasons.addAll(lanes.blockersToFinals());
+    reasons.addAll(store.faults());
+    reasons.addAll(lanes.missingHistory());
+    for (Lane lane : begunLanes()) {
+      for (int holder : lane.laggingHolders()) {
+        reasons.add(
+            name(holder) + " is not known to have caught up in " + name(lane.id()) + "'s lane.");
+      }
+      for (int holder : lane.holders()) {
+        if (host.layout().state(holder).compareTo(MemberState.LEAVING) >= 0) {
+          reasons.add(
+              name(holder) + " is leaving, but still holds " + name(lane.id()) + "'s lane.");
+        }
+      }
+    }
+    reasons.addAll(owner.missingHistory());
+    reasons.addAll(history.doubts());
+    return reasons;
+  }
+
+  private List<Lane> begunLanes() {
+    return lanes.all().stream().filter(lane -> !awaitsItsHome(lane.id())).toList();
+  }
+
+  /**
+   * Whether it is the lane of another node that is joining, and has no entry here. It has no events
+   * anywhere. If it runs, the holders that have entries say who lags.
+   */
+  private boolean awaitsItsHome(int lane) {
+    Lane copy = lanes.get(lane);
+    return lane != host.self()
+        && host.layout().state(lane) == MemberState.JOINING
+        && (copy == null || copy.committed() == 0);
+  }
+
+  private StoredLane stored(int lane) {
+    LaneLog log = store.log(lane);
+    Lane copy = lanes.get(lane);
+    // What the lane has gone on to after a rollback does not vouch for the time in between.
+    long soundMicros = copy == null ? Micros.NEVER : copy.rolledBackToMicros().orElse(Micros.NEVER);
+    return new StoredLane(
+        lane,
+        losses.loss(lane).count(),
+        log.committed(),
+        lanes.isBlank(lane)
+            ? Micros.BEGINNING
+            : Math.min(log.frontierAt(log.committed()), soundMicros),
+        store.missingEntries(lane));
+  }
+
+  /**
+   * Whether it has the past of every lane that the layout gives it, as far as that still exists.
+   */
+  private boolean hasItsData() {
+    Layout layout = host.layout();
+    return lanes.all().stream()
+            .noneMatch(lane -> lane.stranded() || (store.hasSetAsideData() && !lane.caughtUp()))
+        && IntStream.of(layout.lanesHeldBy(host.self()))
+            .allMatch(lane -> layout.countedFrom(lane) == Micros.NEVER || hasThePast(lane));
+  }
+
+  private boolean hasThePast(int lane) {
+    return store.log(lane).committed() > 0
+        && store
+            .log(lane)
+            .missing()
+            .without(MissingEntries.ranges(losses.lostEntries(lane)))
+            .isEmpty();
+  }
+
+  private String name(int node) {
+    return host.layout().cluster().name(node);
+  }
+}
