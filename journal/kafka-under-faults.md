@@ -22,5 +22,5 @@ The sink could not prevent that, since it can place a hold only on a node that a
 ## Do the tests notice?
 
 The fixes to the connectors and clients were taken out in turn, in 27 ways. Three tests passed that should not have, or were missing, and were mended:
-`TasksTest.aPartitionTakesItsHoldToATaskThatWouldHaveChosenAnotherNode` had both tasks on one node, `StreamProgressTest`'s fast clocks had an idle partition beside them that kept the hold back,
+`HoldHandOverTest.aPartitionTakesItsHoldToATaskThatWouldHaveChosenAnotherNode` had both tasks on one node, `StreamProgressTest`'s fast clocks had an idle partition beside them that kept the hold back,
 and `LateRecordsTest` had no look-up that answers `Removed`.

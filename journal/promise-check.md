@@ -283,7 +283,7 @@ Plain numbers are those of [check/PROMISES.md](../check/PROMISES.md) that had ev
 | P98 | kept | 120; outside; the reproduction `subscriber-on-slow-link-stalls` |
 | P99 | kept | 116 |
 | P100 | kept | 109; outside: through the Java client |
-| P101 | kept, with a doubt | `ConnectorsTest` with a real broker and worker, `TasksTest`, `MovingHoldTest`, and five of six reproductions with real Kafka. For the sixth, see above |
+| P101 | kept, with a doubt | `ConnectorsTest` with a real broker and worker, the tests on `TaskFixture`, `MovingHoldTest`, and five of six reproductions with real Kafka. For the sixth, see above |
 | P102 | kept | `ConnectorsTest`, `SourceStartTest`, and the reproduction `source-never-starts-with-keep` |
 | P103 | kept | 45, 113; the reproduction `tail-of-quiet-key-ends-with-keep` |
 | P104 | kept | 40, 41 |

@@ -11,7 +11,7 @@ Nor does it await its own letters, of records that a converter or a transform re
 **Fix.** `PendingLetters` keeps each letter until Kafka has it. No offset is committed beyond one, and one that has failed stops the task, with its offset and the cause.
 The futures that Connect's API gives are not enough: there are none for the worker's own letters, and with `errors.log.enable` one that failed at once is given as written. So the task also watches the worker's reporters.
 
-**Tests.** `PendingLettersTest`, with the worker's own classes, and `TasksTest.aDeadLetterThatKafkaDoesNotTakeStopsTheTaskAtItsRecord`.
+**Tests.** `PendingLettersTest`, with the worker's own classes, and `DeadLettersTest.aDeadLetterThatKafkaDoesNotTakeStopsTheTaskAtItsRecord`.
 
 **Cost.** The task never waits for a letter. A backlog of 300,000 late records became letters at 7,600 a second, and at 7,300 before (one run each). A record whose letter is too large now stops the task until the limits are raised or the offset is moved on, and the records behind it may grow late meanwhile.
 The reporters are in private fields. If another version of Kafka lacks them, the log says so, and only the API's futures are checked.

@@ -12,6 +12,6 @@ even an empty one before the records have been fetched again. `preCommit` truste
 The first retried record would be no safe limit, since late records before it are fetched again too. Leaving the partition out would let the worker commit it without its notes.
 The worker does that too if it is given an offset beyond its own, as when another task has gone further meanwhile. Then the task gives no offsets at all, nor if it can't tell where the consumer stands.
 
-**Tests.** In `TasksTest`, `noOffsetIsCommittedPastRecordsThatWereBeingRetriedAtARebalance` and `theOffsetOfARetryDoesNotUndoWhatAnotherTaskHasCommittedMeanwhile`.
+**Tests.** `noOffsetIsCommittedPastRecordsThatWereBeingRetriedAtARebalance` and `theOffsetOfARetryDoesNotUndoWhatAnotherTaskHasCommittedMeanwhile`.
 
 **Cost.** Such a partition's offset stands until the task gets a record of it, or until the next rebalance. In the last two cases all of the task's offsets do. Records are saved meanwhile.

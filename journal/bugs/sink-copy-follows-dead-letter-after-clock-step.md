@@ -10,7 +10,7 @@ looks it up, and makes an `in-the-future` dead letter. The copy arrives once the
 **Fix.** A task sends by a reading only after it has committed that reading with the partition's offset, as a `SendLimit`, which never falls. This takes the place of [the commit that fenced it](sink-paused-worker-counts-dead-letters.md).
 A record that is far ahead waits until it is ruled out if it is within the limit that the task inherited, or not after one that the task itself has sent without a definite receipt. Any other has no copy on its way, so a fast producer still can't fill the task.
 
-**Test.** `TasksTest.aDeadLetterDoesNotCountWhenACopyFromBeforeTheClockSteppedBackFollowsIt`. Its copy once came from nowhere. It is now that of a task which dies just before sending, and the node is then restarted.
+**Test.** `ClockStepsBackTest.aDeadLetterDoesNotCountWhenACopyFromBeforeTheClockSteppedBackFollowsIt`. Its copy once came from nowhere. It is now that of a task which dies just before sending, and the node is then restarted.
 
 **Cost.** A reading took one commit, and now takes one for each poll that brings a partition which does not have it yet. So a task with fresh stamped records of many partitions may wait for two round trips to the group's coordinator in every poll (not measured).
 One that is behind does not. Every committed offset has about 80 bytes of metadata. After a step back, such a record's offset waits until the clocks have reached it again.

@@ -13,7 +13,7 @@ and 48,084 of a fresh backlog of 120,000 became dead letters. That was worse tha
 
 **Fix.** The same rule again, now that [ordinary records need no look-up](sink-changed-list-look-ups-make-backlog-late.md): a task that finds no limit takes it that another list may have sent all that is in the partition.
 
-**Test.** `TasksTest.aRecordDoesNotCountAgainByALaterTimeWhenTheOffsetsAreResetToo`.
+**Test.** `IgnoredTimesTest.aRecordDoesNotCountAgainByALaterTimeWhenTheOffsetsAreResetToo`.
 
 **Cost.** One more question to Kafka for each partition's first records. Measured as on that page, a task without a limit took 19,300 records a second of an ordinary backlog, and 19,500 with an ignored `sent` of 0.
 With `sent` 3 s fast it took 16,500, and 14,300 with one that was 5 s slow and ignored. All records counted.

@@ -9,14 +9,14 @@
 **Fix.** A task that finds another list in a partition's `SendLimit` notes where the partition ends. A record before that is looked up before it is sent, by each of its times that another list's task may have used and that may lie two horizons before its own. If it is found, it is not sent.
 Without the offset, a sink that ignores a useless time would look up every record for ever.
 
-**Test.** `TasksTest.aRecordDoesNotCountAgainByALaterTimeThatWasIgnored`.
+**Test.** `IgnoredTimesTest.aRecordDoesNotCountAgainByALaterTimeThatWasIgnored`.
 
 **Cost.** After a change to the list, each poll of the backlog that has such records waits for their look-ups, so also through a stall. [Most are now spared them.](sink-changed-list-look-ups-make-backlog-late.md) A `SendLimit` has a fourth number.
 
 **What it can't do.** If the earlier time has been removed by `keep`, or lost, the record is sent: a useless time such as 0 looks the same, and is the usual reason to ignore one.
 Nor does the task wait for a copy on its way, since its record would grow late meanwhile. That copy would have to be held up for about a horizon to count as well.
 
-**Still open.** `TasksTest.aRecordDoesNotCountAgainByALaterTimeOnceTheEarlierIsNoLongerKept` and `aRecordDoesNotCountAgainByACopyWithAnotherTimeThatWasHeldUp` are expected to fail.
+**Still open.** `IgnoredTimesTest.aRecordDoesNotCountAgainByALaterTimeOnceTheEarlierIsNoLongerKept` and `aRecordDoesNotCountAgainByACopyWithAnotherTimeThatWasHeldUp` are expected to fail.
 
 **Why no fix counts every good record once.** Take two histories. In the first, a task with another list sent the record, and the offsets were then reset. In the second, the sink is new.
 Kafka has the same records in both, and no notes. The cluster gives the same answers too:

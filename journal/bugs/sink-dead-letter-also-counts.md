@@ -10,7 +10,7 @@
 and the earliest time among those in the future. The task's later commits keep the note until they have passed it. A record that it covers is never sent again, but looked up like a late one:
 it counts already, or is a dead letter. Waiting for the record's time would not do, since that may be years ahead. Committing its offset first could lose the dead letter.
 
-**Test.** `TasksTest.aDeadLetterFromTheFutureDoesNotCountWhenItIsDeliveredAgainInItsTime`. With a real worker that is killed, the record is now a dead letter twice, and does not count.
+**Test.** `FutureRecordsTest.aDeadLetterFromTheFutureDoesNotCountWhenItIsDeliveredAgainInItsTime`. With a real worker that is killed, the record is now a dead letter twice, and does not count.
 
 **Cost.** A poll with such a record waits for two round trips to the group's coordinator, and is tried again while that is away. A task reads its partitions' committed offsets before it sends or commits anything.
 After a crash, records under a note are looked up, which is slower than sending them. One of them that is a dead letter for another reason is then called `in-the-future`.

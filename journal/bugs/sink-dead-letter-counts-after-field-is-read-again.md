@@ -12,7 +12,7 @@ A record that was now too late, too early or too uncertain fared the same, and s
 Before a task sends, it commits a `SendLimit` with the partition's offset: up to what time it may send, a hash of its list, and up to what time tasks with other lists might.
 Each choice within the earlier tasks' limit is looked up once. One within the limit of other lists is looked up until it can't be saved any more. What is sent is judged by the present list alone.
 
-**Tests.** In `TasksTest`: `aRecordThatCountsIsNoDeadLetterWhenItsStampIsNoLongerIgnored`, `recordsThatCountAreNoDeadLettersWhateverTheyAreNowRefusedFor`, `aRecordThatCountsIsNoDeadLetterWhenItsOnlyGoodTimeIsIgnored`
+**Tests.** `aRecordThatCountsIsNoDeadLetterWhenItsStampIsNoLongerIgnored`, `recordsThatCountAreNoDeadLettersWhateverTheyAreNowRefusedFor`, `aRecordThatCountsIsNoDeadLetterWhenItsOnlyGoodTimeIsIgnored`
 and `aRecordIsNoDeadLetterIfACopyWithoutItsFieldArrivesAfterItsLookUp`. `ChangedIgnoreTest` has a real broker and worker.
 
 **Cost.** After a change to the list, dead letters and their offsets may wait until the frontier is two horizons past it. A refused record from before a task's start takes up to four look-ups, and each refused record is parsed up to four times more.

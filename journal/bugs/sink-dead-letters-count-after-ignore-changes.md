@@ -10,7 +10,7 @@
 For the reverse, a record whose only fault is an unknown field is looked up before it is a dead letter. [That was not enough](sink-dead-letter-counts-after-field-is-read-again.md).
 Without a dead-letter topic nothing is noted, so that the record which stopped the task counts once the setting is right.
 
-**Tests.** In `TasksTest`, `deadLettersDoNotCountWhenTheyAreDeliveredAgainWithMoreFieldsIgnored`, `aRecordThatCountsIsNoDeadLetterWhenItsUnknownFieldIsNoLongerIgnored` and `aRecordThatStoppedTheTaskCountsOnceItsFieldIsIgnored`.
+**Tests.** `deadLettersDoNotCountWhenTheyAreDeliveredAgainWithMoreFieldsIgnored`, `aRecordThatCountsIsNoDeadLetterWhenItsUnknownFieldIsNoLongerIgnored` and `aRecordThatStoppedTheTaskCountsOnceItsFieldIsIgnored`.
 
 **Cost.** Each poll with any refusal waits for two round trips to the group's coordinator. A dead letter for an unknown field waits for a look-up, so also through a stall.
 A noted record that is delivered again may be called `refused-before` where it was `in-the-future`, and its offset waits until it is ruled out, which without a stamp takes a horizon.

@@ -10,6 +10,6 @@
 
 That memory is a process's own, so a copy that was held up [could still arrive after its dead letter](sink-copy-follows-dead-letter-after-clock-step.md), which has its own fix.
 
-**Test.** In `TasksTest`, `aRecordThatCountsIsNoDeadLetterWhenItIsDeliveredAgainAfterTheClockSteppedBack` and `aNodeGivesNoEarlierTimeAfterItsClockSteppedBack`.
+**Test.** `aRecordThatCountsIsNoDeadLetterWhenItIsDeliveredAgainAfterTheClockSteppedBack` and `aNodeGivesNoEarlierTimeAfterItsClockSteppedBack`.
 
 **Cost.** Each record from the future costs a look-up, and its dead letter and offset wait for that, so also through a stall. Meanwhile it counts among the 20,000 that stop the task.

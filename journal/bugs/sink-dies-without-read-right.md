@@ -9,6 +9,6 @@
 **Fix.** `hold.token` may also read, and the sink checks all of its rights as it connects. Beside it: with `errors.log.enable` and no
 dead-letter topic, a refusal was only logged. It now stops the task, as the documents say.
 
-**Test.** `TasksTest.theDocumentedTokenGetsPastALateRecordAndAWeakerOneIsRefusedAtTheStart` and `aRefusalThatWouldOnlyBeLoggedStopsTheTask`.
+**Test.** `TaskStartTest.theDocumentedTokenGetsPastALateRecordAndAWeakerOneIsRefusedAtTheStart` and `aRefusalThatWouldOnlyBeLoggedStopsTheTask`.
 
 **Cost.** A new cluster's `hold.token` can read results. In an older cluster, add `read` to the sink's token, or the sink does not start.

@@ -24,7 +24,7 @@ It did not even take a crash. If the new topic had grown past the consumer's pos
 Before it uses a poll, it compares that with the id by which the consumer fetches. If they differ, it drops the poll's records of that partition, has the worker seek to 0, and commits 0 until records come from there.
 An offset without an id stands, as an operator's does. So does one from another Kafka cluster, since MirrorMaker copies the metadata with an offset that it translates.
 
-**Tests.** `ReplacedTopicTest`, on a real worker. `TasksTest.noOffsetIsCommittedPastTheStartOfANewTopicUntilItIsReadFromThere`. In `RefusalNotesTest`, `anOffsetThatLandsOnATopicThatWasMadeAgainSendsTheNextTaskToItsStart`
+**Tests.** `ReplacedTopicTest`, on a real worker. `NewTopicTest.noOffsetIsCommittedPastTheStartOfANewTopicUntilItIsReadFromThere`. In `RefusalNotesTest`, `anOffsetThatLandsOnATopicThatWasMadeAgainSendsTheNextTaskToItsStart`
 takes the place of the test that was expected to fail. That one required that the old offset never lands, which only the broker could ensure.
 
 **Cost.** About 65 more bytes in each offset's metadata, which earlier versions overlook. The id comes from the consumer's own metadata, so it needs no request and no right. A fresh backlog of 300,000 records took 15.1 s, and 15.3 s before (medians of six runs on a busy machine).

@@ -10,7 +10,7 @@ So were the first 3 s of a new partition that went to an idle task in another re
 **Fix.** Every task also keeps a hold with the connector's own name. A task without partitions asks Kafka as the others do, and moves that hold only as far as all partitions are known to have had a task.
 A name for each task would not do: its hold would be left behind when `tasks.max` is lowered.
 
-**Test.** `TasksTest.aTaskWithoutPartitionsLetsFinalsComeAndStillCoversItsFirst`.
+**Test.** `IdleHoldTest.aTaskWithoutPartitionsLetsFinalsComeAndStillCoversItsFirst`.
 
 **Cost.** One more hold, so a token serves 1,023 partitions. Finals now also wait for a sink that has no partitions, and an idle task asks Kafka and the nodes up to ten times a second.
 Tasks in different regions find each other's nodes by that hold, and keep spare holds there too.

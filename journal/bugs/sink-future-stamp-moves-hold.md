@@ -9,6 +9,6 @@
 **Fix.** It is the median time of the poll's records that were saved or [came too late](sink-overlooks-late-records.md). After stale records it is the lower of two polls in a row, so a lone record moves nothing.
 [Many fast clocks](sink-fast-clocks-pass-backlog.md) needed more.
 
-**Test.** `TasksTest.recordsFromAFastClockDoNotMoveTheHoldPastABacklog`, and `StreamProgressTest`.
+**Test.** `HoldProgressTest.recordsFromAFastClockDoNotMoveTheHoldPastABacklog`, and `StreamProgressTest`.
 
 **Cost.** The hold is half a poll further back.

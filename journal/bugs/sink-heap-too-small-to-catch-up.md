@@ -10,7 +10,7 @@ with one task, Connect's default heap of 2 GB and small records, about 500,000, 
 **Fix.** The task now knows [what earlier tasks may have sent](sink-copy-follows-dead-letter-after-clock-step.md), and what it has sent itself without a definite receipt. One look-up settles a `past-horizon` record that is later than both.
 So only records from up to a horizon after the outage began wait for the frontier. They may still fill the task, but only once, until the frontier is two horizons past that moment.
 
-**Tests.** `TasksTest.aTaskCatchesUpAfterAnOutageHoweverSmallItsHeap`, `aRecordPastTheHorizonWaitsForTheFrontierIfAnEarlierTaskMayHaveSentIt`, and `LateRecordsTest.aTaskCatchesUpHoweverSmallItsHeap`.
+**Tests.** `LateBacklogTest.aTaskCatchesUpAfterAnOutageHoweverSmallItsHeap`, `aRecordPastTheHorizonWaitsForTheFrontierIfAnEarlierTaskMayHaveSentIt`, and `LateRecordsTest.aTaskCatchesUpHoweverSmallItsHeap`.
 A real worker with a heap of 384 MB and 3,000 records a second, under a horizon of 60 s and a `grace` of 50 s, caught up 70 s after a pause of 105 s.
 
 **Cost.** Such a letter does not wait for a copy of the same event that someone else has sent, such as another task. That copy could still be saved only by a node whose clock is behind that of the node which refused the record.

@@ -8,6 +8,6 @@
 
 **Fix.** The sink reads the node's clock whenever it moves its holds, and carries that forward on its monotonic clock. It no longer reads its own wall clock.
 
-**Test.** `TasksTest.anIdlePartitionsHoldFollowsTheNodesClockAndNotAFastWorkers`.
+**Test.** `IdleHoldTest.anIdlePartitionsHoldFollowsTheNodesClockAndNotAFastWorkers`.
 
 **Cost.** Two new frames, `READ_CLOCK` and `CLOCK`, so nodes must be upgraded before the sink. Ten more calls a second for each task.

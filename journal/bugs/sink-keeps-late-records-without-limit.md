@@ -8,7 +8,7 @@
 
 **Fix.** A task that keeps 100,000 takes no more. That alone would have it wait for its own hold again, so the hold then moves as far as half of those records need.
 
-**Test.** `LateRecordsTest.noMoreThanSoManyAreKeptThoughAllWaitOnlyForTheFrontier` and `TasksTest.aTaskThatKeepsTooManyLateRecordsDoesNotWaitForItsOwnHold`.
+**Test.** `LateRecordsTest.noMoreThanSoManyAreKeptThoughAllWaitOnlyForTheFrontier` and `LateBacklogTest.aTaskThatKeepsTooManyLateRecordsDoesNotWaitForItsOwnHold`.
 
 **Cost.** A hold that gives way may make stamped records of the backlog late, and they become dead letters. A full task may also wait for another's hold, for up to a horizon. The limit counts records, so large ones take more than 150 MB.
 It was [too low to catch up behind a deep hold](sink-never-catches-up-at-its-bound.md), and now grows with the heap.

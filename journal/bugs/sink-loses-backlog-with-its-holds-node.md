@@ -18,7 +18,7 @@ The death of the one node that had the holds did the same to a backlog, and to t
 
 A hold only keeps a frontier from rising, so none of this can move one back.
 
-**Tests.** `HoldsThroughRestartsTest`, and in `TasksTest` `aBacklogOutlivesTheNodeThatItWasBeingSentTo`, `aBacklogOutlivesANodeThatHasLostItsHoldsUnnoticed` and `whatIsStampedWhileAllNodesAreDownCounts`.
+**Tests.** `HoldsThroughRestartsTest`, and `aBacklogOutlivesTheNodeThatItWasBeingSentTo`, `aBacklogOutlivesANodeThatHasLostItsHoldsUnnoticed` and `whatIsStampedWhileAllNodesAreDownCounts`.
 The half horizon has no test. With a real broker and worker, two tasks and 450 stamped records a second, three nodes were killed in turn, then all at once, and then all were stopped and started.
 All 36,228 records counted on three nodes, and all 37,907 on six. Finals were 3 to 4 s behind after each step, with `tidemark.hold.ms=2000`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It comes from the connector's name and the id of the Kafka cluster, as its offsets do.
 
-**Test.** `TasksTest.aConnectorThatIsGivenOtherNodesFindsItsHolds`.
+**Test.** `HoldHandOverTest.aConnectorThatIsGivenOtherNodesFindsItsHolds`.
 
 **Cost.** A task with a hold waits for one more answer from Kafka as it starts. It does not find the holds of an earlier version.

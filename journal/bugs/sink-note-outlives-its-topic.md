@@ -8,6 +8,6 @@
 
 **Fix.** When a record comes that lies before its partition's note, the task reads the note from Kafka again. Kafka deletes it with the topic.
 
-**Test.** `TasksTest.aNoteOfARefusalDoesNotOutliveItsTopic`.
+**Test.** `NewTopicTest.aNoteOfARefusalDoesNotOutliveItsTopic`.
 
 **Cost.** One more call to the group's coordinator for each poll that repeats records before a note.

@@ -12,7 +12,7 @@ The topic's id would not do: a record does not say from which topic of that name
 **What is left.** A record of the new topic passes by chance about once in 200,000 if the note has 500 records, once in 40 if it has 2,000, and mostly if it has over 6,000. It is then a dead letter, as before.
 The task could also [commit an offset of the old topic on the new one](sink-fence-commits-old-offset-on-new-topic.md).
 
-**Tests.** `TasksTest.aNoteThatIsWrittenOntoANewTopicCoversNoneOfItsRecords`, and `RefusalNotesTest`.
+**Tests.** `NewTopicTest.aNoteThatIsWrittenOntoANewTopicCoversNoneOfItsRecords`, and `RefusalNotesTest`.
 
 **Cost.** A note takes up to 3,300 bytes, not 50. Its format has changed: old notes are still read, but an older task overlooks a new one.
 A transform that gives a record another timestamp at each delivery now lets it escape its note.

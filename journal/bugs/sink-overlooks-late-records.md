@@ -10,6 +10,6 @@ Among late ones, a fast clock's record was then the median. And a partition that
 
 **Fix.** Records that are refused as `past-horizon` or `frontier-passed` count in the median, and end a silence. Their times are behind the frontier, so they can't move the hold on.
 
-**Tests.** `TasksTest.aFastClockAmongRefusedRecordsDoesNotMoveTheHold` and `aPartitionWhoseRecordsComeTooLateIsNotSilent`.
+**Tests.** `HoldProgressTest.aFastClockAmongRefusedRecordsDoesNotMoveTheHold` and `aPartitionWhoseRecordsComeTooLateIsNotSilent`.
 
 **Cost.** While most of a partition's records come too late, finals wait for it, by up to a horizon. They did before that fix, too.

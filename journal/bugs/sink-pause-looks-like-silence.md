@@ -9,6 +9,6 @@
 **Fix.** At first an empty poll vouched only for the time of the consumer's last fetch, as JMX showed it. That missed one broker among several, so the task now
 [compares its consumer's positions with the partitions' ends](sink-takes-unreachable-broker-for-silence.md).
 
-**Test.** `TasksTest.emptyPollsOfAConsumerThatDoesNotFetchAreNoSilence`.
+**Test.** `IdleHoldTest.emptyPollsOfAConsumerThatDoesNotFetchAreNoSilence`.
 
 **Cost.** While the connector is paused, finals run up to a horizon behind.

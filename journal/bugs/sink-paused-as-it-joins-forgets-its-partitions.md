@@ -11,6 +11,6 @@ The task then got records of a partition whose notes it had not read, and the wo
 **Fix.** Each `put` first compares the task's partitions with the consumer's. It opens one that it lacks, and has the worker seek to its first record that was not taken, which makes the worker accept its offsets again.
 Failing the task would have been simpler, but records grow late until someone restarts it. A forced rebalance does not give the partitions anew under every assignor.
 
-**Tests.** `TasksTest.aPartitionThatTheWorkerNeverOpenedIsReadAgainWithItsNotes` and `anIdlePartitionThatTheWorkerNeverOpenedIsOpenedOnceItHasAPosition`.
+**Tests.** `RebalanceTest.aPartitionThatTheWorkerNeverOpenedIsReadAgainWithItsNotes` and `anIdlePartitionThatTheWorkerNeverOpenedIsOpenedOnceItHasAPosition`.
 
 **Cost.** A copy of the assignment for each poll. With `group.protocol=consumer` the assignment also changes between polls, so there such a partition is noticed only with its first record, and has no hold of this task until then.

@@ -11,7 +11,7 @@ But the pause had ended its callback before it forgot the partition.
 **Fix.** If it is asked about a partition that it does not have, the task commits its own partitions itself, and gives the worker none.
 Leaving that one out is not enough: the worker would commit its last offset for it, over the next task's offset and notes.
 
-**Test.** `TasksTest.noOffsetIsCommittedForAPartitionThatTheTaskHasGivenUp`.
+**Test.** `RebalanceTest.noOffsetIsCommittedForAPartitionThatTheTaskHasGivenUp`.
 
 **Cost.** After a rebalance, the commit of a task that stops is often its own. That is not tried again if the order to stop interrupts it, and is not made in a worker that hides its consumer.
 Records since the last commit are then read again, as after a crash.

@@ -9,7 +9,7 @@
 **Fix.** After each reading of the clock, and before it sends by that reading, the task commits a partition's offset again, unmoved. Kafka refuses that from a consumer that was thrown out.
 So a task sends only by readings that are older than any of its successor's, and what those let be sent is never far ahead for the successor. Reading the notes again would not do, since the successor may write its note later.
 
-**Test.** In `TasksTest`, `aDeadLetterFromTheFutureDoesNotCountWhenATaskThatLostItsPartitionWakes`, and `aTaskThatStandsStillJustAfterACommitSendsNothingThatWasThenInTheFuture` for the order of the two steps.
+**Test.** `aDeadLetterFromTheFutureDoesNotCountWhenATaskThatLostItsPartitionWakes`, and `aTaskThatStandsStillJustAfterACommitSendsNothingThatWasThenInTheFuture` for the order of the two steps.
 With real workers, no dead letter counted in three pauses.
 
 **Cost.** Each reading waits for two round trips to the group's coordinator, and adds a commit: up to four a second for a task with fresh stamped records, and one a horizon without stamps (not measured).

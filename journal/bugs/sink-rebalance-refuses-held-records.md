@@ -9,7 +9,7 @@
 **Fix.** Each partition has a hold. A task that gets a partition, or fails to renew, asks the nodes for its holds with the new call `FIND_HOLD`,
 and goes on where they reach furthest back. It waits 2 s for a node that is silent while others answer. The period of renewal is now on the monotonic clock.
 
-**Test.** `TasksTest.aPartitionTakesItsHoldToATaskThatWouldHaveChosenAnotherNode` and `MovingHoldTest.aPartitionsNextTaskFindsItsHoldOnAnyNode`.
+**Test.** `HoldHandOverTest.aPartitionTakesItsHoldToATaskThatWouldHaveChosenAnotherNode` and `MovingHoldTest.aPartitionsNextTaskFindsItsHoldOnAnyNode`.
 
 **Cost.** Two new frames, so nodes must be upgraded before the sink. Ten calls a second for each partition, rather than for each task, and at most
 1,024 partitions to a task. A connector's tasks in one region start on the same node.

@@ -10,6 +10,6 @@ silent partition to have reached the present. That was also wrong for an idle pa
 **Fix.** At first, silence started again whenever most recent records were stale by their Kafka timestamps. That missed one unreachable broker among several, so the task now
 [compares its consumer's positions with the partitions' ends](sink-takes-unreachable-broker-for-silence.md).
 
-**Test.** `TasksTest.aPartitionThatWaitsForItsTurnInABacklogKeepsItsHold`, and `StreamProgressTest`.
+**Test.** `HoldProgressTest.aPartitionThatWaitsForItsTurnInABacklogKeepsItsHold`, and `StreamProgressTest`.
 
 **Cost.** While the sink is behind, so are finals, by up to a horizon.

@@ -11,6 +11,6 @@ But an assignment ends the worker's pause if no record is left to retry, so the 
 **Fix.** Whenever the task drops a record, it asks for that seek again, so the worker delivers it once more, whenever it was polled.
 And until that `put` has returned, the consumer's position does not count as read, so that no hold passes the dropped records. That part was found by reading, and has no test of its own.
 
-**Test.** `TasksTest.recordsThatArePolledAfterASeekAndBeforeAPutReturnsAreNotSkipped`. On real processes, 101 of 101 records now count.
+**Test.** `NewTopicTest.recordsThatArePolledAfterASeekAndBeforeAPutReturnsAreNotSkipped`. On real processes, 101 of 101 records now count.
 
 **Cost.** In that case one poll is fetched twice.

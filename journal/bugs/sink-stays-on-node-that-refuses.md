@@ -11,6 +11,6 @@
 **Fix.** When a stamped record is not taken within the client's 5 s, the task turns to a spare that covers it as well as its node did. The spares take turns, so a dead one can't keep it from a healthy one.
 It returns to its usual node no sooner than a minute later.
 
-**Test.** `TasksTest.aBacklogOutlivesANodeThatTakesHoldsButNoRecords`. With real Kafka and the same fault, all 2,913 records now count.
+**Test.** `HoldFailoverTest.aBacklogOutlivesANodeThatTakesHoldsButNoRecords`. With real Kafka and the same fault, all 2,913 records now count.
 
 **Cost.** Records, and so finals, wait about 5 s when the task's node fails, and again each minute while it goes on refusing. With a horizon of little more than that and `tidemark.hold.ms`, records then come too late.

@@ -9,6 +9,6 @@
 **Fix.** The tasks go on trying in `put` and `poll`. They fail only if every address gives a reason that waiting can't cure, which the client now
 tells by `WrongSettingsException`, or if the region does not exist.
 
-**Test.** `TasksTest.tasksThatStartBeforeTheClusterWaitForIt`; `wrongSettingsFailATaskForGood` keeps the other side.
+**Test.** `TaskStartTest.tasksThatStartBeforeTheClusterWaitForIt`; `wrongSettingsFailATaskForGood` keeps the other side.
 
 **Cost.** A task with a mistyped host or port is RUNNING, and only its log says that no node answers.

@@ -6,10 +6,11 @@ import java.net.Socket;
 
 /** Passes TCP connections on to a local port, except while it is cut. */
 final class CuttableLink implements AutoCloseable {
-  private final ServerSocket listener = new ServerSocket(0);
+  private final ServerSocket listener;
   private volatile boolean isCut;
 
-  CuttableLink(int targetPort) throws IOException {
+  CuttableLink(int port, int targetPort) throws IOException {
+    listener = new ServerSocket(port);
     inBackground(
         () -> {
           while (!listener.isClosed()) {

@@ -1,8 +1,8 @@
 package io.tidemark.connect;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.server.local.Ports;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -41,22 +41,14 @@ final class KafkaFixture implements AutoCloseable {
 
   KafkaFixture(Path dir, String moreBrokerSettings) throws IOException {
     this.dir = Files.createDirectories(dir);
-    int replicationPort;
-    try (var first = new ServerSocket(0);
-        var second = new ServerSocket(0);
-        var third = new ServerSocket(0);
-        var fourth = new ServerSocket(0);
-        var fifth = new ServerSocket(0);
-        var sixth = new ServerSocket(0)) {
-      replicationPort = fifth.getLocalPort();
-      secondReplicationPort = sixth.getLocalPort();
-      replicationLink = new CuttableLink(replicationPort);
-      secondBrokerPort = fourth.getLocalPort();
-      brokerPort = first.getLocalPort();
-      controllerPort = second.getLocalPort();
-      restPort = third.getLocalPort();
-      controllerLink = new CuttableLink(controllerPort);
-    }
+    brokerPort = Ports.findFree(8);
+    controllerPort = brokerPort + 1;
+    int replicationPort = brokerPort + 2;
+    secondBrokerPort = brokerPort + 3;
+    secondReplicationPort = brokerPort + 4;
+    controllerLink = new CuttableLink(brokerPort + 5, controllerPort);
+    replicationLink = new CuttableLink(brokerPort + 6, replicationPort);
+    restPort = brokerPort + 7;
     broker =
         start(
             "broker",

@@ -1,0 +1,79 @@
+package io.tidemark.connect;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.server.local.LocalCluster;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Saved records are delivered again with fewer fields ignored. */
+@Tag("slow")
+class ShorterIgnoreListTest extends TaskFixture {
+  @Test
+  void aRecordThatCountsIsNoDeadLetterWhenItsUnknownFieldIsNoLongerIgnored() throws Exception {
+    startClusterWithAShortHorizon();
+    SinkRecord record = withTill();
+    put(sink(0, Map.of("tidemark.ignore", "till"), 0), record);
+
+    EventsTask after = sink(0, Map.of(), 0);
+    put(after, record, withTill());
+
+    assertThat(deadLettersOnceCommitted(after))
+        .singleElement()
+        .asString()
+        .startsWith("malformed: An event has no member 'till'.");
+  }
+
+  /** They are malformed, too late, too early or too uncertain by the fields that are read again. */
+  @Test
+  void recordsThatCountAreNoDeadLettersWhateverTheyAreNowRefusedFor() throws Exception {
+    startCluster(1);
+    SinkRecord[] poll = {
+      record(0, now(), Map.of("kind", "signal", "amount", 5)),
+      record(0, now(), Map.of("kind", "signal", "device", "caf\u00e9")),
+      record(0, now(), Map.of("kind", "signal", "sent", now() - 900 * SECOND)),
+      record(0, now(), Map.of("kind", "signal", "earliest", now(), "latest", now() + 9 * SECOND)),
+      stampedOffBy(-900 * SECOND),
+      stampedOffBy(900 * SECOND)
+    };
+    put(sink(0, Map.of("tidemark.ignore", "amount,device,sent,earliest,latest"), 0), poll);
+
+    EventsTask after = sink(0, Map.of(), 0);
+    put(after, poll);
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+
+    // Resetting the offsets removes what the tasks have noted.
+    committed.clear();
+    EventsTask afterReset = sink(0, Map.of(), 0);
+    put(afterReset, poll);
+    assertThat(deadLettersOnceCommitted(afterReset)).isEmpty();
+  }
+
+  @Test
+  void aRecordIsNoDeadLetterIfACopyWithoutItsFieldArrivesAfterItsLookUp() throws Exception {
+    startCluster(1);
+    SinkRecord record = withTill();
+    dieJustBeforeSending(sink(0, Map.of("tidemark.ignore", "till"), 0), record);
+    // A further restart must not forget the earlier list.
+    dieJustBeforeSending(sink(0, Map.of(), 0), record);
+    EventsTask after = sink(0, Map.of(), 0);
+    put(after, record);
+    pollForAWhile(after);
+
+    Event copy = EventRecords.toEvent(record, client().layout().settings(), List.of("till"));
+    assertThat(client().send(copy).get()).isInstanceOf(Receipt.Saved.class);
+
+    assertThat(deadLettersOnceCommitted(after)).isEmpty();
+  }
+
+  /** For a dead letter that must wait until the frontier is a horizon past its record. */
+  private void startClusterWithAShortHorizon() {
+    cluster = LocalCluster.start(spec(1).settings(Map.of("horizon", "60s"))).awaitReady();
+  }
+}
