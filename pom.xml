@@ -26,6 +26,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests tagged "slow" are left out, unless the profile of that name asks for them alone. -->
     <excludedGroups>slow</excludedGroups>
+    <!-- The ports that tests choose from. .ci/slow gives each test JVM its own. -->
+    <test.ports>23000-31999</test.ports>
     <!-- Test JVMs live for seconds: the optimising compiler would only take cores from them. -->
     <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC -Dslf4j.internal.verbosity=ERROR</argLine>
   </properties>
@@ -135,6 +137,7 @@
           <environmentVariables>
             <!-- On a virtual machine, the first touch of one huge page can stop a node for a second. See journal/tests-and-luck.md. -->
             <TIDEMARK_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages</TIDEMARK_JAVA_OPTS>
+            <TIDEMARK_PORTS>${test.ports}</TIDEMARK_PORTS>
           </environmentVariables>
           <properties>
             <configurationParameters>

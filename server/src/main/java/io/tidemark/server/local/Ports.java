@@ -5,20 +5,39 @@ import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Runs of ports on loopback. */
 public final class Ports {
-  /** Below the ephemeral range, where an outgoing connection could take a stopped node's port. */
-  private static final int LOWEST = 23_000;
+  /** Names the ports to choose from, so that programs which run side by side can't collide. */
+  private static final String VARIABLE = "TIDEMARK_PORTS";
 
-  private static final int END = 32_000;
+  /** Below the ephemeral range, where an outgoing connection could take a stopped node's port. */
+  private static final String USUAL_RANGE = "23000-31999";
+
+  private static final Pattern RANGE = Pattern.compile("(\\d{1,5})-(\\d{1,5})");
 
   private Ports() {}
 
   /** The first of {@code count} free ports. It is random, so that clusters can start together. */
   public static int findFree(int count) {
+    String range = System.getenv().getOrDefault(VARIABLE, "");
+    return findFree(count, range.isEmpty() ? USUAL_RANGE : range);
+  }
+
+  static int findFree(int count, String range) {
+    Matcher ends = RANGE.matcher(range);
+    int lowest = ends.matches() ? Integer.parseInt(ends.group(1)) : 0;
+    int highest = ends.matches() ? Integer.parseInt(ends.group(2)) : 0;
+    int spare = highest - lowest + 1 - count;
+    if (lowest < 1 || highest > 65_535 || spare < 0) {
+      throw new SetupException(
+          "%s is '%s', but must be a range of at least %d ports, such as %s."
+              .formatted(VARIABLE, range, count, USUAL_RANGE));
+    }
     for (int attempt = 0; attempt < 200; attempt++) {
-      int first = ThreadLocalRandom.current().nextInt(LOWEST, END - count) / 10 * 10;
+      int first = lowest + ThreadLocalRandom.current().nextInt(spare + 1) / 10 * 10;
       if (firstTaken(first, count) < 0) {
         return first;
       }

@@ -9,6 +9,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counters;
 import io.tidemark.server.limits.ClientCapacity;
 import io.tidemark.server.limits.ClientLimits;
+import io.tidemark.server.local.Ports;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.CurrentLayout;
 import io.tidemark.server.runtime.HaltHandler;
@@ -19,16 +20,16 @@ import io.tidemark.server.runtime.SharedThreads;
 import io.tidemark.server.security.Tls;
 import io.tidemark.time.Loop;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -104,7 +105,7 @@ final class PeerFixture implements AutoCloseable {
   private final List<Peer> running = new ArrayList<>();
 
   /** Counts up, because a port that was given out looks free until its node starts. */
-  private int nextPort = ThreadLocalRandom.current().nextInt(23_000, 32_000);
+  private final Set<Integer> givenPorts = new HashSet<>();
 
   PeerFixture(Path folder) {
     this.folder = folder;
@@ -121,16 +122,12 @@ final class PeerFixture implements AutoCloseable {
 
   /** A node at a new address. Its port is below those that outgoing connections take. */
   NodeEntry entry(String data) {
-    while (true) {
-      HostPort peer = HostPort.loopback(nextPort++);
-      try (var free = new ServerSocket()) {
-        free.bind(peer.resolve());
-        return new NodeEntry(
-            peer, HostPort.loopback(peer.port() + 1), null, folder.resolve(data), null);
-      } catch (IOException taken) {
-        continue;
-      }
-    }
+    int port;
+    do {
+      port = Ports.findFree(2);
+    } while (!givenPorts.add(port));
+    return new NodeEntry(
+        HostPort.loopback(port), HostPort.loopback(port + 1), null, folder.resolve(data), null);
   }
 
   Peer start(ClusterFile file, int self) throws IOException {
