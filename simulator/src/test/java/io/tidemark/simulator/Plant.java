@@ -27,8 +27,7 @@ import javax.tools.ToolProvider;
  * breaks: RIGHT_ANSWERS|NOT_EARLY
  * needs: CRASH (optional: seeds without one of these faults or sequences are skipped)
  * story: lane.HistoryTransferTest aMethod (instead of those two, for a bug that chance would not find)
- * first: 17 (for a bug that few seeds find: the search begins here, and is among the slow tests)
- * file: engine owner/Shard.java
+ * file: engine owner/Shard.java (if the lines have left this file, all of the module is searched)
  * - a line to find, without its indent
  * + what takes its place
  * </pre>
@@ -50,6 +49,10 @@ record Plant(String name, List<String> lines) {
     return plants;
   }
 
+  static boolean exists(String name) {
+    return Files.exists(PLANTS.resolve(name));
+  }
+
   /** The promises that it may be caught breaking. */
   List<String> breaks() {
     return choices("breaks: ");
@@ -64,15 +67,6 @@ record Plant(String name, List<String> lines) {
     return values(lines, "story: ").stream().flatMap(line -> Stream.of(line.split(" "))).toList();
   }
 
-  /** Whether so few seeds find it that the search may take minutes. */
-  boolean isRare() {
-    return !values(lines, "first: ").isEmpty();
-  }
-
-  int firstSeed() {
-    return values(lines, "first: ").stream().mapToInt(Integer::parseInt).findAny().orElse(1);
-  }
-
   private List<String> choices(String prefix) {
     return values(lines, prefix).stream().flatMap(line -> Stream.of(line.split("\\|"))).toList();
   }
@@ -82,8 +76,8 @@ record Plant(String name, List<String> lines) {
     String classPath = System.getProperty("java.class.path");
     List<String> arguments =
         new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", folder.toString()));
-    for (Map.Entry<String, String> source : patchedSources().entrySet()) {
-      Path file = folder.resolve(Path.of(source.getKey()).getFileName());
+    for (Map.Entry<Path, String> source : patchedSources().entrySet()) {
+      Path file = folder.resolve(source.getKey().getFileName());
       arguments.add(Files.writeString(file, source.getValue()).toString());
     }
     ByteArrayOutputStream errors = new ByteArrayOutputStream();
@@ -100,34 +94,62 @@ record Plant(String name, List<String> lines) {
   }
 
   /** The text of each patched file, by its path. It fails if a patch no longer applies. */
-  Map<String, String> patchedSources() throws IOException {
-    Map<String, String> sources = new TreeMap<>();
+  Map<Path, String> patchedSources() throws IOException {
+    Map<Path, String> sources = new TreeMap<>();
     String[] hunks = String.join("\n", lines).split("\nfile: ");
     for (String hunk : Arrays.copyOfRange(hunks, 1, hunks.length)) {
       List<String> hunkLines = hunk.lines().toList();
-      String file = "../" + hunkLines.get(0).replace(" ", "/src/main/java/io/tidemark/");
-      String source = sources.getOrDefault(file, Files.readString(Path.of(file)));
-      sources.put(file, patch(source, values(hunkLines, "- "), values(hunkLines, "+ ")));
+      Pattern old = inAnyLayout(values(hunkLines, "- "));
+      Path file = fileWith(old, hunkLines.get(0));
+      String source = sources.getOrDefault(file, Files.readString(file));
+      long matches = old.matcher(source).results().count();
+      if (matches != 1) {
+        throw outdated(hunkLines.get(0), matches);
+      }
+      String replacement = String.join("\n", values(hunkLines, "+ "));
+      sources.put(file, old.matcher(source).replaceFirst(Matcher.quoteReplacement(replacement)));
     }
     return sources;
   }
 
   /** White space does not matter, so that reformatting the engine uproots no plant. */
-  private String patch(String source, List<String> old, List<String> replacement) {
-    Pattern wanted =
-        Pattern.compile(
-            Arrays.stream(String.join(" ", old).split("\\s+"))
-                .map(Pattern::quote)
-                .collect(Collectors.joining("\\s+")));
-    long matches = wanted.matcher(source).results().count();
-    if (matches != 1) {
-      throw new IllegalStateException(
-          "The plant %s must match one place, but %s matches %d. Bring it up to date."
-              .formatted(name, old, matches));
+  private static Pattern inAnyLayout(List<String> lines) {
+    return Pattern.compile(
+        Arrays.stream(String.join(" ", lines).split("\\s+"))
+            .map(Pattern::quote)
+            .collect(Collectors.joining("\\s+")));
+  }
+
+  /** The named file, or else the only one in its module to which the code can have moved. */
+  private Path fileWith(Pattern code, String place) throws IOException {
+    String[] moduleAndFile = place.split(" ");
+    Path module = Path.of("..", moduleAndFile[0], "src/main/java/io/tidemark");
+    Path named = module.resolve(moduleAndFile[1]);
+    if (has(named, code)) {
+      return named;
     }
-    return wanted
-        .matcher(source)
-        .replaceFirst(Matcher.quoteReplacement(String.join("\n", replacement)));
+    List<Path> found = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(module)) {
+      for (Path file : files.toList()) {
+        if (has(file, code)) {
+          found.add(file);
+        }
+      }
+    }
+    if (found.size() != 1) {
+      throw outdated(place, found.size());
+    }
+    return found.get(0);
+  }
+
+  private static boolean has(Path file, Pattern code) throws IOException {
+    return Files.isRegularFile(file) && code.matcher(Files.readString(file)).find();
+  }
+
+  private IllegalStateException outdated(String place, long matches) {
+    return new IllegalStateException(
+        "The plant %s must match one place, but its lines for %s match %d. Bring it up to date."
+            .formatted(name, place, matches));
   }
 
   private static List<String> values(List<String> lines, String prefix) {

@@ -11,15 +11,16 @@ import java.io.IOException;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -40,11 +41,12 @@ class PlantsTest {
    */
   private static final int MAX_SEEDS = 10_000;
 
-  private static final int QUICK_SEARCH = 10;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   /** All searches share these threads, so that the last one to end has every core. */
   private static ExecutorService searchers;
+
+  private static final AtomicInteger SEARCHES = new AtomicInteger();
 
   @BeforeAll
   static void startSearchers() {
@@ -69,7 +71,7 @@ class PlantsTest {
   }
 
   @ParameterizedTest(allowZeroInvocations = true)
-  @MethodSource("common")
+  @MethodSource("forSeeds")
   @Tag("slow")
   void theSimulationFinds(Plant plant, @TempDir Path folder) throws Exception {
     try (URLClassLoader patched = plant.grow(folder)) {
@@ -79,17 +81,8 @@ class PlantsTest {
       assertThat(SeedRun.run(seed, 0).violation())
           .as("seed %d without the plant %s", seed, plant)
           .isNull();
-      if (Math.floorMod(seed - plant.firstSeed(), MAX_SEEDS) > QUICK_SEARCH) {
-        System.out.printf("The plant %s is found sooner with the line 'first: %d'.%n", plant, seed);
-      }
+      PlantSeeds.remember(plant, seed);
     }
-  }
-
-  @Tag("slow")
-  @ParameterizedTest(allowZeroInvocations = true)
-  @MethodSource("rare")
-  void aLongSearchFinds(Plant plant, @TempDir Path folder) throws Exception {
-    theSimulationFinds(plant, folder);
   }
 
   @Tag("slow")
@@ -107,12 +100,8 @@ class PlantsTest {
     }
   }
 
-  static Stream<Plant> common() throws IOException {
-    return Plant.all().stream().filter(plant -> plant.story().isEmpty() && !plant.isRare());
-  }
-
-  static Stream<Plant> rare() throws IOException {
-    return Plant.all().stream().filter(plant -> plant.story().isEmpty() && plant.isRare());
+  static Stream<Plant> forSeeds() throws IOException {
+    return Plant.all().stream().filter(plant -> plant.story().isEmpty());
   }
 
   static Stream<Plant> forStories() throws IOException {
@@ -120,8 +109,8 @@ class PlantsTest {
   }
 
   /**
-   * The first seed that finds the plant, or null. Seeds are tried side by side in rounds, which
-   * start small because the very first seed is the likeliest.
+   * The first seed that finds the plant, or null. A search runs ahead only as far as its share of
+   * the cores allows, since all work behind that seed is wasted.
    */
   private static Long search(Plant plant, ClassLoader patched) throws Exception {
     Method breaks =
@@ -130,23 +119,32 @@ class PlantsTest {
             .getDeclaredMethod("breaks", long.class, List.class);
     breaks.setAccessible(true);
     Iterator<Long> seeds =
-        LongStream.range(0, MAX_SEEDS)
-            .map(tried -> 1 + (plant.firstSeed() - 1 + tried) % MAX_SEEDS)
+        Stream.concat(PlantSeeds.of(plant).stream(), LongStream.rangeClosed(1, MAX_SEEDS).boxed())
+            .distinct()
             .filter(seed -> hasAnyFault(seed, plant.needs()))
             .iterator();
-    for (int size = 1; seeds.hasNext(); size = Math.min(size + 1, 4 * CORES)) {
-      List<Callable<Long>> round = new ArrayList<>();
-      while (round.size() < size && seeds.hasNext()) {
-        Long seed = seeds.next();
-        round.add(() -> (boolean) breaks.invoke(null, seed, plant.breaks()) ? seed : null);
-      }
-      for (Future<Long> found : searchers.invokeAll(round)) {
-        if (found.get() != null) {
-          return found.get();
+    Deque<Future<Long>> running = new ArrayDeque<>();
+    SEARCHES.incrementAndGet();
+    try {
+      for (int tried = 1; seeds.hasNext() || !running.isEmpty(); tried++) {
+        int ahead = Math.min(tried, Math.max(1, 2 * CORES / SEARCHES.get()));
+        while (running.size() < ahead && seeds.hasNext()) {
+          Long seed = seeds.next();
+          running.add(
+              searchers.submit(
+                  () -> (boolean) breaks.invoke(null, seed, plant.breaks()) ? seed : null));
+        }
+        Long found = running.remove().get();
+        if (found != null) {
+          System.out.printf("Seed %d finds the plant %s, at try %d.%n", found, plant, tried);
+          return found;
         }
       }
+      return null;
+    } finally {
+      SEARCHES.decrementAndGet();
+      running.forEach(seed -> seed.cancel(false));
     }
-    return null;
   }
 
   private static boolean hasAnyFault(long seed, List<String> needs) {
