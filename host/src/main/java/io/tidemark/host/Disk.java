@@ -38,6 +38,12 @@ public interface Disk {
    */
   Optional<Object> identity(String path) throws IOException;
 
+  /** Empty if there is no such file. */
+  Optional<FileTimes> times(String path) throws IOException;
+
+  /** This node's folder below the setting {@code mark_dir}, on another device, if that is set. */
+  Optional<Disk> markFolder();
+
   /** Folders that this leaves empty go too. */
   void delete(String path) throws IOException;
 
@@ -45,6 +51,14 @@ public interface Disk {
   void rename(String from, String to) throws IOException;
 
   long freeBytes() throws IOException;
+
+  /**
+   * What the file system has noted of a file.
+   *
+   * @param changedNanos its ctime, which no program can set, so a copy has another
+   * @param writtenNanos its mtime, which programs that copy files often set back
+   */
+  record FileTimes(long changedNanos, long writtenNanos) {}
 
   /**
    * Several threads may use one file. Writes that were not synced may be lost or torn in a crash.

@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A data folder in memory, with the ways in which a disk goes wrong. */
@@ -74,6 +75,10 @@ public final class SimulatedDisk implements Disk {
   private final List<Runnable> beforeNextSync = new ArrayList<>();
   private final List<Trigger> triggers = new ArrayList<>();
   private Predicate<String> unreadable = path -> false;
+  private @Nullable SimulatedDisk markDevice;
+
+  /** The file system's clock. It moves a second with each change, and never goes back. */
+  private long fileTimeNanos;
 
   /** An empty disk that belongs to no machine. */
   public SimulatedDisk(long seed) {
@@ -89,7 +94,8 @@ public final class SimulatedDisk implements Disk {
   public File open(String path) {
     touch(path);
     beforeOpening(path);
-    return files.computeIfAbsent(path, unused -> new SimulatedFile(this, new FileImage()));
+    return files.computeIfAbsent(
+        path, unused -> new SimulatedFile(this, new FileImage(), timesOfWrite()));
   }
 
   @Override
@@ -127,6 +133,32 @@ public final class SimulatedDisk implements Disk {
   @Override
   public Optional<Object> identity(String path) {
     return Optional.ofNullable(files.get(path));
+  }
+
+  @Override
+  public Optional<FileTimes> times(String path) {
+    return Optional.ofNullable(files.get(path)).map(SimulatedFile::times);
+  }
+
+  FileTimes timesOfWrite() {
+    fileTimeNanos += 1_000_000_000;
+    return new FileTimes(fileTimeNanos, fileTimeNanos);
+  }
+
+  @Override
+  public Optional<Disk> markFolder() {
+    return Optional.ofNullable(markDevice);
+  }
+
+  /**
+   * Sets {@code mark_dir}, from the node's next start on, and returns that device. It loses power
+   * with this disk, but is not wiped, restored or rolled back with it.
+   */
+  public SimulatedDisk addMarkDevice() {
+    if (markDevice == null) {
+      markDevice = new SimulatedDisk(random.split(), trace);
+    }
+    return markDevice;
   }
 
   @Override
@@ -320,6 +352,9 @@ public final class SimulatedDisk implements Disk {
   /** Drops, tears or keeps each write that was not synced. */
   public void losePower() {
     files.values().forEach(file -> file.losePower(random));
+    if (markDevice != null) {
+      markDevice.losePower();
+    }
   }
 
   public void wipe() {
@@ -339,7 +374,7 @@ public final class SimulatedDisk implements Disk {
   /** A {@link #snapshot()} of only the files with these paths. */
   public SimulatedDisk snapshot(Predicate<String> paths) {
     SimulatedDisk copy = new SimulatedDisk(0);
-    copy.copySynced(this, paths);
+    copy.copySynced(this, paths, times -> times);
     return copy;
   }
 
@@ -355,16 +390,30 @@ public final class SimulatedDisk implements Disk {
     return versions;
   }
 
+  /** Reverts to a block snapshot. The files have their old times too, so none looks copied. */
   public void rollBackTo(SimulatedDisk snapshot) {
     files.clear();
-    copySynced(snapshot, any -> true);
+    copySynced(snapshot, any -> true, times -> times);
   }
 
-  private void copySynced(SimulatedDisk from, Predicate<String> paths) {
+  /** Empties the folder and copies a backup's files into it, as {@code cp -a} does. */
+  public void restoreFiles(SimulatedDisk backup) {
+    files.clear();
+    copySynced(
+        backup,
+        any -> true,
+        times -> new FileTimes(timesOfWrite().changedNanos(), times.writtenNanos()));
+  }
+
+  private void copySynced(
+      SimulatedDisk from, Predicate<String> paths, UnaryOperator<FileTimes> timesOfCopy) {
+    fileTimeNanos = Math.max(fileTimeNanos, from.fileTimeNanos);
     from.files.forEach(
         (path, file) -> {
           if (paths.test(path)) {
-            files.put(path, new SimulatedFile(this, file.durable().copy()));
+            files.put(
+                path,
+                new SimulatedFile(this, file.durable().copy(), timesOfCopy.apply(file.times())));
           }
         });
   }

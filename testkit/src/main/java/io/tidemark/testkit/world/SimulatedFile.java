@@ -29,8 +29,10 @@ final class SimulatedFile implements Disk.File {
   private final List<Change> unsynced = new ArrayList<>();
   private final List<BadBytes> bad = new ArrayList<>();
   private FileImage cache;
+  private Disk.FileTimes times;
 
-  SimulatedFile(SimulatedDisk disk, FileImage durable) {
+  SimulatedFile(SimulatedDisk disk, FileImage durable, Disk.FileTimes times) {
+    this.times = times;
     this.disk = disk;
     this.durable = durable;
     cache = durable.copy();
@@ -62,6 +64,7 @@ final class SimulatedFile implements Disk.File {
     }
     disk.beforeWrite(position + length - sizeBytes(), KeyHash.hash(from, offset, length));
     disk.bill(MachineUsage.DISK_BYTES_WRITTEN, from, offset, length);
+    times = disk.timesOfWrite();
     cache.write(Math.toIntExact(position), from, offset, length);
     unsynced.add(new Change((int) position, Arrays.copyOfRange(from, offset, offset + length)));
   }
@@ -70,6 +73,7 @@ final class SimulatedFile implements Disk.File {
   public void truncate(long size) {
     disk.beforeChange();
     if (size < sizeBytes()) {
+      times = disk.timesOfWrite();
       cache.resize((int) size);
       unsynced.add(new Change((int) size, null));
     }
@@ -89,6 +93,10 @@ final class SimulatedFile implements Disk.File {
 
   @Override
   public void close() {}
+
+  Disk.FileTimes times() {
+    return times;
+  }
 
   FileImage durable() {
     return durable;
