@@ -18,6 +18,11 @@ public interface Host {
   /** The {@code id} in the cluster file, which tells this cluster from any other. */
   String clusterId();
 
+  /** The options with which an operator's command reaches this node, for advice in messages. */
+  default String commandOptions() {
+    return "--url URL";
+  }
+
   /** Where all but the owner's computing runs, and where messages arrive. */
   Loop loop();
 

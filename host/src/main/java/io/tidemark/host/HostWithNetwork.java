@@ -32,6 +32,11 @@ public record HostWithNetwork(Host real, Network network) implements Host {
   }
 
   @Override
+  public String commandOptions() {
+    return real.commandOptions();
+  }
+
+  @Override
   public String clusterId() {
     return real.clusterId();
   }

@@ -58,6 +58,11 @@ public record PacedHost(Host real, Loop loop) implements Host {
   }
 
   @Override
+  public String commandOptions() {
+    return real.commandOptions();
+  }
+
+  @Override
   public String clusterId() {
     return real.clusterId();
   }

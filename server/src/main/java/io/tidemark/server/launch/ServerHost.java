@@ -15,6 +15,7 @@ import io.tidemark.server.runtime.CurrentLayout;
 import io.tidemark.server.runtime.HaltHandler;
 import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.PoolWorker;
+import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.transport.PeerSetup;
 import io.tidemark.time.Loop;
 import java.security.SecureRandom;
@@ -37,6 +38,7 @@ final class ServerHost implements Host {
 
   private final ProcessContext shared;
   private final int self;
+  private final String commandOptions;
   private final Loop loop;
   private final Map<Integer, NettyLoop> ownerLoops = new ConcurrentHashMap<>();
   private final ForwardingNetwork network;
@@ -58,6 +60,11 @@ final class ServerHost implements Host {
     this.disk = disk;
     this.clock = clock;
     self = setup.self();
+    SecurityConfig security = shared.file().security();
+    commandOptions =
+        "--url "
+            + setup.addresses().client(self).url(security != null)
+            + (security == null ? "" : " --ca " + security.authority());
     loop = setup.loop();
     counters = setup.counters();
     halt = setup.halt();
@@ -104,6 +111,11 @@ final class ServerHost implements Host {
   @Override
   public ForwardingNetwork network() {
     return network;
+  }
+
+  @Override
+  public String commandOptions() {
+    return commandOptions;
   }
 
   @Override
