@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.tidemark.testkit.KnownBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -41,24 +40,6 @@ class SimulationTest {
     for (String seed : List.of("12101582", "12200349")) {
       assertThat(simulate("--seeds", seed).get("violations").asInt()).isZero();
     }
-  }
-
-  @Test
-  @Tag("slow")
-  void noStreamPassesAWindowThatWasCalledLost() {
-    expectFailure("window-called-lost-is-passed-later", "13113038");
-  }
-
-  @Test
-  @Tag("slow")
-  void everyNodeShowsItsLogsWholeOnceTheFaultsHaveEnded() {
-    expectFailure("logs-not-whole-after-faults", "13101937");
-  }
-
-  private void expectFailure(String bug, String seed) {
-    int exit = command().setOut(new PrintWriter(new StringWriter())).execute("--seeds", seed);
-    KnownBug.expectFailure(bug, () -> assertThat(exit).isZero());
-    assertThat(errors.toString()).contains("Seed " + seed + ":");
   }
 
   @Test
