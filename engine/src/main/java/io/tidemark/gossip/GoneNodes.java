@@ -5,6 +5,7 @@ import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.List;
@@ -27,6 +28,7 @@ final class GoneNodes {
   private static final StateFile<List<Integer>> FILE =
       new StateFile<>(
           "members/gone",
+          Format.GONE_FILE,
           in -> in.list(WireReader::natural),
           (nodes, out) -> out.list(nodes, (to, node) -> to.varint(node)));
 

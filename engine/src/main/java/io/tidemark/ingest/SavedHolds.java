@@ -8,6 +8,7 @@ import io.tidemark.host.StateSaver;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -26,7 +27,10 @@ final class SavedHolds {
   private static final long PERIOD_MICROS = 2 * Timing.HEARTBEAT_MICROS;
   private static final StateFile<List<Entry>> FILE =
       new StateFile<>(
-          "holds/placed", in -> in.list(Entry::read), (all, out) -> out.list(all, Entry::write));
+          "holds/placed",
+          Format.HOLDS_FILE,
+          in -> in.list(Entry::read),
+          (all, out) -> out.list(all, Entry::write));
 
   /** {@code setAtMicros} is a time that had passed when the hold was last set. */
   record Entry(String name, long fromMicros, String token, long setAtMicros, boolean renewed) {

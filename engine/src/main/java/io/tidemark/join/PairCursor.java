@@ -2,6 +2,7 @@ package io.tidemark.join;
 
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.result.Grade;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -13,7 +14,7 @@ import java.util.List;
  * node that gave it, so any owner can go on from it. A check ties it to its key and window.
  */
 public final class PairCursor {
-  private static final int VERSION = 1;
+  private static final int VERSION = Format.PAIR_CURSOR.version();
 
   private PairCursor() {}
 

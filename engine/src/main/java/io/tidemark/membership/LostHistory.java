@@ -10,6 +10,7 @@ import io.tidemark.host.StateSaver;
 import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -30,7 +31,8 @@ import org.slf4j.LoggerFactory;
 public final class LostHistory {
   private static final Logger LOG = LoggerFactory.getLogger(LostHistory.class);
   private static final StateFile<List<Item>> FILE =
-      new StateFile<>("members/lost-history", LostHistory::read, LostHistory::write);
+      new StateFile<>(
+          "members/lost-history", Format.LOST_HISTORY_FILE, LostHistory::read, LostHistory::write);
 
   /** Feeds merge the losses of many lanes, so an owner can't say whose they are. */
   private static final int UNKNOWN_LANE = Integer.MAX_VALUE - 1;

@@ -5,6 +5,7 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Disk;
 import io.tidemark.host.StateFile;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Format;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,7 @@ public record SavedChanges(Layout layout, long knownBeforeMicros, List<Proposal>
   static final StateFile<SavedChanges> FILE =
       new StateFile<>(
           "members/layout",
+          Format.LAYOUT_FILE,
           in -> new SavedChanges(Layout.read(in), Micros.read(in), in.list(Proposal::read)),
           (saved, out) ->
               saved

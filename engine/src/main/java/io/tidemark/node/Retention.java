@@ -10,6 +10,7 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
 import io.tidemark.host.Timing;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.function.LongConsumer;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
   private static final StateFile<HistoryAges> FILE =
-      new StateFile<>("retention/ages", HistoryAges::read, HistoryAges::writeTo);
+      new StateFile<>("retention/ages", Format.AGES_FILE, HistoryAges::read, HistoryAges::writeTo);
 
   /** At most this part of {@code keep} passes between two saves. */
   private static final int SAVES_PER_KEEP = 32;

@@ -15,9 +15,6 @@ import java.util.Optional;
  * the disk does not have, and report the next sync as a success.
  */
 public interface Disk {
-  /** Raise this with every change to what any file of a data folder holds or means. */
-  int FORMAT_VERSION = 8;
-
   /**
    * Opens a file, such as {@code lanes/000001.log}, creating it and its folder durably if need be.
    */

@@ -1,6 +1,7 @@
 package io.tidemark.host;
 
 import io.tidemark.wire.Checksums;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -16,12 +17,12 @@ import org.slf4j.LoggerFactory;
  * A small file that holds one value, and is read and replaced whole. After a crash it has its old
  * value or its new one. Its calls block, so a loop writes it through a {@link StateSaver}.
  *
- * <p>A file that is missing, damaged or of another format has no value, and its user must be able
- * to get that again from elsewhere. A disk that refuses a call is no proof of damage, so its
- * exception is passed on.
+ * <p>A file that is missing or damaged has no value, and its user must be able to get that again
+ * from elsewhere. A sound file of a version that this build does not read is neither, and is
+ * refused. A disk that refuses a call is no proof of damage, so its exception is passed on.
  *
  * <pre>
- * crc32c of the rest:int32  {@link Disk#FORMAT_VERSION}:int8  value
+ * crc32c of the rest:int32  version:int8  value
  * </pre>
  *
  * @param path within the data folder, such as {@code members/layout}
@@ -29,20 +30,48 @@ import org.slf4j.LoggerFactory;
  *     are no value
  */
 public record StateFile<T>(
-    String path, Function<WireReader, T> decoder, BiConsumer<T, WireWriter> encoder) {
+    String path, Format format, Decoder<T> decoder, BiConsumer<T, WireWriter> encoder) {
   private static final Logger LOG = LoggerFactory.getLogger(StateFile.class);
 
   /** No more is read of a longer file, so its checksum shows it to be damaged. */
   private static final int MAX_BYTES = 64 << 20;
 
-  /** Never changes the disk. */
+  /** Reads a value of any version that the file's format allows. */
+  public interface Decoder<T> {
+    T decode(WireReader in, int version);
+  }
+
+  /** For a file whose readable versions all have one layout. */
+  public StateFile(
+      String path,
+      Format format,
+      Function<WireReader, T> decoder,
+      BiConsumer<T, WireWriter> encoder) {
+    this(path, format, (in, version) -> decoder.apply(in), encoder);
+  }
+
+  /**
+   * Never changes the disk.
+   *
+   * @throws UnusableFolderException if the file is sound, but this build does not read its version
+   */
   public Optional<T> read(Disk disk) throws IOException {
     try {
-      return verified(disk).filter(in -> in.int8() == Disk.FORMAT_VERSION).map(decoder);
+      return verified(disk).map(this::decode);
     } catch (MalformedException | IllegalArgumentException e) {
       LOG.warn("The file {} is damaged, and counts as missing. {}", path, e.getMessage());
       return Optional.empty();
     }
+  }
+
+  private T decode(WireReader in) {
+    int version = in.int8();
+    if (!format.reads(version)) {
+      throw new UnusableFolderException(
+          "The format of the file %s is %d, and this program reads only format %s. Run the release that wrote it."
+              .formatted(path, version, format.readableVersions()));
+    }
+    return decoder.decode(in, version);
   }
 
   /** The format in which the file was written, unless it is missing or damaged. */
@@ -60,7 +89,7 @@ public record StateFile<T>(
   }
 
   byte[] encode(T value) {
-    WireWriter out = new WireWriter().int8(Disk.FORMAT_VERSION);
+    WireWriter out = new WireWriter().int8(format.version());
     encoder.accept(value, out);
     return Checksums.prefixed(out.toBytes()).toBytes();
   }

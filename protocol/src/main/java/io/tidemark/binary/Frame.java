@@ -1,5 +1,6 @@
 package io.tidemark.binary;
 
+import io.tidemark.wire.Format;
 import io.tidemark.wire.WireWriter;
 
 /**
@@ -36,7 +37,7 @@ public enum Frame {
   /** A client's first four bytes, high byte first. Neither HTTP nor TLS can start this way. */
   public static final int MAGIC = 0xB754444D;
 
-  public static final int VERSION = 1;
+  public static final int VERSION = Format.CLIENT_PROTOCOL.version();
 
   /** The call id of the greeting, and of an error that ends the connection. */
   public static final long CONNECTION = 0;

@@ -8,7 +8,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
-import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.host.UnusableFolderException;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;

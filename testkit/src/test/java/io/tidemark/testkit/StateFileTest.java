@@ -9,11 +9,12 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
+import io.tidemark.host.UnusableFolderException;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
-import io.tidemark.wire.WireReader;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,11 +22,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** It is here and not in the module {@code host}, because it needs the simulated disk. */
 class StateFileTest {
   private static final StateFile<String> FILE =
-      new StateFile<>("some/state", WireReader::string, (text, out) -> out.string(text));
+      new StateFile<>(
+          "some/state", Format.FOLDER, in -> in.string(), (text, out) -> out.string(text));
 
   private final World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
   private final SimulatedDisk disk = world.machine(0).disk();
@@ -57,15 +60,33 @@ class StateFileTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {7, 200})
+  void aFileOfAnotherVersionIsRefusedAndNeverCountsAsMissing(int version) throws IOException {
+    writeWithVersion(version);
+    assertThatThrownBy(() -> FILE.read(disk))
+        .isInstanceOf(UnusableFolderException.class)
+        .hasMessageContaining("some/state is " + version);
+    assertThat(FILE.formatVersion(disk)).contains(version);
+  }
+
   @Test
-  void aFileOfAnotherFormatHasNoValueButTellsItsFormat() throws IOException {
-    byte[] body = new WireWriter().int8(Disk.FORMAT_VERSION + 1).string("value").toBytes();
-    WireWriter content = Checksums.prefixed(body);
+  void theDecoderIsToldWhichVersionItReads() throws IOException {
+    var file =
+        new StateFile<String>(
+            FILE.path(), FILE.format(), (in, version) -> in.string() + version, FILE.encoder());
+    writeWithVersion(8);
+    assertThat(file.read(disk)).contains("value8");
+    file.write(disk, "value");
+    assertThat(file.read(disk)).contains("value" + FILE.format().version());
+  }
+
+  private void writeWithVersion(int version) throws IOException {
+    WireWriter content =
+        Checksums.prefixed(new WireWriter().int8(version).string("value").toBytes());
     try (Disk.File file = disk.open(FILE.path())) {
       file.write(0, content.array(), 0, content.size());
     }
-    assertThat(FILE.read(disk)).isEmpty();
-    assertThat(FILE.formatVersion(disk)).contains(Disk.FORMAT_VERSION + 1);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.fenced.MembershipPolls.Poll;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -36,7 +37,8 @@ import java.util.stream.IntStream;
 @SuppressWarnings("ReferenceEquality") // An unchanged membership is the same object.
 final class LaneDirectory {
   private static final StateFile<SortedMap<Integer, LaneMembership>> FILE =
-      new StateFile<>("members/lanes", LaneDirectory::read, LaneDirectory::write);
+      new StateFile<>(
+          "members/lanes", Format.LANES_FILE, LaneDirectory::read, LaneDirectory::write);
 
   /** So many lanes are asked about in each period, until {@link #LANES_AT_FULL_PACE} are learnt. */
   private static final int LANES_PER_PERIOD = 16;

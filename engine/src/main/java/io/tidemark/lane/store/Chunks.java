@@ -12,6 +12,7 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.StateFile;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Format;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -199,7 +200,8 @@ final class Chunks {
   }
 
   private static StateFile<SkipPoint> skipFile(Catalog catalog) {
-    return new StateFile<>(catalog.id().folder() + "/skip", SkipPoint::read, SkipPoint::writeTo);
+    return new StateFile<>(
+        catalog.id().folder() + "/skip", Format.SKIP_FILE, SkipPoint::read, SkipPoint::writeTo);
   }
 
   /** Drops the entries after that one, and any gap before those. Returns the last that is left. */

@@ -1,6 +1,8 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
+import io.tidemark.host.UnusableFolderException;
+import io.tidemark.wire.Format;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -12,17 +14,18 @@ import java.util.TreeSet;
  * file of another format looks damaged, and would be set aside or computed again.
  *
  * <p>It is kept twice, so that it outlives the loss of either place: in {@link SavedCluster}'s
- * file, and as the name of an empty file such as {@code lanes/format-2}, which is made before any
- * other.
+ * file, and as the name of an empty file such as {@code lanes/format-9}, which is made before any
+ * other. A start raises both before it writes anything else, and older releases then refuse the
+ * folder.
  */
 final class FolderFormat {
   private static final String PREFIX = "format-";
-  private static final String PATH = JournalSegment.FOLDER + "/" + PREFIX + Disk.FORMAT_VERSION;
+  private static final String PATH = JournalSegment.FOLDER + "/" + PREFIX + Format.FOLDER.version();
 
   private FolderFormat() {}
 
   /**
-   * Passes a folder of this format, or one without any logs.
+   * Passes a folder of a format that this build reads, or one without any logs.
    *
    * @param saved the version in {@link SavedCluster}'s file, unless that is missing or damaged
    * @throws UnusableFolderException for any other folder
@@ -38,11 +41,11 @@ final class FolderFormat {
     if (versions.isEmpty() && !names.isEmpty() && !disk.exists(PATH)) {
       versions.add("unknown");
     }
-    versions.remove(String.valueOf(Disk.FORMAT_VERSION));
+    versions.removeIf(FolderFormat::isReadable);
     if (!versions.isEmpty()) {
       throw new UnusableFolderException(
-          "The data folder's format is %s, and this program reads only format %d. Nothing was changed. Run the release that wrote it."
-              .formatted(versions.iterator().next(), Disk.FORMAT_VERSION));
+          "The data folder's format is %s, and this program reads only format %s. Nothing was changed. Run the release that wrote it."
+              .formatted(versions.iterator().next(), Format.FOLDER.readableVersions()));
     }
   }
 
@@ -67,6 +70,10 @@ final class FolderFormat {
       throw new UnusableFolderException(
           "Neither lanes/cluster nor any record of the logs can be read, so the data folder's format is unknown. Nothing was changed. Check that this is the right disk, with the right key. If its data is lost, move the folder away and start with an empty one.");
     }
+  }
+
+  private static boolean isReadable(String version) {
+    return version.matches("[0-9]{1,9}") && Format.FOLDER.reads(Integer.parseInt(version));
   }
 
   /** Durably marks a folder that {@link #require} has passed. */

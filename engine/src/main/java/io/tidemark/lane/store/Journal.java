@@ -12,6 +12,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
+import io.tidemark.host.UnusableFolderException;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.UnavailableEntries;

@@ -4,6 +4,7 @@ import io.tidemark.history.Catalog;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Disk;
+import io.tidemark.host.UnusableFolderException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.NavigableSet;

@@ -1,6 +1,7 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
+import io.tidemark.host.UnusableFolderException;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;

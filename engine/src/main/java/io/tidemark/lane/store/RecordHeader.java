@@ -4,6 +4,7 @@ import io.tidemark.host.Network;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ record RecordHeader(
 
   static final int BYTES = 46;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = Format.JOURNAL.version();
 
   /** The order is part of the format. */
   enum Type {

@@ -9,6 +9,8 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
+import io.tidemark.host.UnusableFolderException;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -30,11 +32,11 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
   static final String PATH = JournalSegment.FOLDER + "/cluster";
 
   private static final StateFile<SavedCluster> FILE =
-      new StateFile<>(PATH, SavedCluster::decode, SavedCluster::encode);
+      new StateFile<>(PATH, Format.FOLDER, SavedCluster::decode, SavedCluster::encode);
 
   /** What a start had no room to write. A running node must not replace {@link #FILE}. */
   private static final StateFile<SavedCluster> PENDING =
-      new StateFile<>(PATH + "-pending", SavedCluster::decode, SavedCluster::encode);
+      new StateFile<>(PATH + "-pending", Format.FOLDER, SavedCluster::decode, SavedCluster::encode);
 
   static SavedCluster of(Host host) {
     Cluster now = host.layout().cluster();
@@ -85,19 +87,21 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     Disk disk = host.disk();
     Optional<SavedCluster> saved = readBeforeStart(disk);
     saved.ifPresent(this::requireSameAs);
+    boolean hasThisFormat = FILE.formatVersion(disk).equals(Optional.of(Format.FOLDER.version()));
     try {
       FolderFormat.mark(disk);
-      if (!saved.equals(Optional.of(this))) {
+      if (!hasThisFormat || !saved.equals(Optional.of(this))) {
         FILE.write(disk, this);
       }
       if (disk.exists(PENDING.path())) {
         disk.delete(PENDING.path());
       }
     } catch (DiskUnavailableException e) {
-      // Only settings that may change have changed, such as keep, which a full disk is waiting for.
-      if (saved.isEmpty()) {
+      // An older release must be shut out before this one writes anything.
+      if (saved.isEmpty() || !hasThisFormat) {
         throw e;
       }
+      // Only settings that may change have changed, such as keep, which a full disk is waiting for.
       host.loop().execute(() -> new StateSaver<>(host, PENDING).save(this));
     }
   }

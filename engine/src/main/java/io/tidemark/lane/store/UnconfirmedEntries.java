@@ -10,6 +10,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.StateFile;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -236,6 +237,6 @@ final class UnconfirmedEntries {
   }
 
   private static StateFile<Content> file(Piece piece) {
-    return new StateFile<>(piece.path(), Content::read, Content::writeTo);
+    return new StateFile<>(piece.path(), Format.UNCONFIRMED_FILE, Content::read, Content::writeTo);
   }
 }

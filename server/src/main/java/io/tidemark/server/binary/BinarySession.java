@@ -16,6 +16,7 @@ import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.runtime.PipelineEvent;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -160,11 +161,16 @@ final class BinarySession extends ByteToMessageDecoder {
 
   private void greet(WireReader hello) {
     long version = hello.varint();
-    if (version != Frame.VERSION) {
+    if (!Format.CLIENT_PROTOCOL.reads(version)) {
       closeWithError(
           Frame.ErrorCode.UNSUPPORTED_VERSION,
-          "The client speaks version %d, and this node %d. Use a matching client."
-              .formatted(version, Frame.VERSION));
+          "The client speaks version %d, and this node %d. %s"
+              .formatted(
+                  version,
+                  Frame.VERSION,
+                  version < Frame.VERSION
+                      ? "Upgrade the client to the node's release."
+                      : "Upgrade the cluster, or use the client of its release."));
       return;
     }
     Caller caller = node.caller(hello.optional());

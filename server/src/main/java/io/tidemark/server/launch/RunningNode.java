@@ -11,7 +11,7 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.SimulatedClock;
-import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.host.UnusableFolderException;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeService;
 import io.tidemark.server.limits.ClientLimits;

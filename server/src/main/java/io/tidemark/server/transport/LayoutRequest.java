@@ -107,7 +107,7 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
         || !tls.proves(channel, theirs.from())) {
       throw new MalformedException("Another node is at the address of " + ours.to() + ".");
     }
-    String difference = theirs.differenceFrom(ours.terms());
+    PeerHello.Difference difference = theirs.differenceFrom(ours.terms());
     if (difference != null && theirs.settled()) {
       throw PeerHandshake.refusal(difference);
     }

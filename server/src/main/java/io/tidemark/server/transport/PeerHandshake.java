@@ -121,7 +121,7 @@ final class PeerHandshake {
 
   /** Whether an authenticated sender has the same founders and settings. */
   boolean sharesTerms(PeerHello hello) {
-    String difference = hello.differenceFrom(terms);
+    PeerHello.Difference difference = hello.differenceFrom(terms);
     if (difference != null) {
       differ(
           difference,
@@ -167,20 +167,18 @@ final class PeerHandshake {
     return false;
   }
 
-  static SetupException refusal(String difference) {
+  static SetupException refusal(PeerHello.Difference difference) {
     return new SetupException(
-        "Refusing to start: "
-            + difference
-            + ". Give this node the same cluster file as the others.");
+        "Refusing to start: " + difference.what() + ". " + difference.remedy());
   }
 
-  private void differ(String difference, boolean peerSettled) {
+  private void differ(PeerHello.Difference difference, boolean peerSettled) {
     if (peerSettled && !settled) {
       SetupException refusal = refusal(difference);
       cleared.completeExceptionally(refusal);
       setup.halt().halt(refusal.getMessage(), refusal);
     } else {
-      network.warnRateLimited("Not talking to a peer that differs: " + difference + ".");
+      network.warnRateLimited("Not talking to a peer that differs: " + difference.what() + ".");
     }
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.server.runtime.HostPort;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -46,8 +47,11 @@ public record PeerHello(
   /** "TMP1". The digit is the version of this greeting and of the frames. */
   private static final int MAGIC = 0x31504D54;
 
-  /** The version of the messages that follow. */
-  private static final String FORMAT = "8";
+  /** The term that gives the version of the messages that follow. */
+  private static final String VERSION_TERM = "wire format";
+
+  /** A term on which two nodes differ, and what their operator can do, in words. */
+  record Difference(String what, String remedy) {}
 
   static byte[] encodeHistory(Layout layout) {
     return new WireWriter().list(layout.history(), (out, change) -> change.writeTo(out)).toBytes();
@@ -65,7 +69,7 @@ public record PeerHello(
   /** They cover the founders only, so they stay the same as nodes come and go. */
   static Map<String, String> termsOf(Cluster cluster) {
     Map<String, String> terms = new LinkedHashMap<>();
-    terms.put("wire format", FORMAT);
+    terms.put(VERSION_TERM, String.valueOf(Format.PEER_MESSAGES.version()));
     terms.putAll(cluster.settings().binding());
     terms.put(
         "the list of nodes",
@@ -113,14 +117,18 @@ public record PeerHello(
         .toBytes();
   }
 
-  /** The first term on which the sender differs from {@code ours}, in words, or null. */
-  @Nullable String differenceFrom(Map<String, String> ours) {
+  /** The first term on which the sender differs from {@code ours}, or null. */
+  @Nullable Difference differenceFrom(Map<String, String> ours) {
     return ours.keySet().stream()
         .filter(name -> !requireNonNull(ours.get(name)).equals(terms.get(name)))
         .map(
             name ->
-                "%s is %s here, but %s on %s"
-                    .formatted(name, ours.get(name), terms.get(name), from))
+                new Difference(
+                    "%s is %s here, but %s on %s"
+                        .formatted(name, ours.get(name), terms.get(name), from),
+                    name.equals(VERSION_TERM)
+                        ? "The two run releases that can't talk to each other. Run the same release as the others, or stop all nodes to upgrade them: see docs/upgrading.md."
+                        : "Give this node the same cluster file as the others."))
         .findFirst()
         .orElse(null);
   }

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
-import io.tidemark.host.Disk;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.RetriableSetupException;
+import io.tidemark.wire.Format;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +25,7 @@ class NodeIdentityTest {
   @Test
   void aFileThatTwoStartsCouldNotReadCountsAsDamaged() throws IOException {
     Files.createDirectories(folder.resolve("lanes/cluster/so-that-it-has-a-size"));
-    Files.createFile(folder.resolve("lanes/format-" + Disk.FORMAT_VERSION));
+    Files.createFile(folder.resolve("lanes/format-" + Format.FOLDER.version()));
     Cluster cluster = Cluster.standard(3, Settings.DEFAULTS);
     HostPort address = HostPort.parse("127.0.0.1:1");
     var entries = Collections.nCopies(3, new NodeEntry(address, address, null, folder, null));
@@ -45,7 +45,7 @@ class NodeIdentityTest {
   @Test
   void aFolderOfAnotherFormatIsNotMended() throws IOException {
     Files.createDirectories(folder.resolve("lanes/cluster/so-that-it-has-a-size"));
-    Files.createFile(folder.resolve("lanes/format-" + (Disk.FORMAT_VERSION + 1)));
+    Files.createFile(folder.resolve("lanes/format-" + (Format.FOLDER.version() + 1)));
     Cluster cluster = Cluster.standard(3, Settings.DEFAULTS);
     HostPort address = HostPort.parse("127.0.0.1:1");
     var entries = Collections.nCopies(3, new NodeEntry(address, address, null, folder, null));

@@ -1,4 +1,4 @@
-package io.tidemark.lane.store;
+package io.tidemark.host;
 
 /** A data folder that must not be used as it is. The message is for the operator, as it stands. */
 public final class UnusableFolderException extends RuntimeException {

@@ -1,0 +1,89 @@
+package io.tidemark.wire;
+
+/**
+ * Every format that outlives a process, with the oldest version that this build reads and the one
+ * that it writes. {@code docs/formats.md} says how to add or change one.
+ */
+public enum Format {
+  /** The data folder as a whole. It rises in each release that adds or changes a stored format. */
+  FOLDER(Scope.STORED, 8, 9),
+  JOURNAL(Scope.STORED, 2, 2),
+  HISTORY_FILE(Scope.STORED, 1, 1),
+  ADDRESSES(Scope.STORED, 1, 1),
+
+  // State files. Those that format 8 had began with its number.
+  LAYOUT_FILE(Scope.STORED, 8, 8),
+  LANES_FILE(Scope.STORED, 8, 8),
+  GONE_FILE(Scope.STORED, 8, 8),
+  LOST_HISTORY_FILE(Scope.STORED, 8, 8),
+  PROGRESS_FILE(Scope.STORED, 8, 8),
+  AGES_FILE(Scope.STORED, 8, 8),
+  HOLDS_FILE(Scope.STORED, 8, 8),
+  COVERAGE_FILE(Scope.STORED, 8, 8),
+  SUSPECT_FILE(Scope.STORED, 8, 8),
+  SKIP_FILE(Scope.STORED, 8, 8),
+  UNCONFIRMED_FILE(Scope.STORED, 8, 8),
+
+  /** The hash chain covers an entry's bytes, so a saved entry is never encoded again. */
+  LANE_ENTRY(Scope.REPLICATED, 1, 1),
+  ARCHIVE_RECORD(Scope.REPLICATED, 1, 1),
+
+  EVENTS(Scope.EVERYWHERE, 1, 1),
+  PLACEMENT(Scope.EVERYWHERE, 1, 1),
+  KEY_HASH(Scope.EVERYWHERE, 1, 1),
+  DIGEST(Scope.EVERYWHERE, 1, 1),
+
+  /** Nodes talk only if they share it. Builds that do can replace each other node by node. */
+  PEER_MESSAGES(Scope.PEERS, 9, 9),
+  CLIENT_PROTOCOL(Scope.CLIENTS, 2, 2),
+
+  PAIR_CURSOR(Scope.USERS, 1, 1),
+  PAGE_CURSOR(Scope.USERS, 1, 1),
+  STREAM_ID(Scope.USERS, 1, 1);
+
+  /** Who meets a format's bytes, and so which other versions must rise with it. */
+  public enum Scope {
+    /** One node's disk: {@link #FOLDER} rises. */
+    STORED,
+    /** Disks and other nodes: {@link #FOLDER} and {@link #PEER_MESSAGES} rise. */
+    REPLICATED,
+    /** Disks, other nodes and clients: {@link #CLIENT_PROTOCOL} rises too. */
+    EVERYWHERE,
+    PEERS,
+    CLIENTS,
+    /** Text that users keep and hand back. */
+    USERS
+  }
+
+  private final Scope scope;
+  private final int oldestVersion;
+  private final int version;
+
+  Format(Scope scope, int oldestVersion, int version) {
+    if (oldestVersion < 1 || oldestVersion > version || version > 255) {
+      throw new IllegalArgumentException(
+          "%d to %d is no range of one-byte versions.".formatted(oldestVersion, version));
+    }
+    this.scope = scope;
+    this.oldestVersion = oldestVersion;
+    this.version = version;
+  }
+
+  public Scope scope() {
+    return scope;
+  }
+
+  /** The version that this build writes. */
+  public int version() {
+    return version;
+  }
+
+  public boolean reads(long found) {
+    return oldestVersion <= found && found <= version;
+  }
+
+  /** For messages: "8", or "8 to 9". */
+  public String readableVersions() {
+    return oldestVersion == version ? String.valueOf(version) : oldestVersion + " to " + version;
+  }
+}
