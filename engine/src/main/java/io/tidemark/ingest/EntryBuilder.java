@@ -76,7 +76,7 @@ final class EntryBuilder {
     for (int partition = 0; !isEmpty() && partition < partitions.length; partition++) {
       EventWriter events = partitions[partition];
       if (events != null && events.count() > 0) {
-        PartitionSections.write(out, partition, events.array(), 0, events.size());
+        PartitionSections.write(out, partition, events.batch());
       }
     }
     return new LaneEntry(out.toBytes());

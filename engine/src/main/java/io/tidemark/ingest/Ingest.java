@@ -8,6 +8,7 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.EventBatch;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
@@ -115,11 +116,11 @@ public final class Ingest {
         });
   }
 
-  public int submit(byte[] events, int offset, int length, Consumer<Receipts> done) {
-    int count = countWhole(new EventCursor(events, offset, length));
+  public int submit(EventBatch events, Consumer<Receipts> done) {
+    int count = countWhole(events.cursor());
     Clock.Reading now = clock.read();
     Receipt.Refused blocker = blocker(now);
-    if (blocker == null && (isBackedUp() || !throttle.admits(length))) {
+    if (blocker == null && (isBackedUp() || !throttle.admits(events.sizeBytes()))) {
       // Not judged one by one: a refusal must cost far less than the work that it sheds.
       host.counters().add(Refusal.OVERLOADED, count);
       host.counters().add(Counter.EVENTS_THROTTLED, isBackedUp() ? 0 : count);
@@ -131,7 +132,7 @@ public final class Ingest {
 
     EventValidator rules = new EventValidator(host.layout().settings());
     Submission submission = new Submission(host.counters(), now == null ? null : now.own(), done);
-    EventCursor event = new EventCursor(events, offset, length);
+    EventCursor event = events.cursor();
     for (int position = 0; event.next(); position++) {
       Receipt.Refused refused = judge(rules, event, now, stamp, frontier);
       if (refused != null) {

@@ -1,7 +1,7 @@
 package io.tidemark.lane;
 
 import io.tidemark.cluster.Proposal;
-import io.tidemark.event.EventCursor;
+import io.tidemark.event.EventBatch;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.function.Consumer;
@@ -24,8 +24,8 @@ public final class PartitionSections {
     in = new WireReader(bytes, offset, length);
   }
 
-  public static void write(WireWriter out, int partition, byte[] events, int offset, int length) {
-    out.varint(partition).varint(length).raw(events, offset, length);
+  public static void write(WireWriter out, int partition, EventBatch events) {
+    events.writeTo(out.varint(partition).varint(events.sizeBytes()));
   }
 
   public static void write(WireWriter out, Proposal proposal) {
@@ -57,20 +57,12 @@ public final class PartitionSections {
     out.raw(in.array(), start, in.position() - start);
   }
 
-  public EventCursor events() {
-    return new EventCursor(in.array(), offset, length);
+  public EventBatch events() {
+    return new EventBatch(in.array(), offset, length);
   }
 
   public int partition() {
     return partition;
-  }
-
-  public byte[] array() {
-    return in.array();
-  }
-
-  public int offset() {
-    return offset;
   }
 
   public int length() {

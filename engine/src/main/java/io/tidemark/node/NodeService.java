@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.MemberChange;
+import io.tidemark.event.EventBatch;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.query.QuerySender;
@@ -19,7 +20,7 @@ public interface NodeService {
    * @return how many of the events have receipts of their own, which take memory until then
    * @throws MalformedException if the bytes are no such run, or too long a one; nothing is saved
    */
-  int submit(byte[] events, int offset, int length, Consumer<Receipts> done);
+  int submit(EventBatch events, Consumer<Receipts> done);
 
   /** Places or moves a hold, in the name of a token. Returns null, or why not. */
   Receipt.@Nullable Refused hold(String name, long fromMicros, String token);

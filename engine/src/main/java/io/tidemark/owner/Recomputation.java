@@ -2,6 +2,7 @@ package io.tidemark.owner;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.event.EventBatch;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.Throttle;
@@ -127,9 +128,9 @@ final class Recomputation extends ShardGroup {
   }
 
   @Override
-  public void events(int partition, byte[] bytes, int offset, int length) {
-    super.events(partition, bytes, offset, length);
-    throttle.charge(length);
+  public void events(int partition, EventBatch events) {
+    super.events(partition, events);
+    throttle.charge(events.sizeBytes());
     if (!throttled) {
       throttled = true;
       throttle.whenAllowed(() -> throttled = false);

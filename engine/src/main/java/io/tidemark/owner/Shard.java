@@ -1,5 +1,6 @@
 package io.tidemark.owner;
 
+import io.tidemark.event.EventBatch;
 import io.tidemark.event.EventCursor;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
@@ -45,8 +46,6 @@ import org.jspecify.annotations.Nullable;
  * nothing in it is ever final; it gives up old windows instead.
  */
 final class Shard {
-  /** Events that follow one another in an array. */
-  record Run(byte[] bytes, int offset, int length) {}
 
   /**
    * How a shard stands.
@@ -265,7 +264,7 @@ final class Shard {
    * Returns the runs that must wait, together with the frontier, for the disk or the next report.
    * They must be the next delivery.
    */
-  List<Run> deliver(List<Run> runs, long frontier, boolean current) {
+  List<EventBatch> deliver(List<EventBatch> runs, long frontier, boolean current) {
     if (!(stage instanceof Open open)) {
       return List.of();
     }
@@ -284,7 +283,7 @@ final class Shard {
    * it took in full: an event in a page, or a check that waits for the disk, is many times its size
    * in a run, and a snapshot's chunk is one run.
    */
-  private int take(List<Run> runs, Open open) {
+  private int take(List<EventBatch> runs, Open open) {
     Deduplicator deduplicator = open.deduplicator();
     PostponedEvents postponed = open.storage().map(Storage::postponed).orElse(null);
     long shareBytes = context.shareOf(memoryBudgetBytes.getAsLong());
@@ -297,21 +296,19 @@ final class Shard {
     BooleanSupplier mayTake =
         () -> hasRoom(open, shareBytes) && (postponed == null || !postponed.isFull());
     while (taken < runs.size() && mayTake.getAsBoolean()) {
-      Run run = runs.get(taken);
-      if (run.length() > SHORT_RUN_BYTES) {
-        EventCursor events =
-            begunRun != null ? begunRun : new EventCursor(run.bytes(), run.offset(), run.length());
+      EventBatch run = runs.get(taken);
+      if (run.sizeBytes() > SHORT_RUN_BYTES) {
+        EventCursor events = begunRun != null ? begunRun : run.cursor();
         deduplicator.take(events, fromMicros, mayTake);
         begunRun = events.hasNext() ? events : null;
         if (begunRun != null) {
           break;
         }
-      } else if (shortRuns.raw(run.bytes(), run.offset(), run.length()).size()
-          > 8 * SHORT_RUN_BYTES) {
+      } else if (run.writeTo(shortRuns).size() > 8 * SHORT_RUN_BYTES) {
         takeShortRuns(deduplicator, fromMicros);
       }
       taken++;
-      bytes += run.length();
+      bytes += run.sizeBytes();
     }
     if (bytes > 0) {
       takeShortRuns(deduplicator, fromMicros);
@@ -330,7 +327,7 @@ final class Shard {
   }
 
   private void takeShortRuns(Deduplicator deduplicator, long fromMicros) {
-    deduplicator.take(shortRuns.array(), 0, shortRuns.size(), fromMicros);
+    deduplicator.take(new EventBatch(shortRuns.array(), 0, shortRuns.size()), fromMicros);
     shortRuns.clear();
   }
 
@@ -371,7 +368,7 @@ final class Shard {
     }
     postponed.advance(
         () -> hasRoom(open, context.shareOf(memoryBudgetBytes.getAsLong())),
-        events -> open.deduplicator().take(events, 0, events.length, Micros.BEGINNING));
+        events -> open.deduplicator().take(new EventBatch(events), Micros.BEGINNING));
     if (wanted != null && wanted.untilMicros() <= open.state().postponedFromMicros()) {
       Runnable task = wanted.task();
       wanted = null;

@@ -2,6 +2,7 @@ package io.tidemark.owner;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.event.EventBatch;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.LostWindows;
@@ -58,7 +59,7 @@ final class ShardHandle {
   private volatile ShardMemoryUsage nodeUsage = ShardMemoryUsage.NONE;
 
   private ShardGroup shardGroup;
-  private List<Shard.Run> gathered = new ArrayList<>();
+  private List<EventBatch> gathered = new ArrayList<>();
   private Shard.ShardStatus report = Shard.ShardStatus.NONE;
   private OptionalLong openedFrom = OptionalLong.empty();
   private long fedBytes;
@@ -116,10 +117,10 @@ final class ShardHandle {
     shardGroup = other;
   }
 
-  void gather(Shard.Run run) {
+  void gather(EventBatch run) {
     gathered.add(run);
-    fedBytes += run.length();
-    untakenBytes.addAndGet(run.length());
+    fedBytes += run.sizeBytes();
+    untakenBytes.addAndGet(run.sizeBytes());
   }
 
   boolean hasGathered() {
@@ -129,7 +130,7 @@ final class ShardHandle {
   /** A catch-up is passed on in slices, so that it does not hold up other shards on its thread. */
   void deliver(long frontier, ShardMemoryUsage nodeUsage, boolean current) {
     this.nodeUsage = nodeUsage;
-    List<Shard.Run> runs = gathered;
+    List<EventBatch> runs = gathered;
     Progress progress = new Progress(frontier, current);
     if (runs.isEmpty() && amendLastDelivery(progress)) {
       return;
@@ -138,15 +139,15 @@ final class ShardHandle {
     int first = 0;
     long bytes = 0;
     for (int i = 0; !current && i < runs.size() - 1; i++) {
-      bytes += runs.get(i).length();
+      bytes += runs.get(i).sizeBytes();
       if (bytes >= host.tuning().get(SizeLimit.CATCH_UP_SLICE_BYTES)) {
-        List<Shard.Run> slice = runs.subList(first, i + 1);
+        List<EventBatch> slice = runs.subList(first, i + 1);
         post(() -> hand(slice, new Progress(Micros.BEGINNING, false)), true);
         first = i + 1;
         bytes = 0;
       }
     }
-    List<Shard.Run> rest = runs.subList(first, runs.size());
+    List<EventBatch> rest = runs.subList(first, runs.size());
     AtomicReference<@Nullable Progress> untaken = new AtomicReference<>(progress);
     post(() -> hand(rest, requireNonNull(untaken.getAndSet(null))), !current);
     lastDelivery = untaken;
@@ -164,8 +165,8 @@ final class ShardHandle {
   }
 
   /** What the shard can't take yet waits, with all later tasks, until it calls {@link #resume}. */
-  private void hand(List<Shard.Run> runs, Progress progress) {
-    List<Shard.Run> left = shard.deliver(runs, progress.frontier(), progress.current());
+  private void hand(List<EventBatch> runs, Progress progress) {
+    List<EventBatch> left = shard.deliver(runs, progress.frontier(), progress.current());
     if (!left.isEmpty()) {
       paused = true;
       queued.addFirst(() -> hand(left, progress));

@@ -211,9 +211,9 @@ final class SnapshotFetch {
     cursor = chunk.next();
     levelAtMicros = chunk.isLast() ? host.loop().nowMicros() : Micros.BEGINNING;
     levelWith = chunk.isLast() ? reply.position() : levelWith;
-    host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, chunk.events().length);
+    host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, chunk.events().sizeBytes());
     shard.leaveOut(reply.lostWindows());
-    shard.gather(new Shard.Run(chunk.events(), 0, chunk.events().length));
+    shard.gather(chunk.events());
     shard.deliver(checkedBeforeMicros, nodeUsage.get(), false);
     check();
   }

@@ -1,6 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.event.EventBatch;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.route.stream.StreamMark;
@@ -19,7 +20,7 @@ record FeedBatch(
     StreamMark mark,
     byte[] proposals,
     int firstPartition,
-    byte[][] events,
+    EventBatch[] events,
     Frontier newest,
     long reachMicros,
     long madeAtMicros) {
@@ -29,15 +30,15 @@ record FeedBatch(
     out.raw(proposals);
     for (int i = 0; i < wanted.size(); i++) {
       int partition = wanted.get(i);
-      byte[] run = events[partition - firstPartition];
-      if (run.length > 0) {
-        PartitionSections.write(out, partition, run, 0, run.length);
+      EventBatch run = events[partition - firstPartition];
+      if (!run.isEmpty()) {
+        PartitionSections.write(out, partition, run);
       }
     }
     return out.size() - before;
   }
 
   int bytes() {
-    return proposals.length + Arrays.stream(events).mapToInt(run -> run.length).sum();
+    return proposals.length + Arrays.stream(events).mapToInt(EventBatch::sizeBytes).sum();
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.route;
 
+import io.tidemark.event.EventBatch;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.LostWindows;
 
@@ -9,8 +10,8 @@ import io.tidemark.lane.LostWindows;
  * ones may arrive too.
  */
 public interface FeedSink {
-  /** A run of stamped events. The array is never changed, and may be kept. */
-  void events(int partition, byte[] bytes, int offset, int length);
+  /** Stamped events. The batch is never changed, and may be kept. */
+  void events(int partition, EventBatch events);
 
   /**
    * Ends a delivery, which makes it the time to pass the events on. Every event from the start up

@@ -1,6 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.event.EventBatch;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.LostWindows;
 import io.tidemark.time.Micros;
@@ -34,7 +35,7 @@ public final class FrontierFeed implements FeedSink {
   }
 
   @Override
-  public void events(int partition, byte[] bytes, int offset, int length) {}
+  public void events(int partition, EventBatch events) {}
 
   @Override
   public void frontier(Frontier frontier) {}

@@ -346,7 +346,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
       while (events.next(onProposal)) {
         if (partitions.contains(events.partition())) {
           context.activity().sawEvents();
-          sink.events(events.partition(), events.array(), events.offset(), events.length());
+          sink.events(events.partition(), events.events());
         }
       }
       nextBatch = mark.position() > 0 ? mark.position() : nextBatch;

@@ -4,6 +4,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.event.EventBatch;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
@@ -149,9 +150,9 @@ final class RowMerge {
   }
 
   private void flush() {
-    byte[][] events = new byte[pending.length][];
+    EventBatch[] events = new EventBatch[pending.length];
     for (int i = 0; i < pending.length; i++) {
-      events[i] = pending[i].size() == 0 ? EMPTY : pending[i].toBytes();
+      events[i] = pending[i].size() == 0 ? EventBatch.EMPTY : new EventBatch(pending[i].toBytes());
       pending[i].clear();
     }
     byte[] proposals = pendingProposals.size() == 0 ? EMPTY : pendingProposals.toBytes();
@@ -370,8 +371,7 @@ final class RowMerge {
 
       while (mark.position() > position && events.next(passOn)) {
         if (partitions.contains(events.partition())) {
-          pending[events.partition() - partitions.first()].raw(
-              events.array(), events.offset(), events.length());
+          events.events().writeTo(pending[events.partition() - partitions.first()]);
           pendingBytes += events.length();
         }
       }

@@ -285,7 +285,7 @@ final class OwnerFixture implements Clock {
     private void send(Event event) {
       EventWriter run = new EventWriter(64);
       run.add(event);
-      sink.events(partitionOf(event.key()), run.array(), 0, run.size());
+      sink.events(partitionOf(event.key()), run.batch());
       if (random.nextInt(20) == 0) {
         sink.frontier(frontier());
       }

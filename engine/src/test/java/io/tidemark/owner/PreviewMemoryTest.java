@@ -222,7 +222,7 @@ class PreviewMemoryTest {
         run.add(Event.authorization(second + "-" + i, key, 1).withStamp(stamp));
       }
       for (ShardGroup group : groups) {
-        group.events(partition, run.array(), 0, run.size());
+        group.events(partition, run.batch());
       }
     }
     for (int step = 0; step < 4; step++) {

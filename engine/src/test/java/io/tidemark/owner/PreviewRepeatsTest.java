@@ -54,7 +54,7 @@ class PreviewRepeatsTest {
     fixture.passed = Math.max(fixture.passed, events.get(0).stamp().latest());
     EventWriter run = new EventWriter(1 << 10);
     events.forEach(run::add);
-    preview.sink.events(0, run.array(), 0, run.size());
+    preview.sink.events(0, run.batch());
     for (int step = 0; step < 4; step++) {
       preview.sink.frontier(new Frontier(ms(5_000)));
       fixture.world.runFor(Micros.SECOND / 4);
@@ -70,7 +70,7 @@ class PreviewRepeatsTest {
   private static void give(OwnerFixture.Feed feed, Event event) {
     EventWriter run = new EventWriter(64);
     run.add(event);
-    feed.sink.events(0, run.array(), 0, run.size());
+    feed.sink.events(0, run.batch());
   }
 
   private List<Answer> readsOf(long millis) {

@@ -5,6 +5,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.EventBatch;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
@@ -133,9 +134,7 @@ final class RouteFixture {
           .execute(
               () ->
                   ingests[node].submit(
-                      run.array(),
-                      0,
-                      run.size(),
+                      run.batch(),
                       receipts -> {
                         if (receipts.get(0) instanceof Receipt.Saved receipt) {
                           saved.add(event.withStamp(receipt.stamp()));
@@ -182,8 +181,8 @@ final class RouteFixture {
     }
 
     @Override
-    public void events(int partition, byte[] bytes, int offset, int length) {
-      for (EventCursor event = new EventCursor(bytes, offset, length); event.next(); ) {
+    public void events(int partition, EventBatch events) {
+      for (EventCursor event = events.cursor(); event.next(); ) {
         if (ids.add(event.toEvent().id())
             && event.earliest() < frontier
             && event.earliest() >= from) {

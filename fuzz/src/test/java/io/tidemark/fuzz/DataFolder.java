@@ -116,7 +116,7 @@ final class DataFolder implements FuzzTarget {
   private static void readEntry(LaneEntry entry) {
     entry.reachMicros();
     for (PartitionSections sections = entry.sections(); sections.next(); ) {
-      for (EventCursor event = sections.events(); event.next(); ) {
+      for (EventCursor event = sections.events().cursor(); event.next(); ) {
         event.toEvent();
       }
     }

@@ -4,6 +4,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.EventBatch;
 import io.tidemark.node.Node;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.world.World;
@@ -76,7 +77,7 @@ final class LiveCluster {
 
   private void submit(Node node) {
     byte[] events = SeedSamples.events(world.nowMicros());
-    node.submit(events, 0, events.length, receipts -> {});
+    node.submit(new EventBatch(events), receipts -> {});
   }
 
   private void inquire(Node node) {

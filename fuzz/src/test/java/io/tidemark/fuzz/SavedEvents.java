@@ -3,6 +3,7 @@ package io.tidemark.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.event.Event;
+import io.tidemark.event.EventBatch;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
@@ -30,7 +31,7 @@ final class SavedEvents implements FuzzTarget {
     cluster.world().runFor(START_MICROS);
     List<Receipts> answered = new ArrayList<>();
     try {
-      cluster.node(0).submit(input, 0, input.length, answered::add);
+      cluster.node(0).submit(new EventBatch(input), answered::add);
     } catch (MalformedException refusedAsAWhole) {
       return;
     }

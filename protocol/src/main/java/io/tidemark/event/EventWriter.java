@@ -153,6 +153,11 @@ public final class EventWriter {
     return out.size();
   }
 
+  /** A view of what has been written. It is valid until {@link #clear}. */
+  public EventBatch batch() {
+    return new EventBatch(out.array(), 0, out.size());
+  }
+
   public byte[] array() {
     return out.array();
   }

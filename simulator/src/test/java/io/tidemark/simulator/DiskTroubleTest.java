@@ -124,7 +124,7 @@ class DiskTroubleTest {
       for (Node node : nodes) {
         EventWriter events = new EventWriter(64);
         events.add(Event.authorization("event-" + sent++, "m", 100).withSent(world.nowMicros()));
-        node.submit(events.array(), 0, events.size(), receipts -> {});
+        node.submit(events.batch(), receipts -> {});
       }
       world.runFor(20 * Micros.MILLI);
       longestLag = Math.max(longestLag, world.nowMicros() - nodes[1].status().frontier());
@@ -277,9 +277,7 @@ class DiskTroubleTest {
             Event.authorization("event-" + sent++, "m" + i, 100).withSent(world.nowMicros()));
       }
       nodes[node].submit(
-          events.array(),
-          0,
-          events.size(),
+          events.batch(),
           receipts -> saved += receipts.get(0) instanceof Receipt.Saved ? batch : 0);
     }
     world.runFor(500 * Micros.MILLI);

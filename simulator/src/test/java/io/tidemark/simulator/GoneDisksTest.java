@@ -1689,7 +1689,7 @@ class GoneDisksTest {
     var events = new EventWriter(64);
     events.add(event);
     List<Receipts> receipts = new ArrayList<>();
-    nodes[node].submit(events.toBytes(), 0, events.size(), receipts::add);
+    nodes[node].submit(events.batch(), receipts::add);
     world.runUntil(() -> !receipts.isEmpty(), 10 * SECOND);
     var saved = (Receipt.Saved) receipts.get(0).get(0);
     return world.layout().settings().windowOf(saved.stamp().midpoint());

@@ -354,7 +354,7 @@ class HarmedHistoryTest {
       String id = "%064d".formatted(sent++);
       events.add(Event.authorization(id, KEY, 100).withDevice(id).withSent(world.nowMicros()));
     }
-    nodes[0].submit(events.array(), 0, events.size(), receipts -> {});
+    nodes[0].submit(events.batch(), receipts -> {});
   }
 
   private void replaceDisk(int node) {

@@ -264,7 +264,7 @@ class HonestAnswersTest {
     EventWriter run = new EventWriter(64);
     run.add(event);
     List<Receipt> got = new ArrayList<>();
-    onLoop(via, node -> node.submit(run.array(), 0, run.size(), all -> got.add(all.get(0))));
+    onLoop(via, node -> node.submit(run.batch(), all -> got.add(all.get(0))));
     return first(got);
   }
 

@@ -473,8 +473,7 @@ class JournalDamageTest {
     EventWriter events = new EventWriter(64);
     events.add(Event.authorization(id, KEY, 1_200).withSent(world.nowMicros()));
     List<Receipt> receipts = new ArrayList<>();
-    onLoop(
-        () -> nodes[0].submit(events.array(), 0, events.size(), all -> receipts.add(all.get(0))));
+    onLoop(() -> nodes[0].submit(events.batch(), all -> receipts.add(all.get(0))));
     return receipts;
   }
 

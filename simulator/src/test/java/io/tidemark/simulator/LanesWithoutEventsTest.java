@@ -168,7 +168,7 @@ class LanesWithoutEventsTest {
     var events = new EventWriter(64);
     events.add(Event.authorization(id, KEY, 5).withSent(world.nowMicros()));
     List<Receipts> receipts = new ArrayList<>();
-    cluster.on(through, node -> node.submit(events.toBytes(), 0, events.size(), receipts::add));
+    cluster.on(through, node -> node.submit(events.batch(), receipts::add));
     cluster.await("a receipt", () -> !receipts.isEmpty());
     var saved = (Receipt.Saved) receipts.get(0).get(0);
     return world.layout().settings().windowOf(saved.stamp().midpoint());

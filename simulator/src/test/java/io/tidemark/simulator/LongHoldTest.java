@@ -70,10 +70,7 @@ class LongHoldTest {
         2,
         node ->
             node.submit(
-                run.array(),
-                0,
-                run.size(),
-                all -> IntStream.range(0, count).forEach(i -> got.add(all.get(i)))));
+                run.batch(), all -> IntStream.range(0, count).forEach(i -> got.add(all.get(i)))));
     assertThat(world.runUntil(() -> !got.isEmpty(), 10 * SECOND)).isTrue();
     assertThat(got).hasOnlyElementsOfType(Receipt.Saved.class);
   }

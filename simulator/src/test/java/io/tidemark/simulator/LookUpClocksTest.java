@@ -109,7 +109,7 @@ class LookUpClocksTest {
     EventWriter run = new EventWriter(64);
     run.add(Event.authorization(HELD_UP, KEY, 42).withSent(world.nowMicros()));
     List<Receipt> got = new ArrayList<>();
-    cluster.on(HOME, node -> node.submit(run.array(), 0, run.size(), all -> got.add(all.get(0))));
+    cluster.on(HOME, node -> node.submit(run.batch(), all -> got.add(all.get(0))));
     assertThat(first(got)).isInstanceOf(Receipt.Saved.class);
   }
 

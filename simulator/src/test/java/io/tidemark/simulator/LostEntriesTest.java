@@ -980,7 +980,7 @@ class LostEntriesTest {
     EventWriter events = new EventWriter(64);
     events.add(Event.authorization("paid", key, 1_200).withSent(world.nowMicros()));
     List<Receipt> receipts = new ArrayList<>();
-    nodes[node].submit(events.toBytes(), 0, events.size(), all -> receipts.add(all.get(0)));
+    nodes[node].submit(events.batch(), all -> receipts.add(all.get(0)));
     return receipts;
   }
 

@@ -230,7 +230,7 @@ class RaisedKeepTest {
         world.runFor(100 * Micros.MILLI)) {
       EventWriter events = new EventWriter(64);
       events.add(Event.authorization("event-" + sent++, KEY, 100).withSent(world.nowMicros()));
-      nodes[sent % nodes.length].submit(events.array(), 0, events.size(), receipts -> {});
+      nodes[sent % nodes.length].submit(events.batch(), receipts -> {});
     }
   }
 }

@@ -143,7 +143,7 @@ class ReturningDisksTest {
     EventWriter events = new EventWriter(64);
     events.add(Event.authorization("paid", key, 1_200).withSent(world.nowMicros()));
     List<Receipt> receipts = new ArrayList<>();
-    nodes[0].submit(events.toBytes(), 0, events.size(), all -> receipts.add(all.get(0)));
+    nodes[0].submit(events.batch(), all -> receipts.add(all.get(0)));
     world.runUntil(() -> !receipts.isEmpty(), 10 * SECOND);
     return ((Receipt.Saved) receipts.get(0)).stamp().window(SECOND);
   }

@@ -251,10 +251,7 @@ class UnreadableLogsTest {
     EventWriter events = new EventWriter(64);
     events.add(Event.authorization(id, KEY, 1_200).withSent(world.nowMicros()));
     List<Receipt> receipts = new ArrayList<>();
-    onLoop(
-        node,
-        () ->
-            nodes[node].submit(events.array(), 0, events.size(), all -> receipts.add(all.get(0))));
+    onLoop(node, () -> nodes[node].submit(events.batch(), all -> receipts.add(all.get(0))));
     return receipts;
   }
 

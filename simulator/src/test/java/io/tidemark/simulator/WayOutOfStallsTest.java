@@ -259,7 +259,7 @@ class WayOutOfStallsTest {
       events.add(
           Event.signal(node.status().node() + "-" + world.nowMicros(), "key")
               .withSent(world.nowMicros()));
-      node.submit(events.array(), 0, events.size(), batch -> receipts.add(batch.get(0)));
+      node.submit(events.batch(), batch -> receipts.add(batch.get(0)));
     }
     world.runFor(2 * SECOND);
     assertThat(receipts).hasSameSizeAs(running()).hasOnlyElementsOfType(Receipt.Saved.class);

@@ -76,7 +76,7 @@ final class LaneSearch {
 
   private void search(LaneEntry entry) {
     for (PartitionSections sections = entry.sections(); sections.next(); ) {
-      for (EventCursor event = sections.events(); event.next(); ) {
+      for (EventCursor event = sections.events().cursor(); event.next(); ) {
         long serial = draw.serialOf(event);
         if (doubtful.contains(serial)) {
           enter(serial, event);

@@ -58,7 +58,7 @@ final class LaneScan {
   private void scan(LaneEntry entry, Sink sink) throws IOException {
     for (PartitionSections sections = entry.sections(); sections.next(); ) {
       List<Event> copies = new ArrayList<>();
-      for (EventCursor events = sections.events(); events.next(); ) {
+      for (EventCursor events = sections.events().cursor(); events.next(); ) {
         copies.add(check(events, sections.partition()));
       }
       if (!copies.isEmpty()) {

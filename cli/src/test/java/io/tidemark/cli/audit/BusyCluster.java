@@ -83,17 +83,13 @@ final class BusyCluster {
   private void submit(Node node) {
     EventWriter events = new EventWriter(64);
     events.add(Event.authorization("a" + sent++, "m1", 100).withSent(world.nowMicros()));
-    node.submit(events.array(), 0, events.size(), receipts -> {});
+    node.submit(events.batch(), receipts -> {});
   }
 
   /** Has the first node save these. */
   void save(EventWriter events) {
     List<Receipts> given = new ArrayList<>();
-    world
-        .machine(0)
-        .host()
-        .loop()
-        .execute(() -> nodes.get(0).submit(events.array(), 0, events.size(), given::add));
+    world.machine(0).host().loop().execute(() -> nodes.get(0).submit(events.batch(), given::add));
     await(() -> !given.isEmpty());
     assertThat(given.get(0).get(0)).isInstanceOf(Receipt.Saved.class);
   }

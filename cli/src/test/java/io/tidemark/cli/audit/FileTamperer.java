@@ -163,7 +163,7 @@ final class FileTamperer {
     return (term, entry, to) -> {
       WireWriter out = LaneEntry.header(entry.frontier(), entry.reachMicros(), 0);
       for (PartitionSections sections = entry.sections(); sections.next(); ) {
-        EventCursor events = sections.events();
+        EventCursor events = sections.events().cursor();
         EventWriter run = new EventWriter(0);
         boolean changed = false;
         while (events.next()) {
@@ -172,7 +172,7 @@ final class FileTamperer {
           (event.id().equals(id) ? replacement.apply(event) : List.of(event)).forEach(run::add);
         }
         if (changed) {
-          PartitionSections.write(out, sections.partition(), run.array(), 0, run.size());
+          PartitionSections.write(out, sections.partition(), run.batch());
         } else {
           sections.copyTo(out);
         }

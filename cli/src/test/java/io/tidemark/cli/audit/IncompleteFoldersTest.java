@@ -41,11 +41,7 @@ class IncompleteFoldersTest {
     world.runFor(5 * Micros.SECOND);
     EventWriter events = new EventWriter(64);
     events.add(Event.authorization("paid", "shop", 1_200).withSent(world.nowMicros()));
-    world
-        .machine(0)
-        .host()
-        .loop()
-        .execute(() -> nodes[0].submit(events.array(), 0, events.size(), receipts -> {}));
+    world.machine(0).host().loop().execute(() -> nodes[0].submit(events.batch(), receipts -> {}));
     world.runFor(5 * Micros.SECOND);
   }
 
@@ -142,8 +138,7 @@ class IncompleteFoldersTest {
         .machine(0)
         .host()
         .loop()
-        .execute(
-            () -> nodes[0].submit(events.array(), 0, events.size(), all -> answered[0] = true));
+        .execute(() -> nodes[0].submit(events.batch(), all -> answered[0] = true));
     assertThat(world.runUntil(() -> answered[0], Micros.SECOND)).isTrue();
     world.machines().forEach(SimulatedMachine::kill);
     world.network().heal();

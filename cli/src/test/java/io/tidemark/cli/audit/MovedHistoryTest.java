@@ -152,10 +152,7 @@ class MovedHistoryTest {
       EventWriter events = new EventWriter(64);
       events.add(Event.authorization("a" + sent, "m" + sent++ % 5, 100).withSent(nowMicros));
       node.submit(
-          events.array(),
-          0,
-          events.size(),
-          receipts -> saved += receipts.get(0) instanceof Receipt.Saved ? 1 : 0);
+          events.batch(), receipts -> saved += receipts.get(0) instanceof Receipt.Saved ? 1 : 0);
     }
   }
 

@@ -165,7 +165,7 @@ class TrimmedLogsTest {
     events.add(Event.authorization("again-" + sent % 7, "m1", 100).withSent(nowMicros));
     events.add(Event.authorization("once-" + sent, "m1", sent).withSent(nowMicros));
     sent += events.count();
-    node.submit(events.array(), 0, events.size(), receipts -> {});
+    node.submit(events.batch(), receipts -> {});
   }
 
   private AuditReport audit() throws IOException {

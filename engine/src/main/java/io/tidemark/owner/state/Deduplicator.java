@@ -1,6 +1,7 @@
 package io.tidemark.owner.state;
 
 import io.tidemark.event.Event;
+import io.tidemark.event.EventBatch;
 import io.tidemark.event.EventCursor;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
@@ -106,8 +107,8 @@ public final class Deduplicator {
   }
 
   /** Takes a run of events. Those before {@code fromMicros} have been here, or bear on nothing. */
-  public void take(byte[] bytes, int offset, int length, long fromMicros) {
-    take(new EventCursor(bytes, offset, length), fromMicros, () -> true);
+  public void take(EventBatch events, long fromMicros) {
+    take(events.cursor(), fromMicros, () -> true);
   }
 
   /** The same, but it leaves the rest of the run once there is no room. */

@@ -106,7 +106,7 @@ public final class Snapshot {
     copied.headMap(startOfWindow(completeBefore)).clear();
     return Optional.of(
         new SnapshotChunk(
-            events.toBytes(), new SnapshotCursor(completeBefore, copied), next == Micros.NEVER));
+            events.batch(), new SnapshotCursor(completeBefore, copied), next == Micros.NEVER));
   }
 
   /** Writes the window's copies that have not been sent. Returns false if some did not fit. */

@@ -44,6 +44,6 @@ class DeduplicatorTest {
   private void takeCopyAt(long time) {
     EventWriter run = new EventWriter(64);
     run.add(Event.authorization("a", "m", 1).withStamp(new Stamp(time, time)));
-    deduplicator.take(run.array(), 0, run.size(), Micros.BEGINNING);
+    deduplicator.take(run.batch(), Micros.BEGINNING);
   }
 }

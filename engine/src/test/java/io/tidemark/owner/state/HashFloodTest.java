@@ -94,7 +94,7 @@ class HashFloodTest {
     EventWriter run = new EventWriter(1 << 16);
     events.forEach(run::add);
     new Deduplicator(state, (reading, done) -> {}, new Counters(), () -> {})
-        .take(run.array(), 0, run.size(), Micros.BEGINNING);
+        .take(run.batch(), Micros.BEGINNING);
     return state;
   }
 

@@ -49,7 +49,7 @@ class ManyCopiesTest {
     void take(Event event) {
       EventWriter run = new EventWriter(64);
       run.add(event);
-      deduplicator.take(run.array(), 0, run.size(), Micros.BEGINNING);
+      deduplicator.take(run.batch(), Micros.BEGINNING);
     }
 
     WindowState window() {

@@ -2,6 +2,7 @@ package io.tidemark.owner.state;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.EventBatch;
 import io.tidemark.event.EventWriter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.TableHash;
@@ -68,7 +69,7 @@ final class OwnerBenchmark {
               .toList();
       for (byte[] run : deliveries) {
         long start = cpuNanos();
-        deduplicator.take(run, 0, run.length, Micros.BEGINNING);
+        deduplicator.take(new EventBatch(run), Micros.BEGINNING);
         nanos[0] += cpuNanos() - start;
         nanos[3] = Math.max(nanos[3], cpuNanos() - start);
       }

@@ -121,6 +121,6 @@ class SlicedCountTest {
 
   private static void take(PartitionState state, EventWriter run) {
     new Deduplicator(state, (reading, done) -> {}, new Counters(), () -> {})
-        .take(run.array(), 0, run.size(), Micros.BEGINNING);
+        .take(run.batch(), Micros.BEGINNING);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.EventBatch;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
 import io.tidemark.host.Counters;
@@ -184,7 +185,7 @@ class SnapshotChunksTest {
     void take(List<Event> events) {
       EventWriter run = new EventWriter(64);
       events.forEach(run::add);
-      deduplicator.take(run.array(), 0, run.size(), Micros.BEGINNING);
+      deduplicator.take(run.batch(), Micros.BEGINNING);
     }
 
     Optional<SnapshotChunk> chunk(SnapshotCursor cursor, long frontier, List<Event> copied)
@@ -192,7 +193,7 @@ class SnapshotChunksTest {
       Optional<SnapshotChunk> chunk =
           new Snapshot(state, incarnation, cursor.completeBeforeMicros(), frontier)
               .chunk(UNREAD, cursor, 100);
-      EventCursor event = new EventCursor(chunk.map(SnapshotChunk::events).orElse(new byte[0]));
+      EventCursor event = chunk.map(SnapshotChunk::events).orElse(EventBatch.EMPTY).cursor();
       while (event.next()) {
         copied.add(event.toEvent());
       }

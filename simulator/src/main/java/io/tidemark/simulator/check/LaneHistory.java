@@ -143,7 +143,7 @@ final class LaneHistory {
   private void add(LaneEntry entry) {
     entries.add(new LaneEntry(entry.bytes().clone()));
     for (PartitionSections sections = entry.sections(); sections.next(); ) {
-      for (EventCursor cursor = sections.events(); cursor.next(); ) {
+      for (EventCursor cursor = sections.events().cursor(); cursor.next(); ) {
         Event event = cursor.toEvent();
         Promise.FRONTIER_KEPT.require(
             cursor.earliest() >= frontier, "lane %d saved %s behind %d", lane, event, frontier);

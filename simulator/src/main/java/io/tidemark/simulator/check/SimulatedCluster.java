@@ -155,11 +155,7 @@ public final class SimulatedCluster {
     call(
         node,
         service ->
-            service.submit(
-                events.array(),
-                0,
-                events.size(),
-                receipts.arrived(node, batch).andThen(toClient(done))));
+            service.submit(events.batch(), receipts.arrived(node, batch).andThen(toClient(done))));
   }
 
   /** A client that asks through this node, or else straight from this node's region. */

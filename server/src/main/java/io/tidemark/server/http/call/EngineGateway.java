@@ -113,7 +113,7 @@ public final class EngineGateway {
   }
 
   public CompletableFuture<Receipts> submit(EventWriter run) {
-    return await((service, done) -> service.submit(run.array(), 0, run.size(), done));
+    return await((service, done) -> service.submit(run.batch(), done));
   }
 
   public CompletableFuture<ChangeOutcome> propose(MemberChange change) {

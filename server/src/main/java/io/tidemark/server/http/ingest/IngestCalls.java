@@ -35,7 +35,7 @@ public final class IngestCalls {
         .thenCompose(batch -> submit(batch, call).thenApplyAsync(batch::reply, worker));
   }
 
-  private EventBatch parse(RequestBody body, Lease lease) {
+  private PostedEvents parse(RequestBody body, Lease lease) {
     if (refusals.isSpent()) {
       engine.counters().add(Refusal.OVERLOADED, 1);
       throw Problem.refused(
@@ -43,10 +43,10 @@ public final class IngestCalls {
           "This node is being sent far more than the cluster can take. Nothing was read or saved."
               + " Slow down, and send it again.");
     }
-    return EventBatch.parse(body.array(), body.length(), engine.settings(), lease);
+    return PostedEvents.parse(body.array(), body.length(), engine.settings(), lease);
   }
 
-  private CompletableFuture<List<Receipts>> submit(EventBatch batch, HttpCall call) {
+  private CompletableFuture<List<Receipts>> submit(PostedEvents batch, HttpCall call) {
     int bodyBytes = call.body().length();
     engine.counters().add(Refusal.MALFORMED, batch.malformedCount());
     List<Receipts> receipts = new ArrayList<>();

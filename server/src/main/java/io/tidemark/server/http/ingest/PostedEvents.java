@@ -25,7 +25,7 @@ import java.util.Map;
  * The body of {@code POST /v1/events}, turned into runs for the engine. Elements that are not even
  * shaped like events are refused here, each by itself.
  */
-final class EventBatch {
+final class PostedEvents {
   static final int MAX_EVENTS = 500_000;
 
   /** A huge batch goes to the engine in runs, so that it never holds up the node's loop. */
@@ -50,12 +50,12 @@ final class EventBatch {
   private final List<EventWriter> runs = new ArrayList<>();
   private int unchargedBytes;
 
-  private EventBatch(Settings settings, Lease lease) {
+  private PostedEvents(Settings settings, Lease lease) {
     this.lease = lease;
     this.settings = settings;
   }
 
-  static EventBatch parse(byte[] body, int length, Settings settings, Lease lease) {
+  static PostedEvents parse(byte[] body, int length, Settings settings, Lease lease) {
     try {
       try {
         return read(body, length, settings, lease);
@@ -90,9 +90,9 @@ final class EventBatch {
     }
   }
 
-  private static EventBatch read(byte[] body, int length, Settings settings, Lease lease)
+  private static PostedEvents read(byte[] body, int length, Settings settings, Lease lease)
       throws IOException {
-    EventBatch batch = new EventBatch(settings, lease);
+    PostedEvents batch = new PostedEvents(settings, lease);
     try (JsonParser in = Json.FACTORY.createParser(body, 0, length)) {
       if (in.nextToken() != JsonToken.START_ARRAY) {
         throw Problem.malformed(
