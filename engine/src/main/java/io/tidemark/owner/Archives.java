@@ -3,6 +3,7 @@ package io.tidemark.owner;
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.FailureDetector;
+import io.tidemark.history.Catalog;
 import io.tidemark.history.History;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
@@ -98,6 +99,19 @@ final class Archives implements SeriesRules {
   void tick(List<ShardHandle> shards) {
     computed = shards.stream().map(ShardHandle::partition).collect(Collectors.toSet());
     gapFiller.tick(shards);
+  }
+
+  /** Of all partitions that this node computes, or has files of. */
+  List<Catalog> catalogs() {
+    return history.numbers(SeriesKind.ARCHIVE).stream()
+        .map(SeriesId::archive)
+        .map(history::catalog)
+        .toList();
+  }
+
+  /** Until the next {@link #tick}. */
+  void stopRecomputing() {
+    gapFiller.stop();
   }
 
   /**

@@ -114,6 +114,12 @@ final class GapFiller {
     running = running.filter(one -> !one.gaps().isEmpty()).or(this::start);
   }
 
+  /** The gaps stay, so another recomputation follows at the next tick. */
+  void stop() {
+    running.ifPresent(Recomputation::close);
+    running = Optional.empty();
+  }
+
   private void review(Recomputation recomputation) {
     List<Integer> finished = new ArrayList<>();
     recomputation

@@ -19,6 +19,8 @@ import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.ShardMemoryUsage;
+import io.tidemark.owner.state.SnapshotChunk;
+import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
@@ -60,6 +62,7 @@ public final class Owner {
   private final OtherOwners others;
   private final Archives archives;
   private final SnapshotSource snapshotSource;
+  private final Salvage salvage;
   private final PartitionGroup.Context context;
   private final List<PartitionGroup> groups = new ArrayList<>();
 
@@ -71,6 +74,8 @@ public final class Owner {
 
   /** Whether the frontier feed goes on from a group that did not keep the node from being ready. */
   private boolean wasReady;
+
+  private boolean frozen;
 
   /** The versions that the placement was last worked out from. */
   private int layoutVersion = -1;
@@ -99,6 +104,7 @@ public final class Owner {
     this.archives =
         new Archives(host, clock, opener, failureDetector, history, lostHistory, this::computing);
     this.snapshotSource = new SnapshotSource(host, failureDetector, this::groupOf);
+    this.salvage = new Salvage(host, archives, this::groupOf);
     this.frontierFeed = new FrontierFeed(opener);
     this.ownerships =
         IntStream.range(0, host.layout().partitions())
@@ -110,7 +116,7 @@ public final class Owner {
     startPlacedPartitions(true);
     followFrontier();
     host.loop().every(settings.paced(Timing.REFRESH_MICROS / 4), this::tick);
-    host.loop().every(Timing.REFRESH_MICROS, () -> groups.forEach(PartitionGroup::everySecond));
+    host.loop().every(Timing.REFRESH_MICROS, this::everySecond);
     host.loop().every(settings.paced(Timing.REFRESH_MICROS), this::announce);
   }
 
@@ -311,8 +317,51 @@ public final class Owner {
     archives.removeBefore(timeMicros);
   }
 
+  /**
+   * Closes all feeds for good, and takes no more snapshots. The shards keep the events that they
+   * have, and answer from those.
+   */
+  public void freeze() {
+    if (!frozen) {
+      frozen = true;
+      frontierFeed.close();
+      archives.stopRecomputing();
+      groups.forEach(PartitionGroup::freeze);
+    }
+  }
+
+  /**
+   * What it has, by partition. Empty until some time after a {@link #freeze}. Damage makes it less,
+   * so only what it says after a {@link #salvage} tells how much that has read.
+   */
+  public Optional<Map<Integer, Salvageable>> salvageable() {
+    return frozen ? salvage.survey() : Optional.empty();
+  }
+
+  /**
+   * Reads the next of a partition's copies, repeats included, whose {@code earliest} is from the
+   * cursor up to {@code untilMicros}. That may lie beyond the frontier. The outcome is empty at a
+   * gap or at damage. {@code done} is not called if damage closes the shard meanwhile.
+   */
+  public void salvage(
+      int partition,
+      SnapshotCursor cursor,
+      long untilMicros,
+      Consumer<Optional<SnapshotChunk>> done) {
+    salvage.read(partition, cursor, untilMicros, done);
+  }
+
+  private void everySecond() {
+    if (!frozen) {
+      groups.forEach(PartitionGroup::everySecond);
+    }
+  }
+
   private void tick() {
     others.forgetOldNews();
+    if (frozen) {
+      return;
+    }
     startPlacedPartitions(false);
     for (PartitionGroup group : List.copyOf(groups)) {
       if (group.isFarBehind(

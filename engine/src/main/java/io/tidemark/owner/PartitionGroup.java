@@ -372,6 +372,12 @@ final class PartitionGroup extends ShardGroup {
     super.close();
   }
 
+  @Override
+  void freeze() {
+    closePreview();
+    super.freeze();
+  }
+
   ShardMemoryUsage previewUsage() {
     return preview == null ? ShardMemoryUsage.NONE : preview.usage();
   }
@@ -426,6 +432,10 @@ final class PartitionGroup extends ShardGroup {
     if (!damage.mayPass()) {
       host.counters().add(Counter.ARCHIVE_REBUILDS, 1);
     }
-    restart();
+    if (isFrozen()) {
+      close();
+    } else {
+      restart();
+    }
   }
 }

@@ -470,6 +470,16 @@ final class Shard {
     }
   }
 
+  /** Names the times after its archive of which it has every copy, once it has taken those in. */
+  void survey(Consumer<Range> done) {
+    if (stage instanceof Open open) {
+      PartitionState state = open.state();
+      long from = Math.max(state.storedBeforeMicros(), state.exactFromMicros());
+      whenTaken(
+          fedBeforeMicros, fedBeforeMicros, () -> done.accept(new Range(from, fedBeforeMicros)));
+    }
+  }
+
   /**
    * Reads a snapshot of the windows from {@code fromMicros} on, in a job. Gaps and damage make the
    * outcome empty.
@@ -481,7 +491,13 @@ final class Shard {
           ShardJobs.Line.SNAPSHOT,
           archive -> reading.from(snapshot, archive),
           done,
-          damage -> done.accept(Optional.empty()),
+          damage -> {
+            done.accept(Optional.empty());
+            if (damage.window() >= open.state().storedBeforeMicros()) {
+              // No catalog hears of damage to a spill file.
+              damaged(damage);
+            }
+          },
           error -> done.accept(Optional.empty()));
     }
   }

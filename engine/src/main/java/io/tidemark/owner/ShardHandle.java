@@ -3,6 +3,7 @@ package io.tidemark.owner;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.event.EventBatch;
+import io.tidemark.history.Range;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.LostWindows;
@@ -64,6 +65,7 @@ final class ShardHandle {
   private OptionalLong openedFrom = OptionalLong.empty();
   private long fedBytes;
   private LostWindows lostWindows = LostWindows.NONE;
+  private Optional<Range> unstoredTimes = Optional.empty();
   private boolean closed;
 
   ShardHandle(ShardContext context, ShardGroup shardGroup) {
@@ -235,6 +237,16 @@ final class ShardHandle {
         () ->
             shard.readSnapshot(fromMicros, reading, value -> onNodeLoop(() -> done.accept(value)));
     tell(shard -> shard.whenTaken(fromMicros, untilMicros, read));
+  }
+
+  /** Has the shard say what it has. It must be open, and be given no more events. */
+  void survey() {
+    tell(shard -> shard.survey(found -> onNodeLoop(() -> unstoredTimes = Optional.of(found))));
+  }
+
+  /** What the shard has answered to a {@link #survey}. Empty until it has. */
+  Optional<Range> unstoredTimes() {
+    return unstoredTimes;
   }
 
   void tell(Consumer<Shard> message) {

@@ -3,6 +3,8 @@ package io.tidemark.owner.state;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventFlags;
 import io.tidemark.event.EventWriter;
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
@@ -57,6 +59,7 @@ public final class Snapshot {
   private final long frontierMicros;
   private final long postponedFromMicros;
   private final long archivedBeforeMicros;
+  private final Ranges archived;
   private final long fedFromMicros;
   private final long incarnation;
   private final PageListing recent;
@@ -71,6 +74,7 @@ public final class Snapshot {
     this.postponedFromMicros = state.postponedFromMicros;
     this.frontierMicros = Math.min(frontierMicros, postponedFromMicros);
     this.archivedBeforeMicros = state.expiredBeforeMicros;
+    this.archived = state.archive.map(one -> one.coverage().present()).orElse(Ranges.NONE);
     this.fedFromMicros = state.fedFromMicros();
     this.incarnation = incarnation;
     this.recent = state.pages.listing(state.settings.windowOf(fromMicros));
@@ -82,37 +86,67 @@ public final class Snapshot {
    */
   public Optional<SnapshotChunk> chunk(Archive archive, SnapshotCursor cursor, int maxBytes)
       throws DamagedException {
-    if (postponedFromMicros != Micros.NEVER) {
-      return Optional.empty();
-    }
+    return postponedFromMicros == Micros.NEVER
+        ? chunk(archive, cursor, Range.ALL, archivedBeforeMicros, maxBytes)
+        : Optional.empty();
+  }
+
+  /** Of a partition that no shard computes. */
+  public static Snapshot ofArchive(ShardContext context) {
+    PartitionState state = context.newState();
+    state.archive = Optional.of(context.catalog);
+    long end = context.catalog.coverage().end().position();
+    state.startAt(end);
+    return new Snapshot(state, 0, end, end);
+  }
+
+  /**
+   * Like {@link #chunk}, for the copies whose {@code earliest} is in a range. It serves the whole
+   * archive, and beyond the frontier gives the copies that are not postponed.
+   */
+  public Optional<SnapshotChunk> salvage(
+      Archive archive, SnapshotCursor cursor, long untilMicros, int maxBytes)
+      throws DamagedException {
+    long from = cursor.completeBeforeMicros();
+    // A shard that has started empty may have fewer windows in memory than in its archive.
+    long archivedUntil = Math.max(archivedBeforeMicros, archived.skip(startOfWindow(from)));
+    return chunk(archive, cursor, new Range(from, untilMicros), archivedUntil, maxBytes);
+  }
+
+  private Optional<SnapshotChunk> chunk(
+      Archive archive, SnapshotCursor cursor, Range wanted, long archivedUntil, int maxBytes)
+      throws DamagedException {
     TreeMap<Long, SnapshotCursor.Copied> copied = new TreeMap<>(cursor.windows());
     EventWriter events = new EventWriter(0);
     long next = startOfWindow(cursor.completeBeforeMicros());
-    for (int stored = 0, sent = 0; stored < MAX_STORED_WINDOWS && sent < MAX_WINDOWS; ) {
-      WindowPages window = firstFrom(archive, next);
+    for (int stored = 0, sent = 0;
+        next < wanted.until() && stored < MAX_STORED_WINDOWS && sent < MAX_WINDOWS; ) {
+      WindowPages window = firstIn(archive, new Range(next, wanted.until()), archivedUntil);
       if (window == null) {
         return Optional.empty();
       }
       next = window.startMicros;
       int sizeBefore = events.size();
-      if (next == Micros.NEVER || !copy(archive, window, copied, events, maxBytes)) {
+      if (next >= wanted.until() || !copy(archive, window, wanted, copied, events, maxBytes)) {
         break;
       }
-      stored += next < archivedBeforeMicros ? 1 : 0;
+      stored += next < archivedUntil ? 1 : 0;
       sent += events.size() > sizeBefore ? 1 : 0;
       next += influence.window();
     }
-    long completeBefore = Math.max(cursor.completeBeforeMicros(), Math.min(next, frontierMicros));
+    long wholeBefore = Math.min(wanted.until(), Math.max(frontierMicros, archivedUntil));
+    long completeBefore = Math.max(cursor.completeBeforeMicros(), Math.min(next, wholeBefore));
     copied.headMap(startOfWindow(completeBefore)).clear();
     return Optional.of(
         new SnapshotChunk(
-            events.batch(), new SnapshotCursor(completeBefore, copied), next == Micros.NEVER));
+            events.batch(), new SnapshotCursor(completeBefore, copied), next >= wanted.until()));
   }
 
   /** Writes the window's copies that have not been sent. Returns false if some did not fit. */
   private static boolean copy(
       Archive archive,
       WindowPages window,
+      Range wanted,
       Map<Long, SnapshotCursor.Copied> copied,
       EventWriter events,
       int maxBytes)
@@ -127,7 +161,7 @@ public final class Snapshot {
         }
         EventCursor event = archive.events(view);
         for (int i = 0; i < view.count() && event.next(); i++) {
-          if (passed + i >= sent) {
+          if (passed + i >= sent && wanted.contains(event.earliest())) {
             events.add(event);
           }
         }
@@ -175,7 +209,7 @@ public final class Snapshot {
               || copies >= MAX_DIGESTED_COPIES)) {
         break;
       }
-      WindowPages window = firstFrom(archive, next);
+      WindowPages window = firstIn(archive, new Range(next, Micros.NEVER), archivedBeforeMicros);
       if (window == null) {
         return Optional.empty();
       }
@@ -240,19 +274,22 @@ public final class Snapshot {
   }
 
   /**
-   * The first window from {@code timeMicros} on that may have copies; its start is {@code NEVER} if
-   * there is none. Null if that window, or one that is passed on the way, was not fed in full.
+   * The first window that may have copies; it starts at or after the end of {@code times} if there
+   * is none in them. Null if that window, or one that is passed on the way, was not fed in full.
    */
-  private @Nullable WindowPages firstFrom(Archive archive, long timeMicros)
+  private @Nullable WindowPages firstIn(Archive archive, Range times, long archivedUntil)
       throws DamagedException {
-    long next = timeMicros;
-    while (next < archivedBeforeMicros) {
+    long next = times.from();
+    while (next < Math.min(archivedUntil, times.until())) {
       StoredWindow stored = archive.firstFrom(next);
-      if (!stored.pages().isEmpty() && stored.endMicros() <= archivedBeforeMicros) {
+      if (!stored.pages().isEmpty() && stored.endMicros() <= archivedUntil) {
         long order = stored.pages().stream().map(PageView::location).toList().hashCode();
         return new WindowPages(stored.startMicros(), order, stored.pages());
       }
-      next = Math.min(stored.endMicros(), archivedBeforeMicros);
+      next = Math.min(stored.endMicros(), archivedUntil);
+    }
+    if (next >= times.until()) {
+      return new WindowPages(next, incarnation, List.of());
     }
     if (next < fedFromMicros) {
       return null;

@@ -1,0 +1,89 @@
+package io.tidemark.owner;
+
+import io.tidemark.history.Catalog;
+import io.tidemark.history.Ranges;
+import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.owner.state.ShardContext;
+import io.tidemark.owner.state.ShardJobs;
+import io.tidemark.owner.state.Snapshot;
+import io.tidemark.owner.state.SnapshotChunk;
+import io.tidemark.owner.state.SnapshotCursor;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/**
+ * Gives out the events that a frozen owner has, so that lanes which have lost them can save them
+ * again. A partition that was being fed is read through its shard, and any other from its archive.
+ * Used on the node's loop.
+ */
+final class Salvage {
+  private final Host host;
+  private final Archives archives;
+  private final IntFunction<Optional<ShardHandle>> frozenShardOf;
+
+  Salvage(Host host, Archives archives, IntFunction<Optional<PartitionGroup>> groupOf) {
+    this.host = host;
+    this.archives = archives;
+    this.frozenShardOf =
+        partition ->
+            groupOf
+                .apply(partition)
+                .filter(ShardGroup::isFrozen)
+                .map(group -> group.shard(partition));
+  }
+
+  /** As {@link Owner#salvageable}. */
+  Optional<Map<Integer, Salvageable>> survey() {
+    Map<Integer, Salvageable> found = new TreeMap<>();
+    for (Catalog catalog : archives.catalogs()) {
+      Ranges times = catalog.coverage().present();
+      Optional<ShardHandle> shard = frozenShardOf.apply(catalog.id().number());
+      if (shard.isPresent()) {
+        if (shard.get().unstoredTimes().isEmpty()) {
+          return Optional.empty();
+        }
+        times = times.with(shard.get().unstoredTimes().get());
+      }
+      times = times.without(catalog.coverage().gaps().with(catalog.damaged()));
+      if (!times.isEmpty()) {
+        found.put(catalog.id().number(), new Salvageable(times));
+      }
+    }
+    return Optional.of(found);
+  }
+
+  /** As {@link Owner#salvage}. */
+  void read(
+      int partition,
+      SnapshotCursor cursor,
+      long untilMicros,
+      Consumer<Optional<SnapshotChunk>> done) {
+    int maxBytes = host.tuning().get(SizeLimit.SNAPSHOT_CHUNK_BYTES);
+    Snapshot.Reading<SnapshotChunk> reading =
+        (snapshot, archive) -> snapshot.salvage(archive, cursor, untilMicros, maxBytes);
+    frozenShardOf
+        .apply(partition)
+        .ifPresentOrElse(
+            shard -> shard.readSnapshot(cursor.completeBeforeMicros(), reading, done),
+            () -> readArchive(archives.context(partition), reading, done));
+  }
+
+  private <T> void readArchive(
+      ShardContext context, Snapshot.Reading<T> reading, Consumer<Optional<T>> done) {
+    Consumer<Optional<T>> reply = outcome -> host.loop().execute(() -> done.accept(outcome));
+    Runnable fail = () -> reply.accept(Optional.empty());
+    context.loop.execute(
+        () ->
+            new ShardJobs(context, damage -> fail.run())
+                .tryToRead(
+                    ShardJobs.Line.SNAPSHOT,
+                    archive -> reading.from(Snapshot.ofArchive(context), archive),
+                    reply,
+                    damage -> fail.run(),
+                    error -> fail.run()));
+  }
+}
