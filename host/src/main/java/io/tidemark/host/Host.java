@@ -58,4 +58,10 @@ public interface Host {
 
   /** Stops the node at once: it can no longer keep its promises. Any thread may call it. */
   void halt(String reason, Throwable cause);
+
+  /**
+   * Ends this run of the engine as if its process had been killed, and opens the disk again with a
+   * new host. Call it on {@link #loop}. A few more tasks may run first.
+   */
+  void restart();
 }

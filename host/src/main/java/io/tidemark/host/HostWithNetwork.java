@@ -90,4 +90,9 @@ public record HostWithNetwork(Host real, Network network) implements Host {
   public void adopt(Layout newer) {
     real.adopt(newer);
   }
+
+  @Override
+  public void restart() {
+    real.restart();
+  }
 }

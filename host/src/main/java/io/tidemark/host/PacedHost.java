@@ -116,4 +116,9 @@ public record PacedHost(Host real, Loop loop) implements Host {
   public void adopt(Layout newer) {
     real.adopt(newer);
   }
+
+  @Override
+  public void restart() {
+    real.restart();
+  }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.server.launch;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -11,6 +12,7 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.SimulatedClock;
+import io.tidemark.host.Timing;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeService;
@@ -45,6 +47,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +74,7 @@ final class RunningNode implements NodeContext {
   private final PeerNetwork network;
   private final Tokens tokens;
   private final @Nullable FaultControls faults;
-  private final ServerHost host;
+  private volatile ServerHost host;
   private final NettyLoop loop;
   private final NodeEntry entry;
   private final CompletableFuture<Void> removed = new CompletableFuture<>();
@@ -120,7 +123,7 @@ final class RunningNode implements NodeContext {
         clock instanceof SimulatedClock simulated
             ? new SimulatedFaults(name, simulated, network.impairments(), file.security())
             : null;
-    host = new ServerHost(shared, setup, network, disk, clock);
+    host = new ServerHost(shared, setup, network, disk, clock, this::restartEngine);
     layout.onChange(this::membersChanged);
   }
 
@@ -183,7 +186,7 @@ final class RunningNode implements NodeContext {
   /** Stops this node alone: a local cluster may have others in its process. */
   private void stop() {
     loop.stop();
-    host.stopOwnerLoops();
+    host.stop();
     network.close();
     Optional.ofNullable(clientListener).ifPresent(Channel::close);
     clients.close();
@@ -192,6 +195,55 @@ final class RunningNode implements NodeContext {
       folderLock.close();
     } catch (IOException e) {
       LOG.warn("{}: Can't unlock its folder: {}", name, e.toString());
+    }
+  }
+
+  /** As {@link Host#restart}. The clients connect again, and the peers' connections stay. */
+  private void restartEngine() {
+    Channel listener = clientListener;
+    if (listener == null) {
+      host.loop().schedule(Timing.TICK_MICROS, this::restartEngine);
+      return;
+    }
+    LOG.info("{}: Restarting its engine.", name);
+    clientListener = null;
+    clients.add(listener);
+    var closed = new CompletableFuture<Void>();
+    clients.close().addListener(all -> closed.complete(null));
+    closed
+        .thenRunAsync(this::stopEngine, loop::execute)
+        .thenApplyAsync(stopped -> reopenDisk(), shared.threads().blocking())
+        .thenComposeAsync(
+            disk -> {
+              host =
+                  new ServerHost(shared, setup, network, disk, host.clock(), this::restartEngine);
+              return open();
+            },
+            loop::execute)
+        .thenAccept(opened -> clientListener = opened)
+        .exceptionally(
+            failure -> {
+              setup
+                  .halt()
+                  .halt("It could not restart.", requireNonNullElse(failure.getCause(), failure));
+              return null;
+            });
+  }
+
+  private void stopEngine() {
+    host.stop();
+    engine = null;
+    network.deliverTo((from, message) -> {});
+    network.reportLostConnectionsTo(peer -> {});
+    network.showLayoutsTo(setup.layout()::adopt);
+    network.tellDuplicates(peer -> List.of());
+  }
+
+  private FolderDisk reopenDisk() {
+    try {
+      return host.disk().reopen();
+    } catch (IOException e) {
+      throw NodeIdentity.failedStart(entry.data(), e);
     }
   }
 

@@ -4,7 +4,6 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
-import io.tidemark.host.Disk;
 import io.tidemark.host.ForwardingNetwork;
 import io.tidemark.host.Host;
 import io.tidemark.host.Network;
@@ -12,6 +11,7 @@ import io.tidemark.host.TableHash;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
 import io.tidemark.server.runtime.CurrentLayout;
+import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.HaltHandler;
 import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.PoolWorker;
@@ -26,7 +26,7 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The real world, as one node's engine sees it. */
+/** The real world, as one run of a node's engine sees it. */
 final class ServerHost implements Host {
   private static final Logger LOG = LoggerFactory.getLogger(ServerHost.class);
 
@@ -39,10 +39,10 @@ final class ServerHost implements Host {
   private final ProcessContext shared;
   private final int self;
   private final String commandOptions;
-  private final Loop loop;
+  private final NettyLoop loop;
   private final Map<Integer, NettyLoop> ownerLoops = new ConcurrentHashMap<>();
   private final ForwardingNetwork network;
-  private final Disk disk;
+  private final FolderDisk disk;
   private final ClockSource clock;
   private final Counters counters;
   private final HaltHandler halt;
@@ -52,9 +52,17 @@ final class ServerHost implements Host {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
   private final CurrentLayout layout;
+  private final Runnable restart;
+  private volatile boolean stopped;
 
   ServerHost(
-      ProcessContext shared, PeerSetup setup, Network transport, Disk disk, ClockSource clock) {
+      ProcessContext shared,
+      PeerSetup setup,
+      Network transport,
+      FolderDisk disk,
+      ClockSource clock,
+      Runnable restart) {
+    this.restart = restart;
     this.shared = shared;
     layout = setup.layout();
     this.disk = disk;
@@ -65,9 +73,16 @@ final class ServerHost implements Host {
         "--url "
             + setup.addresses().client(self).url(security != null)
             + (security == null ? "" : " --ca " + security.authority());
-    loop = setup.loop();
+
     counters = setup.counters();
-    halt = setup.halt();
+    // What a stopped engine had under way fails, since it has lost its disk.
+    halt =
+        (reason, cause) -> {
+          if (!stopped) {
+            setup.halt().halt(reason, cause);
+          }
+        };
+    loop = new NettyLoop(setup.thread(), halt);
     network = new ForwardingNetwork(this, transport);
     Settings settings = layout().settings();
     memoryBudgetBytes = memoryBudget(settings, Runtime.getRuntime().maxMemory(), shared.nodes());
@@ -104,7 +119,10 @@ final class ServerHost implements Host {
         index, key -> new NettyLoop(shared.threads().nextOwnerLoop(), halt));
   }
 
-  void stopOwnerLoops() {
+  /** Drops every task of the engine from now on. */
+  void stop() {
+    stopped = true;
+    loop.stop();
     ownerLoops.values().forEach(NettyLoop::stop);
   }
 
@@ -129,7 +147,7 @@ final class ServerHost implements Host {
   }
 
   @Override
-  public Disk disk() {
+  public FolderDisk disk() {
     return disk;
   }
 
@@ -178,5 +196,10 @@ final class ServerHost implements Host {
   @Override
   public void halt(String reason, Throwable cause) {
     halt.halt(reason, cause);
+  }
+
+  @Override
+  public void restart() {
+    restart.run();
   }
 }

@@ -49,6 +49,7 @@ final class OpenFile implements Disk.File {
     this.calls = calls;
     this.path = path;
     this.channel = channel;
+    calls.noteOpened(this);
   }
 
   @Override
@@ -149,6 +150,7 @@ final class OpenFile implements Disk.File {
 
   @Override
   public synchronized void close() throws IOException {
+    calls.noteClosed(this);
     try (channel) {
       if (direct != null) {
         direct.close();

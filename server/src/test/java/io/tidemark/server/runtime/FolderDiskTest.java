@@ -189,4 +189,19 @@ class FolderDiskTest {
       }
     }
   }
+
+  @Test
+  void aFolderThatIsReopenedShutsOutItsEarlierUser() throws IOException {
+    FolderDisk earlier = new FolderDisk(folder);
+    Disk.File file = earlier.open("lanes/1.log");
+    file.write(0, new byte[3], 0, 3);
+
+    FolderDisk later = earlier.reopen();
+
+    assertThatThrownBy(() -> file.write(3, new byte[1], 0, 1)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> earlier.delete("lanes/1.log")).isInstanceOf(IOException.class);
+    try (Disk.File again = later.openExisting("lanes/1.log").orElseThrow()) {
+      assertThat(again.sizeBytes()).isEqualTo(3);
+    }
+  }
 }

@@ -281,6 +281,19 @@ final class SimulatedProcess implements Host {
     }
   }
 
+  @Override
+  public void restart() {
+    resumeAfter(
+        0,
+        () -> {
+          boolean isMachinesOwn = machine.runs(this);
+          end();
+          if (isMachinesOwn) {
+            machine.start();
+          }
+        });
+  }
+
   private void end() {
     if (machine.runs(this)) {
       machine.kill();
