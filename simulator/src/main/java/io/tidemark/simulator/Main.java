@@ -67,6 +67,13 @@ public final class Main implements Callable<Integer> {
       description = "The cluster's size. By default each seed chooses 1, or 3 to 13.")
   private int nodes;
 
+  // Off by default, as it leaves all other faults out. Turn it on after a change to founding,
+  // copies or accepted losses. See journal/simulating-disasters.md.
+  @Option(
+      names = "--disasters",
+      description = "Every seed loses or restores several disks at once, and accepts the loss.")
+  private boolean disasters;
+
   // Off by default, as bugs are found by faults. It gives times and message counts without noise,
   // and has no gain of its own to measure. Turn it on to compare two versions. See
   // journal/charging-for-work.md.
@@ -165,6 +172,7 @@ public final class Main implements Callable<Integer> {
     require(
         absence == Absence.NOTHING || (calm && faults.isEmpty() && !restart),
         "--without needs --calm, and excludes --fault and --restart.");
+    require(!calm || !disasters, "--disasters excludes --calm.");
     require(windows > 0, "--for must be 1 or more.");
     require(
         load >= 0 && load % HeavyLoad.EVENTS_PER_SECOND == 0,
@@ -189,7 +197,7 @@ public final class Main implements Callable<Integer> {
 
   private SeedResult run(long seed) {
     if (!calm) {
-      return SeedRun.run(seed, nodes);
+      return disasters ? SeedRun.runDisasters(seed, nodes) : SeedRun.run(seed, nodes);
     }
     MeasuredRun.Plan plan =
         new MeasuredRun.Plan(
@@ -236,7 +244,9 @@ public final class Main implements Callable<Integer> {
     }
     err.printf(
         "  Replay: ./tidemark simulate --seeds %d%s%s --verbose%n",
-        outcome.seed(), nodes == 0 ? "" : " --nodes " + nodes, calm ? " --calm" : "");
+        outcome.seed(),
+        nodes == 0 ? "" : " --nodes " + nodes,
+        calm ? " --calm" : disasters ? " --disasters" : "");
   }
 
   /** Each figure is the mean over the seeds that kept their promises, or else the worst. */

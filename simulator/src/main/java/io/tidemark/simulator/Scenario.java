@@ -105,6 +105,21 @@ record Scenario(
         draws.roughly(25 * Micros.MILLI, 250 * Micros.MILLI));
   }
 
+  /** With {@code nodes} of 0, the seed chooses the size too. */
+  static Scenario withDisasters(RandomDraws draws, int nodes) {
+    int size = nodes > 0 ? nodes : draws.pick(3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 9);
+    return new Scenario(
+        spread(draws, Cluster.standard(size, settings(draws, size, false, draws.pick(1, 2, 5)))),
+        List.of(),
+        FaultSequence.DISASTERS,
+        false,
+        0,
+        draws.oneIn(6) ? draws.roughly(1 << 10, 1 << 20) : AMPLE,
+        draws.oneIn(2) ? AMPLE : draws.roughly(1 << 12, 1 << 16),
+        (int) draws.roughly(2, 30),
+        draws.roughly(60 * Micros.MILLI, 250 * Micros.MILLI));
+  }
+
   /** Holders are swapped soon and the load is light, so that the many steps stay affordable. */
   private static Scenario withSequence(RandomDraws draws, int size) {
     FaultSequence sequence =

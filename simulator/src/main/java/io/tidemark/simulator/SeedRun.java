@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -96,8 +97,16 @@ final class SeedRun {
   }
 
   static SeedResult run(long seed, int nodes) {
+    return run(seed, draws -> Scenario.draw(draws, nodes));
+  }
+
+  static SeedResult runDisasters(long seed, int nodes) {
+    return run(seed, draws -> Scenario.withDisasters(draws, nodes));
+  }
+
+  private static SeedResult run(long seed, Function<RandomDraws, Scenario> drawScenario) {
     RandomDraws draws = new RandomDraws(new SplittableRandom(seed));
-    Scenario scenario = Scenario.draw(draws, nodes);
+    Scenario scenario = drawScenario.apply(draws);
     World world = new World(draws.random().nextLong(), scenario.cluster());
     SimulatedLog.follow(world);
     RandomDraws overloadDraws = new RandomDraws(new SplittableRandom(~seed));
@@ -165,6 +174,10 @@ final class SeedRun {
       machine.monotonic().setRate(draws.between(-100, 100));
       machine.setMemoryBudget(scenario.memoryBudget());
       machine.setTuning(size -> sizes.getOrDefault(size, size.usual()));
+    }
+    if (scenario.sequence() == FaultSequence.DISASTERS && draws.oneIn(2)) {
+      LOG.info("Every node has a mark_dir");
+      world.machines().forEach(machine -> machine.disk().addMarkDevice());
     }
     nodes.boot(scenario.segmentBytes());
   }

@@ -43,6 +43,7 @@ public final class AnswerChecker {
   private final Map<Integer, NavigableMap<Long, List<String>>> keysByWindow = new HashMap<>();
   private final Map<List<Object>, Long> checksums = new HashMap<>();
   private final Map<Integer, Ranges> calledLost = new HashMap<>();
+  private final FinalsLedger ledger;
   private Oracle oracle;
   private long heardAtMicros;
 
@@ -50,6 +51,7 @@ public final class AnswerChecker {
     this.world = world;
     this.layout = world.layout();
     this.replication = replication;
+    this.ledger = new FinalsLedger(layout);
     this.oracle = new Oracle(layout.settings(), List.of());
   }
 
@@ -57,6 +59,7 @@ public final class AnswerChecker {
     if (replication.allowances().removedByOwnKeep(owner, askedAtMicros, answer)) {
       return;
     }
+    ledger.heard(query, answer);
     note(List.of(query, "from node", owner), () -> judge(query, answer));
     if (answer instanceof Answer.NotFound denial) {
       note(
@@ -92,6 +95,7 @@ public final class AnswerChecker {
   }
 
   public void compareWith(Oracle oracle) {
+    ledger.requireWholeListings();
     this.oracle = oracle;
     oracle.keysByWindow(Micros.BEGINNING, Micros.NEVER).forEach(this::sortByPartition);
     for (Heard one : heard) {
@@ -211,7 +215,7 @@ public final class AnswerChecker {
     promise.require(got.equals(expected), "got results for %s instead of %s", got, expected);
   }
 
-  private static boolean isWanted(Query.Finals query, String key) {
+  static boolean isWanted(Query.Finals query, String key) {
     return query.keys().accepts(key.getBytes(StandardCharsets.US_ASCII), 0, key.length());
   }
 

@@ -32,6 +32,7 @@ public final class FaultAllowances {
   private final Map<Integer, Long> liedUntil = new HashMap<>();
   private final Map<Integer, Long> falsifiedDigests = new HashMap<>();
   private boolean lossAccepted;
+  private boolean entriesLost;
   private final Map<Integer, ShortKeep> shortKeeps = new HashMap<>();
   private boolean membersMayChange;
   private Liars liars = Liars.NONE;
@@ -123,6 +124,16 @@ public final class FaultAllowances {
 
   public void acceptLoss() {
     lossAccepted = true;
+    entriesMayBeLost();
+  }
+
+  /** Whether committed entries may be gone, or given up, so that others take their numbers. */
+  public boolean mayHaveLostEntries() {
+    return entriesLost;
+  }
+
+  public void entriesMayBeLost() {
+    entriesLost = true;
   }
 
   /** Whether its damage may be flipped bytes, which even an old backup can bring back. */

@@ -18,6 +18,10 @@ import java.util.stream.IntStream;
 /** One lane's committed entries, as the first holder to commit each of them had it. */
 final class LaneHistory {
   final LossBounds lossBounds = new LossBounds();
+
+  /** Takes over from this history once entries may have been lost. */
+  final RewrittenHistory rewritten = new RewrittenHistory();
+
   private final int lane;
   private final List<LaneEntry> entries = new ArrayList<>();
   private final LongArrayList committedAt = new LongArrayList();
@@ -56,7 +60,7 @@ final class LaneHistory {
   /** When a copy was first committed in this lane, or {@code NEVER}. */
   long savedAt(Event copy) {
     int number = entryNumber(copy);
-    return number == 0 ? Micros.NEVER : committedAt.getLong(number - 1);
+    return number == 0 ? rewritten.savedAt(copy) : committedAt.getLong(number - 1);
   }
 
   /** The first entry that has this copy, or 0. */
@@ -137,20 +141,28 @@ final class LaneHistory {
         low = middle + 1;
       }
     }
-    return low < entries.size() ? committedAt.getLong(low) : Micros.NEVER;
+    return low < entries.size() ? committedAt.getLong(low) : rewritten.passedAt(timeMicros);
+  }
+
+  static List<Event> eventsOf(LaneEntry entry) {
+    List<Event> events = new ArrayList<>();
+    for (PartitionSections sections = entry.sections(); sections.next(); ) {
+      for (EventCursor cursor = sections.events().cursor(); cursor.next(); ) {
+        events.add(cursor.toEvent());
+      }
+    }
+    return events;
   }
 
   private void add(LaneEntry entry) {
     entries.add(new LaneEntry(entry.bytes().clone()));
-    for (PartitionSections sections = entry.sections(); sections.next(); ) {
-      for (EventCursor cursor = sections.events().cursor(); cursor.next(); ) {
-        Event event = cursor.toEvent();
-        Promise.FRONTIER_KEPT.require(
-            cursor.earliest() >= frontier, "lane %d saved %s behind %d", lane, event, frontier);
-        reachMicros = Math.max(reachMicros, cursor.earliest());
-        events.add(event);
-        entryNumbers.putIfAbsent(event, entries.size());
-      }
+    for (Event event : eventsOf(entry)) {
+      long earliest = event.savedStamp().earliest();
+      Promise.FRONTIER_KEPT.require(
+          earliest >= frontier, "lane %d saved %s behind %d", lane, event, frontier);
+      reachMicros = Math.max(reachMicros, earliest);
+      events.add(event);
+      entryNumbers.putIfAbsent(event, entries.size());
     }
     Promise.FRONTIER_KEPT.require(
         entry.frontier() >= frontier && entry.reachMicros() >= reachMicros,

@@ -27,7 +27,9 @@ public enum Promise {
   COUNTED_ONCE,
   /** Nothing is final until every lane's frontier has passed it, nor before its time. */
   NOT_EARLY,
-  /** Every answer is the one that the logs give. */
+  /** Two answers that are called final never differ, whatever is lost between them. */
+  FINALS_NEVER_DIFFER,
+  /** Every answer is the one that the logs give. A final is what it would be had none been lost. */
   RIGHT_ANSWERS,
   /** A look-up never denies an event that was saved before it was made, even a removed one. */
   NO_FALSE_DENIALS,

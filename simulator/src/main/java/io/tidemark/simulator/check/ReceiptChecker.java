@@ -91,10 +91,16 @@ public final class ReceiptChecker {
         logged.merge(new Copy(lane, event), 1, Integer::sum);
       }
     }
+    Set<Event> sinceLoss = replication.eventsSinceLoss();
     for (Copy copy : saved) {
+      boolean isLogged = logged.getOrDefault(copy, 0) > 0;
       Promise.RECEIPTS_MATCH_LOGS.require(
-          logged.merge(copy, -1, Integer::sum) >= 0, "%s was saved, and is lost", copy);
+          isLogged || sinceLoss.contains(copy.event), "%s was saved, and is lost", copy);
+      if (isLogged) {
+        logged.merge(copy, -1, Integer::sum);
+      }
     }
+    requireNoneInvented(sinceLoss);
     logged.forEach(
         (copy, extra) ->
             Promise.RECEIPTS_MATCH_LOGS.require(
@@ -105,6 +111,24 @@ public final class ReceiptChecker {
       List<Event> counted = oracle.counted(identity);
       Promise.COUNTED_ONCE.require(
           counted.size() == 1 || reused.contains(identity), "%s counts as %s", identity, counted);
+    }
+  }
+
+  /** A salvaged copy may be in any lane, and there more than once. */
+  private void requireNoneInvented(Set<Event> logged) {
+    Set<Event> possible = new HashSet<>();
+    saved.forEach(copy -> possible.add(copy.event));
+    undecided.forEach(
+        (copy, count) -> {
+          if (count > 0) {
+            possible.add(copy.event);
+          }
+        });
+    for (Event event : logged) {
+      Promise.RECEIPTS_MATCH_LOGS.require(
+          possible.contains(event) || possible.contains(asSaved(event, null)),
+          "%s is logged, but was refused or never sent",
+          event);
     }
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
@@ -15,8 +16,10 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
@@ -61,8 +64,9 @@ public final class ReplicationChecker {
   }
 
   void watch(Host host, Lane lane) {
-    HolderReader follower =
-        new HolderReader(host, lane, Math.min(lane.committed(), histories.get(lane.id()).size()));
+    // A log that was written anew may differ from any that has been read.
+    long known = allowances.mayHaveLostEntries() ? 0 : histories.get(lane.id()).size();
+    HolderReader follower = new HolderReader(host, lane, Math.min(lane.committed(), known));
     histories.get(lane.id()).watch(host.self(), lane);
     lane.onCommit(follower::follow);
     follower.follow();
@@ -99,16 +103,23 @@ public final class ReplicationChecker {
               whole.run();
             }
           };
-      inspect(host, lane, 0, histories.get(lane.id()).size(), done);
+      long goal =
+          allowances.mayHaveLostEntries() ? lane.committed() : histories.get(lane.id()).size();
+      inspect(host, lane, 0, goal, done);
     }
   }
 
   private void inspect(Host host, Lane lane, long checked, long goal, Runnable done) {
-    long after = Math.max(checked, removed(lane));
-    if (after >= goal) {
+    long from = Math.min(goal, Math.max(checked, removed(lane)));
+    Ranges left =
+        Ranges.of(from, goal)
+            .without(
+                allowances.isLossAccepted() ? MissingEntries.ranges(lane.lost()) : Ranges.NONE);
+    if (left.isEmpty()) {
       done.run();
       return;
     }
+    long after = left.list().get(0).from();
     read(
         host,
         lane,
@@ -227,7 +238,7 @@ public final class ReplicationChecker {
   public void requireStillSynced(int node) {
     if (world.layout().settings().keepMicros() != 0
         || allowances.membersMayChange()
-        || allowances.isLossAccepted()) {
+        || allowances.mayHaveLostEntries()) {
       return;
     }
     for (int lane = 0; lane < histories.size(); lane++) {
@@ -327,8 +338,25 @@ public final class ReplicationChecker {
     return histories.get(lane).events();
   }
 
+  /** Every copy that was ever committed, even if it has been lost since. */
   public List<Event> events() {
-    return histories.stream().flatMap(history -> history.events().stream()).toList();
+    List<Event> all = new ArrayList<>();
+    histories.forEach(history -> all.addAll(history.events()));
+    Set<Event> later = eventsSinceLoss();
+    all.forEach(later::remove);
+    all.addAll(later);
+    return all;
+  }
+
+  /** The copies that any log has shown since entries may have been lost. */
+  Set<Event> eventsSinceLoss() {
+    Set<Event> later = new LinkedHashSet<>();
+    histories.forEach(history -> later.addAll(history.rewritten.events()));
+    return later;
+  }
+
+  void requireNoNumberUsedTwice() {
+    histories.forEach(history -> history.rewritten.requireNoConflict());
   }
 
   FaultAllowances allowances() {
@@ -337,7 +365,8 @@ public final class ReplicationChecker {
 
   /** Whether every committed entry has been read, which takes a while if it comes from a disk. */
   boolean isUpToDate() {
-    return histories.stream().allMatch(LaneHistory::isReadToItsEnd);
+    return !allowances.mayHaveLostEntries()
+        && histories.stream().allMatch(LaneHistory::isReadToItsEnd);
   }
 
   /** The highest committed frontier of any lane. */
@@ -408,16 +437,28 @@ public final class ReplicationChecker {
         READ_BYTES,
         entries -> {
           LaneHistory history = histories.get(lane.id());
-          history.committed(lane, world.nowMicros());
+          noteCommitted(lane);
           long number = after;
           for (LaneEntry entry : entries) {
-            if (history.read(host.self(), ++number, entry)) {
+            number++;
+            if (allowances.mayHaveLostEntries()) {
+              history.rewritten.read(lane, number, entry, world.nowMicros());
+            } else if (history.read(host.self(), number, entry)) {
               requireSynced(lane.id(), number, entry);
               requireTimely(lane, entry);
             }
           }
           reached.accept(number);
         });
+  }
+
+  private void noteCommitted(Lane lane) {
+    LaneHistory history = histories.get(lane.id());
+    if (allowances.mayHaveLostEntries()) {
+      history.rewritten.committed(lane, world.nowMicros());
+    } else {
+      history.committed(lane, world.nowMicros());
+    }
   }
 
   private void requireTimely(Lane lane, LaneEntry entry) {
@@ -460,7 +501,13 @@ public final class ReplicationChecker {
       noteHolders();
       history.lossBounds.note(host.self(), lane, world.nowMicros());
       int committedBefore = history.lastCommitted();
-      history.committed(lane, world.nowMicros());
+      noteCommitted(lane);
+      while (allowances.mayHaveLostEntries()
+          && !reading
+          && after < lane.committed()
+          && !lane.has(after + 1)) {
+        after++;
+      }
       if (!reading && after < lane.committed()) {
         reading = true;
         read(host, lane, after, this::reached);
@@ -473,7 +520,7 @@ public final class ReplicationChecker {
       if (number > after) {
         after = number;
         follow();
-      } else {
+      } else if (!allowances.mayHaveLostEntries()) {
         // Damaged or removed here. Another holder has shown it, or will.
         after = Math.max(after, Math.min(lane.committed(), history.size()));
       }

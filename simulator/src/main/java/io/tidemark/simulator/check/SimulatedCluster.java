@@ -266,7 +266,7 @@ public final class SimulatedCluster {
         .forEach(reply -> reply.accept(new Answer.Unavailable("This node is shutting down.")));
   }
 
-  private Node process(int node) {
+  Node process(int node) {
     return requireNonNull(nodes.get(node), "The node has never been started.");
   }
 
@@ -452,6 +452,7 @@ public final class SimulatedCluster {
     Oracle oracle = new Oracle(world.layout().settings(), replication.events());
     receipts.compareWithLogs(oracle);
     answers.compareWith(oracle);
+    replication.requireNoNumberUsedTwice();
     for (Host process : processes) {
       Promise.DAMAGE_IS_REAL.require(
           process.counters().get(Counter.ARCHIVE_REBUILDS) == 0

@@ -13,5 +13,7 @@ public enum FaultSequence {
   /** See {@link GoneDisks#loseOne}. */
   ONE_DISK_GONE,
   /** See {@link GoneDisks#loseMajority}. */
-  MOST_DISKS_GONE
+  MOST_DISKS_GONE,
+  /** See {@link Disasters}. */
+  DISASTERS
 }

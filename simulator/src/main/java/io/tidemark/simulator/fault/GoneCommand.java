@@ -1,0 +1,94 @@
+package io.tidemark.simulator.fault;
+
+import io.tidemark.node.DiskLoss;
+import io.tidemark.simulator.check.Promise;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of an operator's command that gives disks up. It tells every node, again and again. */
+public final class GoneCommand implements Cancellable {
+  private static final Logger LOG = LoggerFactory.getLogger(GoneCommand.class);
+  private static final long TELL_AGAIN_MICROS = 500 * Micros.MILLI;
+  private static final long POLL_MICROS = 100 * Micros.MILLI;
+  private static final long RESUME_LIMIT_MICROS = 30 * Micros.SECOND;
+
+  private final SimulatedCluster nodes;
+  private final World world;
+  private final Set<Integer> named;
+  private final DiskLoss.Declaration word;
+  private final int run;
+  private final Set<Integer> back = new TreeSet<>();
+  private final Cancellable again;
+  private boolean ended;
+
+  /** Starts the command. */
+  public GoneCommand(SimulatedCluster nodes, Set<Integer> named, DiskLoss.Declaration word) {
+    this.nodes = nodes;
+    this.world = nodes.world();
+    this.named = new TreeSet<>(named);
+    this.word = word;
+    run = world.random().nextInt(1, Integer.MAX_VALUE);
+    LOG.info("An operator says {} of {}, in run {}", word, this.named, run);
+    if (word != DiskLoss.Declaration.GONE) {
+      nodes.allowances().acceptLoss();
+    }
+    again = world.loop().every(TELL_AGAIN_MICROS, this::tellAll);
+    tellAll();
+  }
+
+  /** Runs the world until finals flow on all nodes but the named ones, and ends the command. */
+  public void awaitFinals() {
+    long sinceMicros = world.nowMicros();
+    while (!stalled(sinceMicros).isEmpty()
+        && world.nowMicros() < sinceMicros + RESUME_LIMIT_MICROS) {
+      world.runFor(POLL_MICROS);
+    }
+    cancel();
+    Promise.RECOVERY.require(
+        stalled(sinceMicros).isEmpty(),
+        "waited 30 s for finals to resume after %s of %s: %s",
+        word,
+        named,
+        stalled(sinceMicros));
+  }
+
+  /** A call that has waited at a paused node is dropped too. */
+  @Override
+  public void cancel() {
+    LOG.info("Run {} ends", run);
+    ended = true;
+    again.cancel();
+  }
+
+  private List<String> stalled(long sinceMicros) {
+    return IntStream.of(world.layout().members())
+        .filter(node -> !named.contains(node))
+        .filter(node -> !world.machine(node).isUp() || nodes.status(node).frontier() < sinceMicros)
+        .mapToObj(node -> node + ": " + nodes.notReady(node))
+        .toList();
+  }
+
+  private void tellAll() {
+    DiskLoss.Telling telling = new DiskLoss.Telling(true, run, new TreeSet<>(back));
+    for (int node : world.layout().members()) {
+      nodes.call(
+          node,
+          service -> {
+            if (named.contains(node)) {
+              back.add(node);
+            }
+            if (!ended) {
+              service.considerGone(named, word, telling, loss -> {});
+            }
+          });
+    }
+  }
+}
