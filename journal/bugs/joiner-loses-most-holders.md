@@ -1,20 +1,22 @@
-# A node stays joining if most holders of its new lane are removed (open)
+# A node stays joining if most holders of its new lane are removed
 
 **How it shows.** A joining node has founded its lane, and both other holders are removed before the lane has a leader. The node stays joining. Its lane has no events, so nothing is lost.
 
 **Found by.** Not recorded. It was noticed beside [removed-holder-stalls-joiner](removed-holder-stalls-joiner.md), and first written down with that fix.
 
-**Cause.** No removal waits for a joining node's lane ([as here](removed-holder-stalls-joiner.md)), and this one is left without a quorum.
+**Cause.** No removal waited for a joining node's lane ([as here](removed-holder-stalls-joiner.md)), and this one is left without a quorum.
 
-**Not fixed.** The node's status now says what has happened, and what to do: remove the node, and add another. Three fixes were thought through, and none was built:
+**Fix.** A removal waits while most voters of a joining node's lane are leaving or removed, and one of them is not away (`MemberChangeDriver.mayNeedLeavingHolders`). The lane then elects a leader and moves, as any other does.
+At first waiting was rejected, since dead holders could then never be removed. But waiting helps only with holders that run, so it need not apply to the others. Nor does it apply while the joining node is away.
 
-- Let the removal wait for the lane. Holders that are dead could then not be removed until the joining node is.
+**What remains.** If two of the three holders die, or the joining node is away while both are removed, the lane is still left without a quorum. Status says to remove the node and add another. Two ways round that were thought through, and not built:
+
 - Found the lane again. The removed holders may have elected one of themselves, and given entries to a member that has not yet learnt of their removal. Only a forced change makes it drop those.
 - Force the lane without an operator's word. No event is at stake, but an `--accept-loss` that names the joining node picks another forcer, and two could force at once.
   It would also end the promise that only `--accept-loss` forces a lane.
 
-A fourth was built, and not kept. The joining node founds its lane again, but only while its own copy is blank, since a first leader needs every voter's report that it is not.
+A third was built, and not kept. The joining node founds its lane again, but only while its own copy is blank, since a first leader needs every voter's report that it is not.
 The node then joins in the test below. But a blank copy proves too little: the node may have been declared gone meanwhile, or its disk may be old. The removed holders may then have had a leader,
 whose configuration outranks the new one whenever it turns up, even after events have been saved. Nor does it help a node that is no longer blank. That would risk saved events to spare an operator one command.
 
-**Test.** `RemovedBeforeBirthTest.theNodeJoinsWithoutBoth` is expected to fail. `aNodeThatHasLostBothCanBeRemoved` shows the way out, and `aNodeThatHasLostBothSaysSo` the status.
+**Test.** `RemovedBeforeBirthTest.theRemovalOfBothWaitsUntilTheLaneHasMovedToOthers`. For dead holders, `aNodeThatHasLostBothCanBeRemoved` shows the way out, and `aNodeThatHasLostBothSaysSo` the status.

@@ -125,7 +125,9 @@ final class MemberChangeDriver {
                 .filter(lane -> layout.countedFrom(lane) != Micros.NEVER)
                 .allMatch(lane -> isMajority(layout.holders(lane), isWhole))
             && IntStream.range(0, layout.partitions())
-                .allMatch(partition -> isMajority(layout.owners(partition), isWhole));
+                .allMatch(partition -> isMajority(layout.owners(partition), isWhole))
+            && IntStream.of(layout.nodes(MemberState.JOINING))
+                .noneMatch(joiner -> mayNeedLeavingHolders(layout, joiner, reports));
     IntList leaving = IntList.of(layout.nodes(MemberState.LEAVING));
     Map<Integer, MemberChange.ClosedLane> closed = new TreeMap<>();
     for (ReplicaStatus report : reports.values()) {
@@ -138,6 +140,27 @@ final class MemberChangeDriver {
     if (safe && !closed.isEmpty()) {
       propose(new MemberChange.Retire(List.copyOf(closed.values())));
     }
+  }
+
+  /**
+   * A joining node's lane has no events, but it still needs most of its voters to move to others. A
+   * node that is away can't help with that, and is not waited for.
+   */
+  private boolean mayNeedLeavingHolders(
+      Layout layout, int joiner, Map<Integer, ReplicaStatus> reports) {
+    ReplicaStatus report = reports.get(joiner);
+    if (report == null) {
+      return !failureDetector.isAway(joiner);
+    }
+    List<Integer> going =
+        report.lanes().stream()
+            .filter(copy -> copy.lane() == joiner)
+            .flatMap(copy -> copy.holders().stream())
+            .filter(node -> node < layout.cluster().size())
+            .filter(node -> layout.state(node).compareTo(MemberState.LEAVING) >= 0)
+            .toList();
+    return going.size() > layout.settings().replicas() / 2
+        && going.stream().anyMatch(node -> layout.isMember(node) && !failureDetector.isAway(node));
   }
 
   private static boolean isMajority(int[] nodes, IntPredicate test) {

@@ -9,7 +9,6 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.node.Node;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import io.tidemark.wire.WireReader;
 import java.util.List;
@@ -29,39 +28,54 @@ class RemovedBeforeBirthTest {
 
   @Test
   void theNodeJoinsWithoutOneOfThem() {
-    foundLaneAndRemoveHolders(1);
+    remove(foundLaneWithoutReportsOf(1));
 
     await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
     awaitWholeNodesAndFinals();
   }
 
   @Test
-  void theNodeJoinsWithoutBoth() {
-    foundLaneAndRemoveHolders(2);
+  void theRemovalOfBothWaitsUntilTheLaneHasMovedToOthers() {
+    List<Integer> holders = foundLaneWithoutReportsOf(2);
+    propose(new MemberChange.Leave(holders));
+    world.runFor(60 * SECOND);
+    assertThat(holders).allMatch(node -> world.layout().state(node) == MemberState.LEAVING);
 
-    KnownBug.expectFailure(
-        "joiner-loses-most-holders",
-        () -> await(() -> world.layout().state(JOINER) == MemberState.ACTIVE));
+    world.network().heal();
+
+    awaitRemoval(holders);
+    await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
+    awaitWholeNodesAndFinals();
   }
 
   @Test
   void aNodeThatHasLostBothSaysSo() {
-    foundLaneAndRemoveHolders(2);
+    loseBothHolders();
 
     assertThat(nodes[JOINER].status().toString()).contains("Remove this node, and add another.");
   }
 
   @Test
   void aNodeThatHasLostBothCanBeRemoved() {
-    foundLaneAndRemoveHolders(2);
+    loseBothHolders();
     world.runFor(5 * SECOND);
 
     remove(List.of(JOINER));
     awaitWholeNodesAndFinals();
   }
 
+  /** They die one after the other, so that the other lanes go on. */
+  private void loseBothHolders() {
+    List<Integer> holders = foundLaneWithoutReportsOf(2);
+    for (int node : holders) {
+      world.machine(node).kill();
+      world.runFor(15 * SECOND);
+    }
+    remove(holders);
+  }
+
   /** They answer hellos, so the lane is founded with them, but their reports never arrive. */
-  private void foundLaneAndRemoveHolders(int count) {
+  private List<Integer> foundLaneWithoutReportsOf(int count) {
     world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
     world.runFor(3 * SECOND);
     propose(new MemberChange.Join(List.of(new MemberChange.Joiner("late", 0, Map.of()))));
@@ -72,7 +86,7 @@ class RemovedBeforeBirthTest {
     world.machine(JOINER).start();
     world.runFor(5 * SECOND);
     assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.JOINING);
-    remove(leaving);
+    return leaving;
   }
 
   private static boolean isReport(byte[] message) {
@@ -87,6 +101,10 @@ class RemovedBeforeBirthTest {
 
   private void remove(List<Integer> leaving) {
     propose(new MemberChange.Leave(leaving));
+    awaitRemoval(leaving);
+  }
+
+  private void awaitRemoval(List<Integer> leaving) {
     await(() -> leaving.stream().noneMatch(world.layout()::isMember));
     // A removed node may run on for a while, and must not halt as one whose disk is lost.
     world.runFor(3 * SECOND);
@@ -94,7 +112,12 @@ class RemovedBeforeBirthTest {
   }
 
   private void propose(MemberChange change) {
-    nodes[world.layout().members()[0]].propose(change, outcome -> {});
+    int running =
+        IntStream.of(world.layout().members())
+            .filter(node -> world.machine(node).isUp())
+            .findFirst()
+            .orElseThrow();
+    nodes[running].propose(change, outcome -> {});
   }
 
   private void awaitWholeNodesAndFinals() {
