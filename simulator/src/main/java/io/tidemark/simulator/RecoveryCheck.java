@@ -6,6 +6,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
 import io.tidemark.history.Ranges;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.node.NodeService;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -41,6 +43,7 @@ import java.util.stream.Stream;
 /** What a cluster must manage by itself, once nothing is wrong with it any more. */
 final class RecoveryCheck {
   private static final long TIMEOUT_MICROS = 30 * Micros.SECOND;
+  private static final long MORE_TIME_MICROS = 3 * Micros.SECOND;
   private static final long STEP_MICROS = 100 * Micros.MILLI;
   private static final long TRY_AGAIN_MICROS = Micros.SECOND;
   private static final int SEARCHES = 5;
@@ -76,7 +79,7 @@ final class RecoveryCheck {
     awaitSettledMembers();
     awaitReady();
     awaitAll("to save an event", everyNode(), (node, done) -> save(node, generator.key(), done));
-    awaitAll("to show its logs whole", everyNode(), nodes::whenWhole);
+    awaitWholeLogs();
     await("every lane to be whole, and in its place", () -> problems(nodes::historyFaults));
     await("every archive to be whole, and in its place", () -> problems(nodes::archiveFaults));
     await("every node to say that it is whole", () -> problems(this::missing));
@@ -126,6 +129,24 @@ final class RecoveryCheck {
     return world.layout().nodes(MemberState.LEAVING).length == 0
         ? List.of()
         : nodes.status(node).copies().missing();
+  }
+
+  /**
+   * History is copied at one reply for each round trip, so a seed that shrinks replies can make a
+   * long run take any time to copy. Only then may a copy overrun the limit, and only for as long as
+   * it gets further.
+   */
+  void awaitWholeLogs() {
+    SizeLimit reply = SizeLimit.HISTORY_REPLY_BYTES;
+    boolean isShrunk = world.machine(0).host().tuning().get(reply) < reply.usual();
+    long[] fewest = {Long.MAX_VALUE};
+    BooleanSupplier getsFurther =
+        () -> {
+          long before = fewest[0];
+          fewest[0] = Math.min(before, everyNode().stream().mapToLong(nodes::entriesToCopy).sum());
+          return isShrunk && fewest[0] < before && (fewest[0] > 0 || before < Long.MAX_VALUE);
+        };
+    awaitAll("to show its logs whole", everyNode(), nodes::whenWhole, getsFurther);
   }
 
   void awaitReady() {
@@ -264,11 +285,19 @@ final class RecoveryCheck {
     return !needed.isEmpty();
   }
 
+  private <T> void awaitAll(String goal, List<T> subjects, BiConsumer<T, Runnable> attempt) {
+    awaitAll(goal, subjects, attempt, () -> false);
+  }
+
   /**
    * An attempt dies with its process, if that halts on damage that it has only now come upon. Only
    * that earns another, so a call that a live node never answers is a violation.
    */
-  private <T> void awaitAll(String goal, List<T> subjects, BiConsumer<T, Runnable> attempt) {
+  private <T> void awaitAll(
+      String goal,
+      List<T> subjects,
+      BiConsumer<T, Runnable> attempt,
+      BooleanSupplier earnsMoreTime) {
     Set<T> left = new LinkedHashSet<>(subjects);
     Runnable tryAll =
         () -> List.copyOf(left).forEach(one -> attempt.accept(one, () -> left.remove(one)));
@@ -282,14 +311,21 @@ final class RecoveryCheck {
         };
     Cancellable again = world.loop().every(STEP_MICROS, afterRestart);
     tryAll.run();
-    await("each of these " + goal, () -> left);
+    await("each of these " + goal, () -> left, earnsMoreTime);
     again.cancel();
   }
 
   private void await(String goal, Supplier<Collection<?>> missing) {
+    await(goal, missing, () -> false);
+  }
+
+  private void await(String goal, Supplier<Collection<?>> missing, BooleanSupplier earnsMoreTime) {
     long deadline = world.nowMicros() + TIMEOUT_MICROS;
     while (!missing.get().isEmpty() && world.nowMicros() < deadline) {
       world.runFor(STEP_MICROS);
+      if (world.nowMicros() >= deadline && earnsMoreTime.getAsBoolean()) {
+        deadline += MORE_TIME_MICROS;
+      }
     }
     Promise.RECOVERY.require(
         missing.get().isEmpty(), "waited 30 s for %s: %s", goal, missing.get());

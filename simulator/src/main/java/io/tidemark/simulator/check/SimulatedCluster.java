@@ -49,6 +49,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -347,6 +348,16 @@ public final class SimulatedCluster {
     return machine.disk().paths().stream()
         .filter(path -> path.startsWith(series.folder() + "/"))
         .anyMatch(path -> !path.matches(".*/(synced|(coverage|skip)(\\.new)?)"));
+  }
+
+  /** How many committed entries the node's copies lack, of those that are still kept. */
+  public long entriesToCopy(int node) {
+    return process(node).lanes().all().stream()
+        .flatMapToLong(
+            copy ->
+                LongStream.rangeClosed(copy.oldest().after() + 1, copy.committed())
+                    .filter(number -> !copy.has(number)))
+        .count();
   }
 
   /** What the node says that its lanes lack, and the chunks that it keeps needlessly. */
