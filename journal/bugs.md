@@ -330,14 +330,14 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [java-client-leaves-its-hold](bugs/java-client-leaves-its-hold.md): The Java client took another node's `frontier-passed` for the answer of the node with the hold
 - [java-client-saves-broken-names](bugs/java-client-saves-broken-names.md): The Java client made one event of two
 - [java-lookup-denies-old-event](bugs/java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
-- [joiner-loses-most-holders](bugs/joiner-loses-most-holders.md): A node stays joining if most holders of its new lane are removed (open)
+- [joiner-loses-most-holders](bugs/joiner-loses-most-holders.md): A node stays joining if most holders of its new lane are removed
 - [joiners-blind-failure-detector](bugs/joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
 - [joiners-never-join-after-accepted-loss](bugs/joiners-never-join-after-accepted-loss.md): After `--accept-loss`, added nodes never became active
 - [journal-grows-without-inodes](bugs/journal-grows-without-inodes.md): The journal's segment grew while no file could be created
 - [journal-rot-in-turn-loses-event](bugs/journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
 - [json-names-stay](bugs/json-names-stay.md): Long member names stayed on the heap
 - [keep-during-search-gives-410](bugs/keep-during-search-gives-410.md): A look-up got a 410 for an event that was still kept
-- [keep-late-by-two-horizons](bugs/keep-late-by-two-horizons.md): `keep` is late by two horizons (open)
+- [keep-late-by-two-horizons](bugs/keep-late-by-two-horizons.md): `keep` is late by two horizons
 - [keep-not-noted-on-a-full-disk](bugs/keep-not-noted-on-a-full-disk.md): A `keep` that was set on full disks failed the audit
 - [large-finals-end-subscriptions](bugs/large-finals-end-subscriptions.md): A window with very many keys ended every stream that came to it
 - [large-finals-never-copied](bugs/large-finals-never-copied.md): A window with over 64 MB of finals could not be copied
@@ -353,7 +353,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [list-overlooks-hung-disk](bugs/list-overlooks-hung-disk.md): `members list` counted a node whose disk hangs
 - [list-overlooks-leaving-lane](bugs/list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
 - [list-says-false-things](bugs/list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
-- [logs-not-whole-after-faults](bugs/logs-not-whole-after-faults.md): A node had not shown its logs whole 30 s after all faults had ended (open)
+- [logs-not-whole-after-faults](bugs/logs-not-whole-after-faults.md): A node had not shown its logs whole 30 s after all faults had ended
 - [long-audit-fails-under-keep](bugs/long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
 - [long-away-after-keeps-node-out](bugs/long-away-after-keeps-node-out.md): With a long `away_after`, a restarted node never took events again
 - [long-horizon-halts-partition](bugs/long-horizon-halts-partition.md): A partition halted when two horizons needed over 2,097,152 pages
