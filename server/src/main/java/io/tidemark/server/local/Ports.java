@@ -18,15 +18,21 @@ public final class Ports {
 
   private static final Pattern RANGE = Pattern.compile("(\\d{1,5})-(\\d{1,5})");
 
+  /** Counts runs of ten ports. It starts at random, so that programs can start together. */
+  private static int nextTen = ThreadLocalRandom.current().nextInt(1 << 20);
+
   private Ports() {}
 
-  /** The first of {@code count} free ports. It is random, so that clusters can start together. */
+  /**
+   * The first of {@code count} free ports. Calls go round the range, since ports that were given
+   * out may not be bound yet.
+   */
   public static int findFree(int count) {
     String range = System.getenv().getOrDefault(VARIABLE, "");
     return findFree(count, range.isEmpty() ? USUAL_RANGE : range);
   }
 
-  static int findFree(int count, String range) {
+  static synchronized int findFree(int count, String range) {
     Matcher ends = RANGE.matcher(range);
     int lowest = ends.matches() ? Integer.parseInt(ends.group(1)) : 0;
     int highest = ends.matches() ? Integer.parseInt(ends.group(2)) : 0;
@@ -37,8 +43,10 @@ public final class Ports {
               .formatted(VARIABLE, range, count, USUAL_RANGE));
     }
     for (int attempt = 0; attempt < 200; attempt++) {
-      int first = lowest + ThreadLocalRandom.current().nextInt(spare + 1) / 10 * 10;
+      int first = lowest + nextTen % (spare / 10 + 1) * 10;
+      nextTen++;
       if (firstTaken(first, count) < 0) {
+        nextTen += (count - 1) / 10;
         return first;
       }
     }
