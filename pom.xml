@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.tidemark</groupId>
   <artifactId>tidemark</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>Windowed totals and time joins that agree across nodes with imperfect clocks.</description>
 
@@ -24,6 +24,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- The launcher sets this, for the version that the program shows. -->
+    <build.commit>unknown</build.commit>
     <!-- Tests tagged "slow" are left out, unless the profile of that name asks for them alone. -->
     <excludedGroups>slow</excludedGroups>
     <!-- The ports that tests choose from. .ci/slow gives each test JVM its own. -->

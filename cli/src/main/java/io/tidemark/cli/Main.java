@@ -16,6 +16,7 @@ import io.tidemark.cli.use.SendCommand;
 import io.tidemark.cli.use.StatusCommand;
 import io.tidemark.cli.use.TailCommand;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.wire.Build;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "tidemark",
     description = "Windowed totals and time joins that agree across nodes with imperfect clocks.",
+    versionProvider = Main.Version.class,
     subcommands = {
       DemoCommand.class,
       UpCommand.class,
@@ -58,6 +60,19 @@ public final class Main {
       scope = ScopeType.INHERIT,
       description = "Shows this help.")
   boolean help;
+
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Shows the version.")
+  boolean version;
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {Build.CURRENT.toString()};
+    }
+  }
 
   public static void main(String[] args) {
     System.exit(commandLine().execute(args));

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +26,18 @@ class LauncherTest {
     assertThat(startNode("echo 'no memory'; exit 1")).startsWith("75 ").contains("no memory");
   }
 
+  @Test
+  void javaHomeIsObeyedEvenIfItIsTooOld() throws Exception {
+    startNode("");
+    Map<String, String> home =
+        Map.of("JAVA_HOME", root.resolve("jdk").toString(), "TIDEMARK_JAVA", "");
+    Files.writeString(root.resolve("jdk/release"), "JAVA_VERSION=\"17\"");
+    assertThat(launch("status", home)).startsWith("0 started");
+
+    Files.writeString(root.resolve("jdk/release"), "JAVA_VERSION=\"11\"");
+    assertThat(launch("status", home)).startsWith("1 ").contains("jdk is not Java 17 or newer");
+  }
+
   private String startNode(String flagsProgram) throws IOException, InterruptedException {
     Path bin = Files.createDirectories(root.resolve("jdk/bin"));
     Files.writeString(root.resolve("jdk/release"), "JAVA_VERSION=\"21\"");
@@ -36,11 +49,19 @@ class LauncherTest {
     Files.createDirectories(root.resolve("module/src/main"));
     Files.createFile(root.resolve("module/pom.xml"));
     Files.createFile(root.resolve("pom.xml"));
-    Path launcher = Files.copy(Path.of("../tidemark"), root.resolve("tidemark"));
+    Files.copy(Path.of("../tidemark"), root.resolve("tidemark"));
+    return launch("node", Map.of("TIDEMARK_JAVA", bin.resolve("java").toString()));
+  }
 
-    var command = new ProcessBuilder("bash", launcher.toString(), "node").redirectErrorStream(true);
-    command.environment().put("TIDEMARK_JAVA", bin.resolve("java").toString());
-    command.environment().put("PATH", bin + File.pathSeparator + System.getenv("PATH"));
+  private String launch(String verb, Map<String, String> variables)
+      throws IOException, InterruptedException {
+    var command =
+        new ProcessBuilder("bash", root.resolve("tidemark").toString(), verb)
+            .redirectErrorStream(true);
+    command.environment().putAll(variables);
+    command
+        .environment()
+        .put("PATH", root.resolve("jdk/bin") + File.pathSeparator + System.getenv("PATH"));
     Process process = command.start();
     String said = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     return process.waitFor() + " " + said;

@@ -3,6 +3,7 @@ package io.tidemark.connect;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WrongSettingsException;
+import io.tidemark.wire.Build;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class ConnectorOptions extends AbstractConfig {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectorOptions.class);
 
-  static final String VERSION = "0.1.0";
+  static final String VERSION = Build.CURRENT.version();
 
   /** The pause between a task's tries to connect. */
   static final long CONNECT_AGAIN_MS = 500;

@@ -16,6 +16,7 @@ import io.tidemark.server.runtime.RetriableSetupException;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.SharedThreads;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Build;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -69,6 +70,7 @@ public final class NodeProcess {
     String label = names.size() == 1 ? names.get(0) : names.get(0) + " and others";
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, cause) -> halt(label, "It could not go on.", cause));
+    LOG.info("{}: This is {}, on Java {}.", label, Build.CURRENT, Runtime.version());
     var process = new NodeProcess(config);
     Runtime.getRuntime().addShutdownHook(new Thread(process::shutDown, "shutdown"));
     try {

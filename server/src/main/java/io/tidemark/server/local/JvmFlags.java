@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The flags of every JVM that runs nodes, whether {@code node}, {@code up} or {@code bench} starts
@@ -26,7 +26,8 @@ public final class JvmFlags {
 
   private static final long MAX_START_MIB = GIB;
 
-  private static final Pattern HEAP_LIMIT = Pattern.compile("(?i)-Xmx(\\d+)([mg])\\b");
+  /** Java reads flags from these by itself, but those on its command line would override them. */
+  static final List<String> JAVA_VARIABLES = List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS");
 
   /** With fewer to a process, an eager compiler would keep them from the nodes. */
   private static final int CORES_TO_SPARE = 4;
@@ -40,6 +41,10 @@ public final class JvmFlags {
 
   /** For a process of {@code nodes} nodes, on a machine that it shares among {@code processes}. */
   static List<String> forNodes(int nodes, int processes) {
+    return forNodes(nodes, processes, System.getenv());
+  }
+
+  static List<String> forNodes(int nodes, int processes, Map<String, String> environment) {
     List<String> flags = new ArrayList<>();
     flags.add("-Dtidemark.processes=" + processes);
     flags.add("--enable-native-access=ALL-UNNAMED");
@@ -51,16 +56,20 @@ public final class JvmFlags {
             "-XX:-UsePerfData",
             "-XX:+ExitOnOutOfMemoryError",
             "-Dio.netty.leakDetection.level=disabled"));
-    String extra = System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "").strip();
-    long heap = heapMib(nodes, processes, extra);
+    List<String> extra = flagsIn(List.of("TIDEMARK_JAVA_OPTS"), environment);
+    ChosenHeap chosen =
+        ChosenHeap.of(
+            Stream.concat(flagsIn(JAVA_VARIABLES, environment).stream(), extra.stream()).toList());
+    long heap =
+        chosen.maxMib().orElse(Math.max(heapMib(nodes, processes), chosen.startMib().orElse(0)));
     flags.add("-Xmx" + heap + "m");
-    flags.addAll(processes > CROWD ? frugal() : fast(processes));
+    flags.addAll(processes > CROWD ? frugal(chosen.startMib().orElse(32)) : fast(processes));
     if (processes <= CROWD) {
       // A node on its own machine may be given the hottest keys, and a heap that has to grow pauses
       // for hundreds of milliseconds.
       long share = processes == 1 ? heap / 4 : heap / 16;
       long start = Math.max(START_MIB * nodes, Math.min(MAX_START_MIB, share));
-      flags.addAll(followingLiveData(Math.min(heap, start)));
+      flags.addAll(followingLiveData(chosen.startMib().orElse(Math.min(heap, start))));
       if (processes == 1 || 2 * processes <= Runtime.getRuntime().availableProcessors()) {
         // A virtual machine is slow to give memory that is touched for the first time, and that
         // should not happen in a collector's pause. On a crowded machine, memory matters more.
@@ -71,23 +80,28 @@ public final class JvmFlags {
       // So many optimising compilers would keep the cores from the nodes for minutes.
       flags.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1"));
     }
-    if (!extra.isEmpty()) {
-      if (extra.matches(".*-XX:\\+Use\\w+GC\\b.*")) {
-        flags.removeIf(flag -> flag.matches("-XX:\\+Use\\w+GC"));
-      }
-      flags.addAll(List.of(extra.split("\\s+")));
+    if (extra.stream().anyMatch(JvmFlags::choosesCollector)) {
+      flags.removeIf(JvmFlags::choosesCollector);
     }
+    flags.addAll(extra);
     return flags;
+  }
+
+  private static List<String> flagsIn(List<String> variables, Map<String, String> environment) {
+    return variables.stream()
+        .flatMap(name -> Stream.of(environment.getOrDefault(name, "").split("\\s+")))
+        .filter(flag -> !flag.isEmpty())
+        .toList();
+  }
+
+  private static boolean choosesCollector(String flag) {
+    return flag.matches("-XX:\\+Use\\w+GC");
   }
 
   /**
    * A share of 30 GiB, or 2 GiB a node if that is more; but all heaps fit in 60% of the machine.
    */
-  private static long heapMib(int nodes, int processes, String extra) {
-    Matcher chosen = HEAP_LIMIT.matcher(extra);
-    if (chosen.find()) {
-      return Long.parseLong(chosen.group(1)) * (chosen.group(2).equalsIgnoreCase("g") ? GIB : 1);
-    }
+  private static long heapMib(int nodes, int processes) {
     var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     long affordable = (system.getTotalMemorySize() >> 20) * 6 / 10 / processes;
     return Math.max(96, Math.min(affordable, Math.max(30 * GIB / processes, 2 * GIB * nodes)));
@@ -105,8 +119,8 @@ public final class JvmFlags {
         "-XX:GCTimeRatio=1");
   }
 
-  private static List<String> frugal() {
-    return List.of("-XX:+UseSerialGC", "-Xms32m", "-Xss512k");
+  private static List<String> frugal(long startMib) {
+    return List.of("-XX:+UseSerialGC", "-Xms" + startMib + "m", "-Xss512k");
   }
 
   private static List<String> fast(int processes) {

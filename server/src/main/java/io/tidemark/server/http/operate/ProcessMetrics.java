@@ -3,6 +3,7 @@ package io.tidemark.server.http.operate;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidemark.wire.Build;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,12 @@ final class ProcessMetrics {
   private ProcessMetrics() {}
 
   static void register(PrometheusRegistry registry) {
+    GaugeWithCallback.builder()
+        .name("tidemark_build_info")
+        .help("Always 1. Its labels say which build this node runs.")
+        .labelNames("version", "commit")
+        .callback(value -> value.call(1, Build.CURRENT.version(), Build.CURRENT.commit()))
+        .register(registry);
     CounterWithCallback.builder()
         .name("process_cpu_seconds_total")
         .help("User and system CPU time of this node's process.")

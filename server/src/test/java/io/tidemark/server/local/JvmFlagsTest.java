@@ -1,0 +1,33 @@
+package io.tidemark.server.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JvmFlagsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "TIDEMARK_JAVA_OPTS, -Xmx300m, 300, 300",
+    "TIDEMARK_JAVA_OPTS, -Xmx536870912, 512, 384",
+    "TIDEMARK_JAVA_OPTS, -XX:MaxHeapSize=512m -Xms64m, 512, 64",
+    "TIDEMARK_JAVA_OPTS, -XX:MaxRAM=2g -XX:MaxRAMPercentage=25, 512, 384",
+    "JAVA_TOOL_OPTIONS, -Xmx200m, 200, 200",
+    "JDK_JAVA_OPTIONS, -Xmx1g -Xms1g, 1024, 1024",
+  })
+  void theUsersHeapIsObeyed(String variable, String flags, long maxMib, long startMib) {
+    ChosenHeap heap = ChosenHeap.of(JvmFlags.forNodes(1, 1, Map.of(variable, flags)));
+
+    assertThat(heap.maxMib()).hasValue(maxMib);
+    assertThat(heap.startMib()).hasValue(startMib);
+  }
+
+  @Test
+  void aHeapThatJavaRefusesIsNamed() {
+    assertThatThrownBy(() -> JvmFlags.forNodes(1, 1, Map.of("TIDEMARK_JAVA_OPTS", "-Xmx2gb")))
+        .hasMessageContaining("Java refuses the heap flags [-Xmx2gb]");
+  }
+}
