@@ -1,0 +1,72 @@
+package io.tidemark.cli.formats;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The folder of a cluster that an earlier release ran, and what that release said about it. {@code
+ * check/record_release.py} makes them.
+ *
+ * @param name such as {@code 926ea8bf/accepted-loss}
+ */
+public record RecordedCluster(String name) {
+  public static final Path RELEASES = Path.of("src/test/resources/releases");
+
+  public static List<RecordedCluster> all() throws IOException {
+    try (Stream<Path> files = Files.walk(RELEASES)) {
+      return files
+          .map(file -> RELEASES.relativize(file).toString())
+          .filter(file -> file.endsWith(".ndjson"))
+          .sorted()
+          .map(file -> new RecordedCluster(file.replace(".ndjson", "")))
+          .toList();
+    }
+  }
+
+  /** When it {@code stopped}, the times that were {@code lost}, and what the audit gave. */
+  public JsonNode facts() throws IOException {
+    return lines().get(0);
+  }
+
+  /** Calls and commands, each with its answer. */
+  public List<JsonNode> answers() throws IOException {
+    return lines().stream().skip(1).toList();
+  }
+
+  /**
+   * Also sets the nodes' clocks to just after the cluster stopped, so today's date plays no part.
+   */
+  public void unpack(Path dir) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(RELEASES.resolve(name + ".zip"));
+        Stream<Path> files = Files.walk(zip.getPath(""))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path target = dir.resolve(file.toString());
+        Files.createDirectories(target.getParent());
+        Files.write(target, Files.readAllBytes(file));
+      }
+    }
+    long offsetMicros =
+        facts().get("stopped").asLong() + Micros.SECOND - System.currentTimeMillis() * Micros.MILLI;
+    Path clusterFile = dir.resolve("cluster.toml");
+    Files.writeString(
+        clusterFile,
+        Files.readString(clusterFile)
+            .replaceAll("\\{ offset_us = -?\\d+", "{ offset_us = " + offsetMicros)
+            .replaceAll("drift_ppm = -?\\d+", "drift_ppm = 0"));
+  }
+
+  private List<JsonNode> lines() throws IOException {
+    return new ObjectMapper()
+        .readerFor(JsonNode.class)
+        .<JsonNode>readValues(Files.readString(RELEASES.resolve(name + ".ndjson")))
+        .readAll();
+  }
+}

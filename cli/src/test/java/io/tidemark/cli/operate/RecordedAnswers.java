@@ -1,0 +1,139 @@
+package io.tidemark.cli.operate;
+
+import static io.tidemark.cli.operate.OperatorCalls.JSON;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cli.formats.RecordedCluster;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Asks a node all that an earlier release was asked, and compares the answers. */
+final class RecordedAnswers {
+  /** Two of the recorded clusters' horizons, and the windows next to those. */
+  private static final long LOSS_MARGIN_MICROS = 11 * Micros.SECOND;
+
+  /** Words for people, and which of the equal owners answered. */
+  private static final Set<String> FREE_TO_DIFFER = Set.of("detail", "computed_by");
+
+  private final OperatorCalls calls = new OperatorCalls(null, null);
+  private final JsonNode facts;
+  private final List<JsonNode> answers;
+
+  RecordedAnswers(RecordedCluster recorded) throws IOException {
+    facts = recorded.facts();
+    answers = recorded.answers();
+  }
+
+  static boolean isNearLoss(JsonNode facts, long window) {
+    return facts
+        .get("lost")
+        .valueStream()
+        .anyMatch(
+            lost ->
+                lost.get("from").asLong() - LOSS_MARGIN_MICROS <= window
+                    && window <= lost.get("until").asLong() + LOSS_MARGIN_MICROS);
+  }
+
+  static List<JsonNode> parseLines(String text) throws IOException {
+    return JSON.readerFor(JsonNode.class).<JsonNode>readValues(text).readAll();
+  }
+
+  void assertGivenBy(String node) throws Exception {
+    for (JsonNode old : answers) {
+      if (old.has("get")) {
+        compareCall(node, old);
+      } else if (old.has("stream")) {
+        compareStream(node, old);
+      } else if (old.has("command")) {
+        List<String> words = new ArrayList<>(texts(old.get("command")));
+        words.add("--url=" + node);
+        OperatorCalls.Outcome outcome = OperatorCalls.tidemark(words.toArray());
+        assertThat(outcome.exit()).as(outcome.err()).isZero();
+        compareBody(old, outcome.out());
+      } else if (old.has("members_of")) {
+        assertThat(calls.get(node + old.get("members_of").asText()).fieldNames())
+            .toIterable()
+            .containsAll(texts(old.get("names")));
+      } else {
+        assertThat(calls.call("GET", node + "/metrics", "").body())
+            .contains(
+                texts(old.get("metrics")).stream().map(name -> "TYPE " + name + " ").toList());
+      }
+    }
+  }
+
+  private void compareCall(String node, JsonNode old) throws Exception {
+    HttpResponse<String> reply = calls.call("GET", node + old.get("get").asText(), "");
+    if (isNearLoss(facts, old.get("window").asLong())
+        && (old.get("status").asInt() > 404 || isIncomplete(reply))) {
+      return;
+    }
+    assertThat(reply.statusCode())
+        .as("%s gives %s", old, reply.body())
+        .isEqualTo(old.get("status").asInt());
+    compareBody(old, reply.body());
+  }
+
+  private static boolean isIncomplete(HttpResponse<String> reply) {
+    return reply.body().contains("\"status\":\"incomplete\"")
+        || reply.headers().allValues("Tidemark-Pairs-Status").contains("incomplete");
+  }
+
+  private static void compareStream(String node, JsonNode old) throws Exception {
+    var request = HttpRequest.newBuilder(URI.create(node + old.get("stream").asText()));
+    if (!old.get("last_id").asText().isEmpty()) {
+      request.header("Last-Event-ID", old.get("last_id").asText());
+    }
+    Map<String, String> fields = new HashMap<>();
+    try (Stream<String> stream =
+        HttpClient.newHttpClient()
+            .send(request.build(), HttpResponse.BodyHandlers.ofLines())
+            .body()) {
+      for (Iterator<String> lines = stream.iterator(); lines.hasNext(); ) {
+        String[] field = lines.next().split(": ?", 2);
+        if (field.length == 2) {
+          fields.put(field[0], field[1]);
+        } else if (fields.containsKey("data")) {
+          break;
+        }
+      }
+    }
+    assertThat(fields).containsEntry("id", old.get("id").asText());
+    compareBody(old, fields.get("data"));
+  }
+
+  private static void compareBody(JsonNode old, String body) throws IOException {
+    assertThat(includes(JSON.valueToTree(parseLines(body)), old.get("body")))
+        .as("%s now gives %s", old, body)
+        .isTrue();
+  }
+
+  /** An object may have gained members. All else is equal. */
+  private static boolean includes(JsonNode now, JsonNode old) {
+    if (old.isObject()) {
+      return old.propertyStream()
+          .filter(member -> !FREE_TO_DIFFER.contains(member.getKey()) || !now.has(member.getKey()))
+          .allMatch(member -> includes(now.path(member.getKey()), member.getValue()));
+    }
+    return old.isArray() && now.size() == old.size()
+        ? IntStream.range(0, old.size()).allMatch(i -> includes(now.path(i), old.get(i)))
+        : now.equals(old);
+  }
+
+  private static List<String> texts(JsonNode array) {
+    return array.valueStream().map(JsonNode::asText).toList();
+  }
+}

@@ -1,0 +1,111 @@
+package io.tidemark.cli.operate;
+
+import static io.tidemark.cli.operate.OperatorCalls.JSON;
+import static io.tidemark.cli.operate.OperatorCalls.tidemark;
+import static io.tidemark.cli.operate.OperatorCalls.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cli.formats.RecordedCluster;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.local.Ports;
+import io.tidemark.wire.Format;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The upgrade that stops all nodes: this build starts on folders that earlier releases left. */
+@Timeout(300)
+class RecordedClustersTest {
+  private static final String ALL = "io.tidemark.cli.formats.RecordedCluster#all";
+
+  @TempDir private Path dir;
+  @TempDir private Path exports;
+  private final OperatorCalls calls = new OperatorCalls(null, null);
+
+  @ParameterizedTest
+  @MethodSource(ALL)
+  void theAuditReadsTheSameEventsAndFinals(RecordedCluster recorded) throws Exception {
+    recorded.unpack(dir);
+    JsonNode facts = recorded.facts();
+
+    JsonNode report = audit();
+
+    assertThat(exported("records")).containsExactlyInAnyOrderElementsOf(facts.get("records"));
+    if (facts.get("lost").isEmpty()) {
+      assertThat(exported("results")).containsExactlyInAnyOrderElementsOf(facts.get("results"));
+      for (String name : List.of("ok", "copies", "events", "results", "finals_compared")) {
+        assertThat(report.get(name)).as("%s", report).isEqualTo(facts.get("audit").get(name));
+      }
+    }
+    assertKeepsWhatWasExported(facts, report);
+  }
+
+  @Tag("slow")
+  @ParameterizedTest
+  @MethodSource(ALL)
+  void everyNodeGivesTheSameAnswersAndTheClusterGoesOn(RecordedCluster recorded) throws Exception {
+    recorded.unpack(dir);
+    JsonNode facts = recorded.facts();
+
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).port(Ports.findFree(20)))) {
+      if (facts.has("hold")) {
+        String node = cluster.address(cluster.cluster().numberOf(facts.at("/hold/node").asText()));
+        String name = facts.at("/hold/name").asText();
+        until(() -> calls.get(node + "/v1/status").path("holds").has(name));
+      }
+      String first = cluster.awaitReady().addresses().get(0);
+      until(() -> calls.get(first + "/v1/members").get("whole").asBoolean());
+
+      var answers = new RecordedAnswers(recorded);
+      for (int node : cluster.nodes()) {
+        answers.assertGivenBy(cluster.address(node));
+        assertThat(cluster.dataFolder(node).resolve("lanes/format-" + Format.FOLDER.version()))
+            .as("the mark that shuts older releases out")
+            .exists();
+      }
+
+      long sent = calls.get(first + "/v1/status").get("now").asLong();
+      JsonNode receipt = calls.send(first, "after-the-upgrade", 7, sent);
+      assertThat(receipt.path("status").asText()).as("%s", receipt).isEqualTo("saved");
+      calls.awaitFinalSum(first, "/v1/windows/" + receipt.get("window") + "/keys/m", 7);
+    }
+
+    assertKeepsWhatWasExported(facts, audit());
+  }
+
+  private void assertKeepsWhatWasExported(JsonNode facts, JsonNode report) throws IOException {
+    assertThat(exported("records")).containsAll(facts.get("records"));
+    List<JsonNode> results = exported("results");
+    assertThat(facts.get("results"))
+        .filteredOn(result -> !RecordedAnswers.isNearLoss(facts, result.get("window").asLong()))
+        .isNotEmpty()
+        .isSubsetOf(results);
+    if (facts.get("lost").isEmpty()) {
+      assertThat(report.get("ok").asBoolean()).as("%s", report).isTrue();
+    }
+  }
+
+  private JsonNode audit() throws IOException {
+    OperatorCalls.Outcome outcome =
+        tidemark(
+            "audit",
+            "--json",
+            "--dir=" + dir,
+            "--records=" + exports.resolve("records"),
+            "--results=" + exports.resolve("results"));
+    assertThat(outcome.out()).as(outcome.err()).isNotEmpty();
+    return JSON.readTree(outcome.out());
+  }
+
+  private List<JsonNode> exported(String name) throws IOException {
+    return RecordedAnswers.parseLines(Files.readString(exports.resolve(name)));
+  }
+}
