@@ -24,9 +24,11 @@ export async function get(path) {
   return (await call(path)).json();
 }
 
-export async function getLines(path) {
-  const text = await (await call(path)).text();
-  return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+// A listing of results, and the status of all of it, which one without lines can't show.
+export async function getListing(path) {
+  const response = await call(path);
+  const results = (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
+  return { results, status: response.headers.get("Tidemark-Pairs-Status") };
 }
 
 export function post(path, body) {

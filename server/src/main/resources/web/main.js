@@ -1,5 +1,5 @@
 // Asks the node how things are, and hands the answers to the parts of the page.
-import { get, getLines, useToken } from "./api.js";
+import { get, getListing, useToken } from "./api.js";
 import { showClocks } from "./clocks.js";
 import { byId, say } from "./dom.js";
 import { offerFaults } from "./faults.js";
@@ -34,7 +34,7 @@ async function refreshCluster() {
 }
 
 async function refreshBusiest() {
-  if (status) showBusiest(await getLines("/v1/busiest?limit=12"));
+  if (status) showBusiest(await getListing("/v1/busiest?limit=12"));
 }
 
 function showTrouble(error) {

@@ -6,6 +6,7 @@ import { drawWindow } from "./picture.js";
 const MOST_EVENTS = 120;
 const MOST_PAIRS = 3000;
 const REFRESH_MS = 500;
+const INCOMPLETE = "That window is incomplete: a loss of events was accepted there.";
 
 let windowMicros = 0;
 let frontier = 0;
@@ -16,9 +17,10 @@ export function setTimes(length, finalUpTo) {
   frontier = finalUpTo ?? Date.now() * 1000;
 }
 
-export function showBusiest(results) {
+export function showBusiest({ results, status }) {
   byId("busiest").replaceChildren(...results.map(rowOf));
-  say("busiest-note", results.length > 0 ? "" : "That window had no events.");
+  const usual = results.length > 0 ? "" : "That window had no events.";
+  say("busiest-note", status === "incomplete" ? INCOMPLETE : usual);
   if (!chosen && results.length > 0 && !byId("key").value) {
     choose(results.at(-1).key, results.at(-1).window);
   }
@@ -53,7 +55,7 @@ async function load(choice) {
     if (choice !== chosen) return;
     showResult(result);
     showEvents(choice, result, inside.events, [...before.events, ...after.events], page.pairs);
-    if (result.pairs.status !== "final") {
+    if (result.pairs.status === "provisional") {
       setTimeout(() => choice === chosen && load(choice), REFRESH_MS);
     }
   } catch (error) {
@@ -98,7 +100,8 @@ function showEvents({ key, window, authorization }, { totals }, events, neighbou
     authorization === null
       ? "Click an authorization to see only its pairs."
       : `Only the pairs of ${authorization}. Click it again for all.`;
-  say("merchant-note", all === 0 ? "No events are filed in this window." : part + hint);
+  const none = totals.status === "incomplete" ? INCOMPLETE : "No events are filed in this window.";
+  say("merchant-note", all === 0 ? none : part + hint);
 }
 
 byId("merchant-form").addEventListener("submit", (event) => {

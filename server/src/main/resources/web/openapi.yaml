@@ -71,8 +71,8 @@ paths:
       description: >-
         If every line's totals are final, no key is missing. No lines at all mean that the window
         was idle, or that it is not yet due to be final. The headers `Tidemark-Totals-Status` and
-        `Tidemark-Pairs-Status` tell which: each is `final` if that holds for the whole listing, and
-        else `provisional`. The body comes in chunks, or over HTTP/1.0 with a `Content-Length`, so
+        `Tidemark-Pairs-Status` tell which: each gives the status of the whole listing, which is `final`,
+        `incomplete` or `provisional`. The body comes in chunks, or over HTTP/1.0 with a `Content-Length`, so
         one that breaks off shows it.
       parameters:
         - $ref: "#/components/parameters/window"
@@ -168,7 +168,8 @@ paths:
         the owner has of the last two horizons. If that is a repeat, the answer is the copy that counts in its place,
         however old. 404 means that no such copy had been saved when the call began, and its
         `looked_from` says how far back the search went. A copy may still be on its way, unless the 404 is `final`. 503 if no owner can know, and 410 if `keep`
-        has removed the time around `sent`, or the copy that counts. Also 410, as `lost`, if it needs windows whose loss was accepted.
+        has removed the time around `sent`, or the copy that counts. If the time that was searched is `incomplete`, so is the
+        404's `code`: the event may have been saved and lost. That 404 is never `final`, and its `retry` says whether a copy may still come.
       parameters:
         - $ref: "#/components/parameters/key"
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
@@ -186,8 +187,8 @@ paths:
     get:
       operationId: listBusiest
       x-right: read
-      summary: The keys with the most events in the newest window that is final for all keys.
-      description: The list is empty only if that window had no events. While there is no such window, the answer is a 503.
+      summary: The keys with the most events in the newest window that is final or incomplete for all keys.
+      description: The list is empty only if that window had no events, or none is left. It has the same two status headers as a window's listing. While there is no such window, the answer is a 503.
       parameters: [{name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}]
       responses:
         "200": {$ref: "#/components/responses/Results"}
@@ -199,15 +200,15 @@ paths:
       x-right: read
       summary: Results as server-sent events.
       description: |
-        Each key and window is sent once, with an `id`, when its totals and pairs are both final.
+        Each key and window is sent once, with an `id`, when neither its totals nor its pairs are provisional.
         The order is the same on every node, so any node resumes from that `id` with nothing missed
         or repeated. An event with an `id` and no `data` says how far the stream has come: it is sent
         after windows without finals, and first of all if there is no `from`. Resume from the last `id`
         of either kind. Comments keep a quiet stream alive. If `keep` has removed what is asked for,
         the stream ends with an event of type `problem`. So it does if this node has fallen behind
         the rest of the cluster; the code is then `behind`, and the reader should resume elsewhere.
-        At windows that no node has after an accepted loss, the code is `lost`, and the detail names
-        the first window after them.
+        The stream goes on through the windows that an accepted loss has left incomplete. An event of type
+        `incomplete` names them before their results, and also if they have none. Its `data` is an IncompleteSpan.
       parameters:
         - {name: from, in: query, description: "A time in the first window; by default, the oldest window that is still open.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: key, in: query, description: "Only these keys; repeat it for several.", schema: {type: array, items: {$ref: "#/components/schemas/Name"}}}
@@ -215,7 +216,7 @@ paths:
         - {name: Last-Event-ID, in: header, description: Wins over `from`., schema: {type: string}}
       responses:
         "200":
-          description: The `data` of each event is a result.
+          description: The `data` of each event without a type is a result.
           content: {text/event-stream: {schema: {$ref: "#/components/schemas/Result"}}}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -519,7 +520,18 @@ components:
     Time: {type: integer, format: int64}
     Name: {type: string, pattern: "^[ -~]{1,64}$"}
     Grade: {enum: [certain, likely, possible]}
-    Finality: {enum: [provisional, final]}
+    Finality:
+      enum: [provisional, incomplete, final]
+      description: "`incomplete` takes the place of `final` where an operator has accepted a loss of events. The answer is computed from those that are left, and never becomes final."
+    IncompleteSpan:
+      type: object
+      description: Windows whose pairs are incomplete for every key. Their totals may be final.
+      required: [from, until, totals, pairs]
+      properties:
+        from: {$ref: "#/components/schemas/Time", description: The first of the windows.}
+        until: {$ref: "#/components/schemas/Time", description: The first window after them.}
+        totals: {type: object, properties: {status: {$ref: "#/components/schemas/Finality"}}}
+        pairs: {type: object, properties: {status: {$ref: "#/components/schemas/Finality"}}}
     Count: {type: integer, format: int64, minimum: 0}
     Cents: {type: integer, format: int64}
     Sum: {type: integer, description: "Cents, exact however large. Beyond 92 million events it may need more than 64 bits."}
@@ -632,6 +644,7 @@ components:
         frontier: {type: [integer, "null"], format: int64, description: "The cluster's, as known here."}
         now: {type: [integer, "null"], format: int64, description: This node's best idea of the true time.}
         held_back_by: {type: array, items: {type: string}}
+        incomplete: {type: array, items: {$ref: "#/components/schemas/IncompleteSpan"}, description: "The windows that accepted losses have left incomplete, oldest first. The last may end in the future."}
         clock_jump: {type: integer, format: int64, description: "How many microseconds ahead most clocks have jumped, while that is too far to be believed. Otherwise 0."}
         witnesses_span_regions: {type: array, items: {type: string}, description: "The regions that are so small that their nodes' witnesses include nodes of other regions. `clock_faults` counts the wrong clocks among all of a node's witnesses."}
         owner_caught_up: {type: boolean}

@@ -24,7 +24,7 @@ export function showStatus(status, nodes) {
   const ahead = lag !== null && lag < limits.grace - AHEAD_MICROS;
   const stalled = lag === null || ahead || lag > limits.stalled;
   say("frontier", known ? `${timeOfDay(status.frontier)} UTC` : "nothing yet");
-  say("frontier-note", "Totals of windows that ended by then will never change.");
+  say("frontier-note", "Totals of windows that ended by then will never change." + incompleteNote(status.incomplete));
   say("lag", lag === null ? "unknown" : duration(lag) + (lag < 0 ? " ahead" : ""));
   say("lag-note", lagNote(ahead, stalled, limits.grace));
   byId("lag").className = `big ${stalled ? "bad" : "good"}`;
@@ -41,6 +41,14 @@ export function showStatus(status, nodes) {
   const refusals = Object.entries(status.refused).filter(([, number]) => number > 0);
   const byCode = refusals.map(([code, number]) => `${count(number)} ${code}`).join(", ");
   say("refused-note", `At ${status.node} so far: ${byCode || "none"}.`);
+}
+
+function incompleteNote(spans) {
+  const time = (micros) => (micros === 0 ? "the beginning" : new Date(micros / 1000).toISOString());
+  const parts = spans.map(
+    ({ from, until, totals }) => `${totals.status === "final" ? "pairs" : "totals and pairs"} from ${time(from)} up to ${time(until)}`,
+  );
+  return parts.length === 0 ? "" : ` Incomplete after an accepted loss: ${parts.join("; ")}.`;
 }
 
 // The last answer says nothing about the present once the node has stopped answering.

@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.query.Answer;
 import io.tidemark.query.Subscription;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.ResultBlock;
 
 /**
@@ -17,6 +18,16 @@ record GuardedListener(Subscription.Listener listener, Runnable afterEnd)
   @Override
   public void onProvisional(ResultBlock block, int owner) {
     ClientLoop.runSafely(() -> listener.onProvisional(block, owner));
+  }
+
+  @Override
+  public void onIncompleteWindows(int partition, IncompleteSpan windows) {
+    ClientLoop.runSafely(() -> listener.onIncompleteWindows(partition, windows));
+  }
+
+  @Override
+  public void onIncomplete(ResultBlock block, int owner) {
+    ClientLoop.runSafely(() -> listener.onIncomplete(block, owner));
   }
 
   @Override

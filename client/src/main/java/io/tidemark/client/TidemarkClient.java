@@ -15,6 +15,7 @@ import io.tidemark.query.Query;
 import io.tidemark.query.Subscription;
 import io.tidemark.result.Grade;
 import io.tidemark.result.Result;
+import io.tidemark.result.Status;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Any thread may use it. It has one thread of its own, which completes its futures and calls its
  * listeners: they must not block.
+ *
+ * <p>{@link #result}, {@link #pairs} and {@link #findEvent} fail with an {@link
+ * IncompleteException} where an accepted loss has left the answer incomplete.
  */
 public final class TidemarkClient implements AutoCloseable {
 
@@ -397,13 +401,20 @@ public final class TidemarkClient implements AutoCloseable {
     if (answer instanceof Answer.BeforeStart before) {
       throw new TidemarkException(before.detail());
     }
-    if (answer instanceof Answer.Lost lost) {
-      throw new TidemarkException(lost.detail());
+    if (isIncomplete(answer)) {
+      throw new IncompleteException(answer);
     }
     if (answer instanceof Answer.Removed removed) {
       throw new TidemarkException(
           "The cluster keeps only the windows from " + removed.oldestWindow() + " on.");
     }
     return type.cast(answer);
+  }
+
+  private static boolean isIncomplete(Answer answer) {
+    return answer instanceof Answer.Lost
+        || (answer instanceof Answer.WithStatus whole && whole.status() == Status.INCOMPLETE)
+        || (answer instanceof Answer.OneResult one
+            && one.result().stage() != one.result().settled());
   }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.client;
 
 /** A call that could not be done. The message says why, and what to do. */
-public final class TidemarkException extends RuntimeException {
+public class TidemarkException extends RuntimeException {
   static final String CLOSED = "The client is closed.";
 
   TidemarkException(String message) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.Settings;
 import io.tidemark.query.Answer;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
@@ -48,6 +49,7 @@ public final class FinalsTask extends SourceTask {
   private Stage stage;
   private WindowReader windows;
   private Iterator<Result> unwritten = Collections.emptyIterator();
+  private @Nullable IncompleteSpan announced;
   private int misses;
   private long lastWindow;
   private String lastKey = "";
@@ -88,12 +90,15 @@ public final class FinalsTask extends SourceTask {
       tryToConnect();
       return null;
     }
+    List<IncompleteSpan> incomplete = List.of();
     if (!unwritten.hasNext()) {
       checkForEnd();
-      unwritten = windows.next().iterator();
+      WindowReader.Window next = windows.next();
+      incomplete = next.incomplete();
+      unwritten = next.results().iterator();
     }
     boolean isNew = lastWindow == 0;
-    List<SourceRecord> records = nextRecords();
+    List<SourceRecord> records = nextRecords(incomplete);
     if (isNew && records != null && client.layout().settings().keepMicros() != 0) {
       Object window = requireNonNull(records.get(0).sourceOffset().get("window"));
       FirstOffset.store(context.offsetStorageReader(), STREAM, Map.of("window", window, "key", ""));
@@ -101,8 +106,9 @@ public final class FinalsTask extends SourceTask {
     return records;
   }
 
-  private @Nullable List<SourceRecord> nextRecords() {
+  private @Nullable List<SourceRecord> nextRecords(List<IncompleteSpan> incomplete) {
     List<SourceRecord> records = new ArrayList<>();
+    incomplete.forEach(span -> announce(span, records));
     while (unwritten.hasNext() && records.size() < RECORDS_PER_POLL) {
       Result result = unwritten.next();
       if (result.window() != lastWindow || result.key().compareTo(lastKey) > 0) {
@@ -112,6 +118,23 @@ public final class FinalsTask extends SourceTask {
       }
     }
     return records.isEmpty() ? progress() : records;
+  }
+
+  /**
+   * A key without a result has no record to carry its status, so the windows are named too. Each
+   * partition names them, mostly alike.
+   */
+  private void announce(IncompleteSpan span, List<SourceRecord> records) {
+    if (progressTopic.isEmpty() || (announced != null && announced.includes(span))) {
+      return;
+    }
+    announced = span;
+    if (lastWindow < span.fromMicros()) {
+      lastWindow = span.fromMicros();
+      lastKey = "";
+    }
+    progressWatch.handedOver(progressTopic);
+    records.add(record(progressTopic, topic, ResultRecords.toProgress(span)));
   }
 
   /**
@@ -162,10 +185,6 @@ public final class FinalsTask extends SourceTask {
             removed.oldestWindow());
       }
       windows = WindowReader.subscribe(client, stage, from);
-    } else if (end instanceof Answer.Lost lost) {
-      throw new ConnectException(
-          "%s To skip them, reset this connector's offsets and set %s to that window."
-              .formatted(lost.detail(), ConnectorOptions.FROM));
     } else if (end instanceof Answer.Invalid invalid) {
       throw new ConnectException(invalid.detail());
     }

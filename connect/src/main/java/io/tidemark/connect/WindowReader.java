@@ -1,11 +1,14 @@
 package io.tidemark.connect;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.tidemark.client.ResultStream;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
 import io.tidemark.query.Subscription;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
@@ -25,8 +28,23 @@ import org.jspecify.annotations.Nullable;
 final class WindowReader implements Subscription.Listener {
   private static final int WINDOWS_AHEAD = 4;
 
-  private final NavigableMap<Long, List<ResultBlock>> partial = new TreeMap<>();
-  private final BlockingQueue<List<ResultBlock>> whole = new LinkedBlockingQueue<>();
+  /** One window's blocks, and the spans of incomplete windows that begin with it. */
+  record Window(List<ResultBlock> blocks, List<IncompleteSpan> incomplete) {
+    Window() {
+      this(new ArrayList<>(), new ArrayList<>());
+    }
+
+    /** In order of key. */
+    List<Result> results() {
+      return blocks.stream()
+          .flatMap(block -> block.toList().stream())
+          .sorted(Comparator.comparing(Result::key))
+          .toList();
+    }
+  }
+
+  private final NavigableMap<Long, Window> partial = new TreeMap<>();
+  private final BlockingQueue<Window> whole = new LinkedBlockingQueue<>();
   private final CompletableFuture<ResultStream> stream = new CompletableFuture<>();
   private volatile long completeBeforeMicros;
   private volatile @Nullable Answer end;
@@ -37,22 +55,18 @@ final class WindowReader implements Subscription.Listener {
     WindowReader windows = new WindowReader();
     windows.stream.complete(
         client.subscribe(
-            new Interest(stage, KeyFilter.ALL, false), Position.at(fromMicros), windows));
+            new Interest(stage, KeyFilter.ALL, false).withIncomplete(),
+            Position.at(fromMicros),
+            windows));
     return windows;
   }
 
-  /** The next window's results in order of key, or none if it does not come soon. */
-  List<Result> next() throws InterruptedException {
+  /** The next window, or an empty one if it does not come soon. */
+  Window next() throws InterruptedException {
     if (whole.size() < WINDOWS_AHEAD) {
       stream.join().resume();
     }
-    List<ResultBlock> blocks = whole.poll(200, TimeUnit.MILLISECONDS);
-    return blocks == null
-        ? List.of()
-        : blocks.stream()
-            .flatMap(block -> block.toList().stream())
-            .sorted(Comparator.comparing(Result::key))
-            .toList();
+    return requireNonNullElseGet(whole.poll(200, TimeUnit.MILLISECONDS), Window::new);
   }
 
   /** Why no more windows will come, or null. */
@@ -69,7 +83,21 @@ final class WindowReader implements Subscription.Listener {
 
   @Override
   public void onFinal(ResultBlock block, int owner) {
-    partial.computeIfAbsent(block.window(), window -> new ArrayList<>()).add(block);
+    at(block.window()).blocks().add(block);
+  }
+
+  @Override
+  public void onIncomplete(ResultBlock block, int owner) {
+    onFinal(block, owner);
+  }
+
+  @Override
+  public void onIncompleteWindows(int partition, IncompleteSpan windows) {
+    at(windows.fromMicros()).incomplete().add(windows);
+  }
+
+  private Window at(long start) {
+    return partial.computeIfAbsent(start, unused -> new Window());
   }
 
   @Override

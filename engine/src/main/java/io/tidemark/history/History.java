@@ -239,11 +239,6 @@ public final class History {
     return series(id).map(Series::recoverable).orElse(Ranges.NONE);
   }
 
-  /** The gaps whose loss is accepted, and which every member with a disk has said it can't fill. */
-  public Ranges lostForGood(SeriesId id) {
-    return series(id).map(Series::lostForGood).orElse(Ranges.NONE);
-  }
-
   /** In words, why this node can't vouch for history that it is not known to lack. */
   public List<String> doubts() {
     return catalogs.keySet().stream()

@@ -92,23 +92,6 @@ final class Series {
     return gaps.within(mayTurnUp.with(catalog.doubtful())).with(catalog.damaged().within(lost));
   }
 
-  /** As {@link History#lostForGood}. */
-  Ranges lostForGood() {
-    // Others may delete their copies without asking a node that is not a proper one.
-    if (policy.duty() != SeriesPolicy.Duty.PROPER) {
-      return Ranges.NONE;
-    }
-    // What lies beyond the end of a node's files may be in its memory.
-    long end =
-        sources.leastEnd(policy.likelySources().filter(context.conditions().isGone().negate()));
-    return catalog
-        .coverage()
-        .gaps()
-        .within(rules.lost(catalog.id().number()))
-        .within(Micros.BEGINNING, end)
-        .without(recoverable());
-  }
-
   /** As {@link History#doubts}. */
   Optional<String> doubt() {
     if (policy.duty() == SeriesPolicy.Duty.FORMER) {

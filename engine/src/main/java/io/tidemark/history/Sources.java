@@ -167,22 +167,6 @@ final class Sources {
     return nodes.filter(this::isAnotherMember).allMatch(answers::containsKey);
   }
 
-  /**
-   * How far all of those nodes have said that they have stored the series, with gaps or without.
-   */
-  long leastEnd(IntStream nodes) {
-    return nodes
-        .filter(this::isAnotherMember)
-        .mapToObj(answers::get)
-        .mapToLong(
-            one ->
-                one == null
-                    ? Micros.BEGINNING
-                    : Math.max(one.inventory().present().end(), one.inventory().removedBefore()))
-        .min()
-        .orElse(Micros.NEVER);
-  }
-
   /** What that node said to the latest survey, if anything. */
   Optional<Inventory> latest(int node) {
     return Optional.ofNullable(answers.get(node))

@@ -49,6 +49,12 @@ public record MissingEntries(long after, long upTo, long fromMicros, long untilM
     return new Ranges(all.stream().map(one -> new Range(one.after, one.upTo)).toList());
   }
 
+  /** The times in which the {@code earliest} of their events may lie. */
+  public static Ranges times(List<MissingEntries> all) {
+    return new Ranges(
+        all.stream().map(one -> new Range(one.fromMicros, one.untilMicros + 1)).toList());
+  }
+
   /** The entries at those positions, in words. */
   public static String describe(Range range) {
     return range.size() == 1

@@ -1,12 +1,18 @@
 package io.tidemark.membership;
 
+import io.tidemark.cluster.Settings;
+import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
+import io.tidemark.result.IncompleteSpan;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The windows whose results may lack events, because an operator has accepted a loss. They are
@@ -30,12 +36,50 @@ public record IncompleteWindows(Windows everywhere, Map<Integer, Windows> byPart
       pairs = pairs.with(totals);
     }
 
+    /**
+     * Those whose results depend on the events with an {@code earliest} in these times. Such an
+     * event may pair with one in a neighbouring window, and makes a repeat of a copy up to two
+     * horizons after it.
+     */
+    public static Windows affectedBy(Ranges times, Settings settings) {
+      long neighboursMicros = 2 * settings.maxUncertaintyMicros() + settings.withinMicros();
+      Ranges totals = Ranges.NONE;
+      Ranges pairs = Ranges.NONE;
+      for (Range range : times.within(Range.ALL).list()) {
+        long lastMicros = range.until() - 1 + 2 * settings.horizonMicros() + neighboursMicros;
+        long until = settings.windowOf(lastMicros) + settings.windowMicros();
+        totals = totals.with(settings.windowOf(range.from()), until);
+        pairs = pairs.with(settings.windowOf(range.from() - neighboursMicros), until);
+      }
+      return new Windows(totals, pairs).within(Micros.BEGINNING, Micros.NEVER);
+    }
+
     public Windows with(Windows more) {
       return new Windows(totals.with(more.totals), pairs.with(more.pairs));
     }
 
     public boolean isEmpty() {
       return pairs.isEmpty();
+    }
+
+    public Windows with(IncompleteSpan span) {
+      Ranges more = Ranges.of(span.fromMicros(), span.untilMicros());
+      return with(new Windows(span.totalsToo() ? more : Ranges.NONE, more));
+    }
+
+    public Windows within(long fromMicros, long untilMicros) {
+      return new Windows(
+          totals.within(fromMicros, untilMicros), pairs.within(fromMicros, untilMicros));
+    }
+
+    /** Oldest first. A span ends where the status of the totals changes. */
+    public List<IncompleteSpan> spans() {
+      return Stream.concat(totals.list().stream(), pairs.without(totals).list().stream())
+          .sorted(Comparator.comparingLong(Range::from))
+          .map(
+              range ->
+                  new IncompleteSpan(range.from(), range.until(), totals.contains(range.from())))
+          .toList();
     }
 
     private static Windows read(WireReader in) {

@@ -1,15 +1,12 @@
 package io.tidemark.membership;
 
 import io.tidemark.cluster.Settings;
-import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
 import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.MissingEntries;
-import io.tidemark.time.Micros;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -17,6 +14,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,17 +45,16 @@ public final class LostHistory {
 
   private final StateSaver<List<Item>> saver;
   private final Set<Item> items = new LinkedHashSet<>();
-  private volatile LostWindows windows;
+
   private final Settings settings;
   private IncompleteWindows incomplete;
-  private volatile boolean durable = true;
 
   /** Blocks while it reads the disk. If the file is damaged, other nodes say what was in it. */
   public LostHistory(Host host) throws IOException {
     settings = host.layout().settings();
-    saver = new StateSaver<>(host, FILE, saved -> durable = saved.size() == items.size());
+    saver = new StateSaver<>(host, FILE, saved -> {});
     FILE.read(host.disk()).ifPresent(items::addAll);
-    windows = LostWindows.of(entries());
+
     incomplete = incompleteWithout(entries(), settings);
   }
 
@@ -90,24 +87,11 @@ public final class LostHistory {
         LOG.warn(
             "An operator has accepted the loss of saved events: {}.",
             item.lane() == UNKNOWN_LANE ? item.entries() : item);
-        durable = false;
-        windows = LostWindows.of(entries());
+
         incomplete = incompleteWithout(entries(), settings);
         saver.save(List.copyOf(items));
       }
     }
-  }
-
-  /** Takes what an owner is told by its feeds or a snapshot, which may be faster than gossip. */
-  public void add(LostWindows told) {
-    if (!windows.includes(told)) {
-      addAll(told.asTails(0).stream().map(tail -> new Item(UNKNOWN_LANE, 0, tail)).toList());
-    }
-  }
-
-  /** Of all forced lanes. Any thread may ask. */
-  public LostWindows windows() {
-    return windows;
   }
 
   /** The windows whose results may depend on what all lanes have lost. */
@@ -115,29 +99,15 @@ public final class LostHistory {
     return incomplete;
   }
 
-  /**
-   * The windows whose results may depend on those entries. A lost event may have paired with one in
-   * a neighbouring window, and would have made a repeat of a copy up to two horizons after it.
-   */
+  /** The windows whose results may depend on those entries. */
   public static IncompleteWindows incompleteWithout(List<MissingEntries> lost, Settings settings) {
-    long neighboursMicros = 2 * settings.maxUncertaintyMicros() + settings.withinMicros();
-    Ranges totals = Ranges.NONE;
-    Ranges pairs = Ranges.NONE;
-    for (MissingEntries entries : lost) {
-      // No event follows the frontier of a closed lane.
-      if (entries.fromMicros() != Micros.NEVER) {
-        long last = entries.untilMicros() + 2 * settings.horizonMicros() + neighboursMicros;
-        long until = Math.min(Micros.NEVER, settings.windowOf(last) + settings.windowMicros());
-        totals = totals.with(settings.windowOf(entries.fromMicros()), until);
-        pairs = pairs.with(settings.windowOf(entries.fromMicros() - neighboursMicros), until);
-      }
-    }
-    return IncompleteWindows.inAllPartitions(totals.within(Range.ALL), pairs.within(Range.ALL));
+    return new IncompleteWindows(
+        IncompleteWindows.Windows.affectedBy(MissingEntries.times(lost), settings), Map.of());
   }
 
-  /** Whether a restart would find all that this node knows of. Any thread may ask. */
-  public boolean isDurable() {
-    return durable;
+  /** The times of the entries that feeds step over. */
+  public Ranges missingFromLanes() {
+    return MissingEntries.times(entries().stream().filter(lost -> !lost.isTail()).toList());
   }
 
   /** What a lane that has been forced so many times has lost. A tail names only times. */

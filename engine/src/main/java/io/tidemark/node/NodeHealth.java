@@ -107,7 +107,8 @@ final class NodeHealth {
         store.unavailableEntries(),
         history.scrubProgress(SeriesKind.LANE),
         history.scrubProgress(SeriesKind.ARCHIVE),
-        ingest.holds().byName(ingest.promisedMicros()));
+        ingest.holds().byName(ingest.promisedMicros()),
+        owner.incomplete().anywhere().spans());
   }
 
   PeerStatus peerStatus() {

@@ -3,6 +3,7 @@ package io.tidemark.node;
 import io.tidemark.history.ScrubProgress;
 import io.tidemark.ingest.Holds;
 import io.tidemark.lane.UnavailableEntries;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.time.Stamp;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param narrowed the part of that which it stamps with; null if its clock is not trusted
  * @param clockJumpMicros how far ahead most clocks have jumped, while that is not believed; else 0
  * @param unavailableEntries what replays wait for in the lanes that this node holds
+ * @param incomplete the windows that accepted losses have left incomplete in some partition
  */
 public record NodeStatus(
     String node,
@@ -30,7 +32,8 @@ public record NodeStatus(
     List<UnavailableEntries> unavailableEntries,
     ScrubProgress laneScrub,
     ScrubProgress archiveScrub,
-    Map<String, Holds.Hold> holds) {
+    Map<String, Holds.Hold> holds,
+    List<IncompleteSpan> incomplete) {
 
   public boolean clockTrusted() {
     return narrowed != null;

@@ -11,8 +11,6 @@ import io.tidemark.history.SeriesKind;
 import io.tidemark.history.SeriesRules;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
-import io.tidemark.lane.MissingEntries;
-import io.tidemark.membership.LostHistory;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.SpillFiles;
 import io.tidemark.owner.state.ReadMemory;
@@ -27,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -45,7 +44,7 @@ final class Archives implements SeriesRules {
   private final InfluenceBounds influence;
   private final FailureDetector failureDetector;
   private final History history;
-  private final LostHistory lostHistory;
+  private final Supplier<AcceptedLosses> losses;
   private final IntFunction<List<Integer>> computingNodes;
   private final GapFiller gapFiller;
   private final Map<Integer, ShardContext> contexts = new HashMap<>();
@@ -62,16 +61,16 @@ final class Archives implements SeriesRules {
       Feeds.Opener opener,
       FailureDetector failureDetector,
       History history,
-      LostHistory lostHistory,
+      Supplier<AcceptedLosses> losses,
       IntFunction<List<Integer>> computingNodes) {
     this.host = host;
     this.settings = host.layout().settings();
     this.influence = new InfluenceBounds(settings);
     this.failureDetector = failureDetector;
     this.history = history;
-    this.lostHistory = lostHistory;
+    this.losses = losses;
     this.computingNodes = computingNodes;
-    this.gapFiller = new GapFiller(host, clock, opener, history, this::newContext, this::lost);
+    this.gapFiller = new GapFiller(host, clock, opener, history, this::newContext);
     history.register(SeriesKind.ARCHIVE, this);
     try {
       SpillFiles.deleteAll(host.disk());
@@ -91,8 +90,7 @@ final class Archives implements SeriesRules {
         history.catalog(SeriesId.archive(partition)),
         host.ownerLoop(loopsTaken++),
         workMemory,
-        readMemory,
-        lostHistory);
+        readMemory);
   }
 
   /** {@code shards} are those that give finals now. */
@@ -123,11 +121,6 @@ final class Archives implements SeriesRules {
         || IntStream.of(properNodes(partition)).allMatch(failureDetector::isAway)) {
       gapFiller.demand(partition, window);
     }
-  }
-
-  /** The first window from that one on that is not lost for good. */
-  long skipLost(int partition, long window) {
-    return influence.roundUp(history.lostForGood(SeriesId.archive(partition)).skip(window));
   }
 
   boolean mustHaveAll(int partition) {
@@ -186,19 +179,10 @@ final class Archives implements SeriesRules {
         : Micros.NEVER;
   }
 
-  /** The windows that depend on entries whose loss an operator has accepted. */
+  /** No node waits for these windows unless another has them, and none computes them. */
   @Override
   public Ranges lost(int partition) {
-    Ranges windows = lostHistory.windows().withheld().with(gapFiller.unpairedWindows(partition));
-    for (MissingEntries entries : lostHistory.entries()) {
-      if (!entries.isTail()) {
-        windows =
-            windows.with(
-                settings.windowOf(entries.fromMicros() - settings.recomputeMicros()),
-                settings.windowOf(entries.untilMicros() + settings.recomputeMicros()));
-      }
-    }
-    return windows;
+    return losses.get().onlyInArchives(partition, settings);
   }
 
   @Override

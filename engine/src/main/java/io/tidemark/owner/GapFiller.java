@@ -57,14 +57,11 @@ final class GapFiller {
   private final Feeds.Opener opener;
   private final History history;
   private final IntFunction<ShardContext> newContext;
-  private final IntFunction<Ranges> lostWindows;
+
   private final Map<Integer, ShardContext> contexts = new HashMap<>();
   private final Map<Integer, ShardHandle> shards = new TreeMap<>();
   private final Map<Integer, Demand> demands = new TreeMap<>();
   private final Map<Integer, Failure> failures = new HashMap<>();
-
-  /** For each partition. After a restart, a recomputation finds them again. */
-  private final Map<Integer, Ranges> unpairedWindows = new HashMap<>();
 
   private Optional<Recomputation> running = Optional.empty();
 
@@ -73,8 +70,7 @@ final class GapFiller {
       Clock clock,
       Feeds.Opener opener,
       History history,
-      IntFunction<ShardContext> newContext,
-      IntFunction<Ranges> lostWindows) {
+      IntFunction<ShardContext> newContext) {
     this.host = host;
     this.settings = host.layout().settings();
     this.influence = new InfluenceBounds(settings);
@@ -82,7 +78,6 @@ final class GapFiller {
     this.opener = opener;
     this.history = history;
     this.newContext = newContext;
-    this.lostWindows = lostWindows;
   }
 
   /** Each partition serves one reader at a time. */
@@ -93,11 +88,6 @@ final class GapFiller {
     } else if (requireNonNull(demands.get(partition)).window() == window) {
       demands.put(partition, new Demand(window, demands.get(partition).sinceMicros(), now));
     }
-  }
-
-  /** The windows that have turned out to need lost events for their pairs. */
-  Ranges unpairedWindows(int partition) {
-    return unpairedWindows.getOrDefault(partition, Ranges.NONE);
   }
 
   /** {@code current} are the shards that give finals now. */
@@ -126,8 +116,6 @@ final class GapFiller {
         .gaps()
         .forEach(
             (partition, gap) -> {
-              unpairedWindows.merge(
-                  partition, recomputation.unpairedWindows(partition), Ranges::with);
               giveUpExpiredWindows(partition, recomputation.lacksEventsBefore(partition));
               if (wanted(partition).within(recomputation.unfinished(partition)).isEmpty()) {
                 finished.add(partition);
@@ -151,12 +139,9 @@ final class GapFiller {
    * days later, since each node counts running time by itself and only roughly.
    *
    * <p>The clock is enough for that only because some node's {@code keep} has removed the events,
-   * in running time. Events whose loss was accepted say nothing of how old earlier windows are.
+   * in running time.
    */
   private void giveUpExpiredWindows(int partition, long lacksEventsBeforeMicros) {
-    if (lostWindows.apply(partition).contains(lacksEventsBeforeMicros - 1)) {
-      return;
-    }
     long expiredBefore = Math.min(lacksEventsBeforeMicros, settings.keptFrom(clock.passedMicros()));
     if (wanted(partition).firstFrom(Micros.BEGINNING) < expiredBefore) {
       requireNonNull(shards.get(partition)).tell(shard -> shard.removeBefore(expiredBefore));

@@ -7,10 +7,9 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.history.History;
-import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
-import io.tidemark.membership.LostHistory;
+import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
@@ -23,8 +22,6 @@ import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
-import io.tidemark.result.Stage;
-import io.tidemark.result.Totals;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.route.Feeds;
 import io.tidemark.route.FrontierFeed;
@@ -38,7 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -58,6 +55,7 @@ public final class Owner {
   private final Host host;
   private final Settings settings;
   private final Clock clock;
+  private final Supplier<AcceptedLosses> losses;
   private final FailureDetector failureDetector;
   private final OtherOwners others;
   private final Archives archives;
@@ -82,12 +80,7 @@ public final class Owner {
 
   private int detectorVersion = -1;
 
-  /**
-   * Returns at once. The feeds are opened in a later turn, when the archives have been read.
-   *
-   * @param lostHistory the entries whose loss an operator has accepted. Windows that depend on them
-   *     are copied if another node has them, but are neither computed again nor waited for
-   */
+  /** Returns at once. The feeds are opened in a later turn, when the archives have been read. */
   public Owner(
       Host host,
       Clock clock,
@@ -95,14 +88,15 @@ public final class Owner {
       FailureDetector failureDetector,
       ClusterProgress progress,
       History history,
-      LostHistory lostHistory) {
+      Supplier<AcceptedLosses> losses) {
     this.host = host;
     this.settings = host.layout().settings();
     this.clock = clock;
+    this.losses = losses;
     this.failureDetector = failureDetector;
     this.others = new OtherOwners(host, failureDetector);
     this.archives =
-        new Archives(host, clock, opener, failureDetector, history, lostHistory, this::computing);
+        new Archives(host, clock, opener, failureDetector, history, losses, this::computing);
     this.snapshotSource = new SnapshotSource(host, failureDetector, this::groupOf);
     this.salvage = new Salvage(host, archives, this::groupOf);
     this.frontierFeed = new FrontierFeed(opener);
@@ -112,7 +106,15 @@ public final class Owner {
             .toList();
     this.context =
         new PartitionGroup.Context(
-            host, clock, opener, progress, others, this::usage, this::previewUsage, this::spills);
+            host,
+            clock,
+            opener,
+            progress,
+            others,
+            losses,
+            this::usage,
+            this::previewUsage,
+            this::spills);
     startPlacedPartitions(true);
     followFrontier();
     host.loop().every(settings.paced(Timing.REFRESH_MICROS / 4), this::tick);
@@ -128,81 +130,31 @@ public final class Owner {
       host.loop().execute(() -> call.reply(new Answer.Owners(computing(query.partition()))));
     } else {
       PartitionGroup group = found.get();
-      LongPredicate endsAtLoss = endsAtLoss(query, group);
-      ShardHandle shard = group.shard(query.partition());
       call.asked =
           group.ask(
-              query,
+              filter(query).narrow(query),
               token,
               waitMicros,
-              answer -> {
-                boolean tooEarly = isFinalAndEmpty(query, answer) && !shard.hasHeardItsFeeds();
-                Answer known = tooEarly ? PendingQueries.CATCHING_UP : answer;
-                call.reply(
-                    unlessDoubtful(query, shard, withDirections(query, group, endsAtLoss, known)));
-              });
+              answer ->
+                  call.reply(filter(query).label(query, withDirections(query, group, answer))));
     }
     return call;
   }
 
-  /** Where events may be lost, an answer about a key is final only if it shows a surviving one. */
-  private Answer unlessDoubtful(Query query, ShardHandle shard, Answer answer) {
-    if (query instanceof Query.OfWindow one
-        && isFinalAndEmpty(query, answer)
-        && shard.lostWindows().doubtful().contains(one.window())) {
-      return new Answer.Missing(
-          "An operator has accepted a loss of events that may have been in window %d, and nothing that was asked for is left there."
-              .formatted(one.window()),
-          one.window(),
-          one.window() + settings.windowMicros(),
-          computing(query.partition()));
-    }
-    return answer;
+  private IncompleteFilter filter(Query query) {
+    return new IncompleteFilter(incomplete().of(query.partition()), settings);
   }
 
-  private static boolean isFinalAndEmpty(Query query, Answer answer) {
-    if (answer instanceof Answer.OneResult one) {
-      Totals totals = one.result().totals();
-      return one.result().stage() != Stage.PROVISIONAL && totals.count() + totals.signals() == 0;
-    } else if (answer instanceof Answer.PairPage page && query instanceof Query.Pairs pairs) {
-      return page.isFinal()
-          && page.pairs().isEmpty()
-          && page.next() == null
-          && pairs.cursor() == null;
-    }
-    return answer instanceof Answer.Events list && list.isFinal() && list.events().isEmpty();
-  }
-
-  /**
-   * Whether the query is to be told of lost windows from some time on, since its reader would ask
-   * again for ever. A look-up is told only if no copy can turn up near {@code sent}, or on the way
-   * back from there to those windows. That must be so before its search.
-   */
-  private LongPredicate endsAtLoss(Query query, PartitionGroup group) {
-    if (query instanceof Query.FindEvent find && find.sent() != null) {
-      ShardHandle shard = group.shard(query.partition());
-      long sent = Math.max(find.sent(), Micros.BEGINNING / 2);
-      long horizon = settings.horizonMicros();
-      if (sent < shard.report().frontierMicros() - horizon) {
-        Ranges lacking = archives.lacking(shard);
-        return from -> lacking.within(Math.min(from, sent - horizon), sent + horizon + 1).isEmpty();
-      }
-    }
-    return from -> query instanceof Query.Finals || query instanceof Query.Page;
+  /** The windows that it calls incomplete. */
+  public IncompleteWindows incomplete() {
+    return losses.get().incomplete();
   }
 
   /**
    * A catch-up beside the node's other work is no fault, so readers must not hold it against it.
    */
-  private Answer withDirections(
-      Query query, PartitionGroup group, LongPredicate endsAtLoss, Answer answer) {
+  private Answer withDirections(Query query, PartitionGroup group, Answer answer) {
     if (answer instanceof Answer.Missing missing) {
-      if (endsAtLoss.test(missing.fromMicros())) {
-        long untilMicros = archives.skipLost(query.partition(), missing.fromMicros());
-        if (untilMicros > missing.fromMicros()) {
-          return new Answer.Lost(missing.fromMicros(), untilMicros);
-        }
-      }
       if (!(query instanceof Query.Digest)) {
         archives.demand(query.partition(), missing.fromMicros());
       }

@@ -6,7 +6,6 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Frontier;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
@@ -53,6 +52,7 @@ final class PartitionGroup extends ShardGroup {
       Feeds.Opener opener,
       ClusterProgress progress,
       OtherOwners others,
+      Supplier<AcceptedLosses> losses,
       Supplier<ShardMemoryUsage> nodeUsage,
       Supplier<ShardMemoryUsage> previewUsage,
       BooleanSupplier exactShardsSpill) {}
@@ -72,12 +72,6 @@ final class PartitionGroup extends ShardGroup {
   private long snapshotDueAtMicros = Micros.BEGINNING;
 
   private long snapshotBackoffMicros;
-
-  /**
-   * The losses for which the lanes are being replayed. Until that has caught up, shards start from
-   * no archive or snapshot, since those may have lost copies.
-   */
-  private LostWindows replayed = LostWindows.NONE;
 
   private Frontier frontierLastSecond = Frontier.UNKNOWN;
   private boolean stoodStill;
@@ -110,11 +104,11 @@ final class PartitionGroup extends ShardGroup {
             / 2
             / Math.max(
                 contexts.size(), Math.max(1, host.layout().partitionsOf(host.self()).length));
-    LostWindows losses = replayed;
+
     Consumer<ShardHandle> openShard =
         handle -> {
           long neededFrom = neededFrom(List.of(handle.partition()));
-          handle.tell(shard -> shard.openExact(neededFrom, idBudget, losses));
+          handle.tell(shard -> shard.openExact(neededFrom, idBudget));
         };
     startedAtMicros = host.loop().nowMicros();
     if (!mayTakeSnapshot()) {
@@ -126,16 +120,15 @@ final class PartitionGroup extends ShardGroup {
   }
 
   private boolean mayTakeSnapshot() {
-    return replayed.isEmpty() && host.loop().nowMicros() >= snapshotDueAtMicros;
+    return host.loop().nowMicros() >= snapshotDueAtMicros;
   }
 
   @Override
-  void replay(LostWindows losses) {
-    LOG.warn(
-        "Partitions {} start again from the lanes, since an event that may be lost could make a repeat or a pair.",
-        partitions());
-    replayed = replayed.with(losses);
-    restart();
+  void beforeFeeding() {
+    AcceptedLosses losses = context.losses().get();
+    if (!losses.missingFromLanes().isEmpty()) {
+      tellAll(shard -> shard.allowFor(losses));
+    }
   }
 
   void catchUpEnded(CatchUp.Outcome outcome, FeedPosition position) {
@@ -247,9 +240,7 @@ final class PartitionGroup extends ShardGroup {
   }
 
   void everySecond() {
-    if (feedsCaughtUp() && !isFarBehindOtherOwners()) {
-      replayed = LostWindows.NONE;
-    }
+
     noteWhatIsOwed();
     Frontier frontier = frontier();
     long dueMicros = clock.passedMicros() - settings.graceMicros();

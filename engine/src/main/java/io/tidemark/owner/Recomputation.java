@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.event.EventBatch;
 import io.tidemark.history.Range;
-import io.tidemark.history.Ranges;
 import io.tidemark.history.Throttle;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
@@ -60,15 +59,10 @@ final class Recomputation extends ShardGroup {
     return new TreeMap<>(gaps);
   }
 
-  /** The end of the windows whose events are removed or lost, or {@code BEGINNING}. */
+  /** The end of the windows whose events are removed, or {@code BEGINNING}. */
   long lacksEventsBefore(int partition) {
     long exactFrom = shard(partition).report().exactFromMicros();
     return exactFrom > requireNonNull(gaps.get(partition)).from() ? exactFrom : Micros.BEGINNING;
-  }
-
-  /** The windows of the gap that it has left out, since their pairs may need lost events. */
-  Ranges unpairedWindows(int partition) {
-    return shard(partition).report().unpairedWindows();
   }
 
   /** The windows of the partition's gap that it will still write. */

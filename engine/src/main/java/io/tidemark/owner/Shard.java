@@ -3,13 +3,11 @@ package io.tidemark.owner;
 import io.tidemark.event.EventBatch;
 import io.tidemark.event.EventCursor;
 import io.tidemark.history.Range;
-import io.tidemark.history.Ranges;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Tuning;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.archive.ArchiveWriter;
@@ -54,7 +52,6 @@ final class Shard {
    * @param spills whether it waits for the disk to take a spill
    * @param exactFromMicros the first window that the shard has the events to compute
    * @param postpones whether it has no room for the windows of some events
-   * @param unpairedWindows those that it has left out, since their pairs may need lost events
    */
   record ShardStatus(
       ShardMemoryUsage usage,
@@ -66,8 +63,7 @@ final class Shard {
       long syncedBeforeMicros,
       long oldestMicros,
       long exactFromMicros,
-      boolean postpones,
-      Ranges unpairedWindows) {
+      boolean postpones) {
     static final ShardStatus NONE =
         new ShardStatus(
             ShardMemoryUsage.NONE,
@@ -79,8 +75,7 @@ final class Shard {
             Micros.BEGINNING,
             Micros.BEGINNING,
             Micros.BEGINNING,
-            false,
-            Ranges.NONE);
+            false);
   }
 
   /**
@@ -146,16 +141,12 @@ final class Shard {
     this.memoryBudgetBytes = context.host::memoryBudget;
   }
 
-  /**
-   * Goes on from the archive. It may leave out the windows before {@code neededFromMicros}.
-   *
-   * @param replayed if there are any such losses, it must be given all its copies by new feeds
-   */
-  void openExact(long neededFromMicros, long idBudget, LostWindows replayed) {
+  /** Goes on from the archive. It may leave out the windows before {@code neededFromMicros}. */
+  void openExact(long neededFromMicros, long idBudget) {
     ShardRecovery recovery = new ShardRecovery(context, spill, newAuthor(), idBudget);
     jobs.run(
         ShardJobs.Line.WRITE,
-        () -> recovery.run(neededFromMicros, replayed),
+        () -> recovery.run(neededFromMicros),
         recovered ->
             open(recovered, new SegmentSink.End(context.catalog), context.host.counters()));
   }
@@ -165,7 +156,7 @@ final class Shard {
     if (stage == Idle.OPENING) {
       PartitionState empty = context.newState(budgetBytes);
       empty.warmUpFor(gap.from());
-      empty.lostCopies.ruleOut(context.lostHistory.windows());
+
       memoryBudgetBytes = () -> budgetBytes;
       Recovered nothing = new Recovered(empty, newAuthor(), Micros.BEGINNING);
       open(nothing, new SegmentSink.Gap(context.catalog, gap), new Counters());
@@ -345,12 +336,6 @@ final class Shard {
         // Spilled ids were damaged.
         return;
       }
-      if (state.lostCopies.needsReplay(
-          fedBeforeMicros, Math.max(state.finalBeforeMicros(), state.exactFromMicros()))) {
-        close();
-        handle.needsReplay(state.lostCopies.known());
-        return;
-      }
       long takenBefore = Math.min(fedBeforeMicros, state.postponedFromMicros());
       state.settleBefore(Math.min(takenBefore, open.deduplicator().settledBeforeMicros()));
       open.storage().get().finalizer().advance();
@@ -430,8 +415,7 @@ final class Shard {
             finalizer.map(WindowFinalizer::syncedBeforeMicros).orElse(Micros.BEGINNING),
             state.oldestMicros(),
             state.exactFromMicros(),
-            postpones,
-            state.unpairedWindows()),
+            postpones),
         leftRuns);
   }
 
@@ -513,27 +497,15 @@ final class Shard {
   }
 
   /**
-   * Leaves a gap up to the last of those windows that it has still to compute. It need not if it
-   * was fed them before their events were lost. Open windows that end by the survivors' frontier
-   * are left to a recomputation, which answers no query before it knows whose pairs reach that far.
+   * Its feeds will step over lost entries, so it must not compute the finals that rest on those.
    */
-  void leaveOut(LostWindows windows) {
-    if (stage instanceof Open open && open.storage().isPresent()) {
-      open.state().lostCopies.suspect(windows, open.state().expiredBeforeMicros());
-      open.state().missSignalsOf(windows.unpaired());
-      windows
-          .withheld()
-          .within(fedBeforeMicros, open.storage().get().sink().untilMicros())
-          .newest()
-          .ifPresent(last -> open.state().leaveOutBefore(last.until()));
-      if (open.storage().get().sink() instanceof SegmentSink.End) {
-        windows
-            .unpaired()
-            .newest()
-            .map(last -> context.settings.windowOf(last.until() - 1))
-            .filter(window -> window > open.state().finalBeforeMicros())
-            .ifPresent(open.state()::leaveOutBefore);
-      }
+  void allowFor(AcceptedLosses losses) {
+    AcceptedLosses ahead = losses.from(fedBeforeMicros);
+    if (stage instanceof Open open) {
+      open.state()
+          .missEventsBefore(
+              ahead.missingFromLanes().end(),
+              ahead.onlyInArchives(context.partition, context.settings).end());
     }
   }
 

@@ -6,7 +6,6 @@ import io.tidemark.event.EventBatch;
 import io.tidemark.history.Range;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.ShardContext;
@@ -64,7 +63,7 @@ final class ShardHandle {
   private Shard.ShardStatus report = Shard.ShardStatus.NONE;
   private OptionalLong openedFrom = OptionalLong.empty();
   private long fedBytes;
-  private LostWindows lostWindows = LostWindows.NONE;
+
   private Optional<Range> unstoredTimes = Optional.empty();
   private boolean closed;
 
@@ -94,25 +93,6 @@ final class ShardHandle {
 
   long fedBytes() {
     return fedBytes;
-  }
-
-  /** All that it has been told to leave out, before a restart too, and all that gossip has told. */
-  LostWindows lostWindows() {
-    return context.lostHistory.windows();
-  }
-
-  /** Until then it may have copied windows from another node, and not know of their loss. */
-  boolean hasHeardItsFeeds() {
-    return shardGroup.caughtUp();
-  }
-
-  /** Whoever gives the shard a frontier must first tell it of the lost windows before that. */
-  void leaveOut(LostWindows windows) {
-    if (!lostWindows.includes(windows)) {
-      lostWindows = lostWindows.with(windows);
-      context.lostHistory.add(windows);
-      tell(shard -> shard.leaveOut(windows));
-    }
   }
 
   void moveTo(ShardGroup other) {
@@ -331,11 +311,6 @@ final class ShardHandle {
             nodeUsage = shardGroup.budgetedUsage();
           }
         });
-  }
-
-  /** The shard has closed, and must be made again from the lanes, as those losses left them. */
-  void needsReplay(LostWindows losses) {
-    onNodeLoop(() -> shardGroup.replay(losses));
   }
 
   /** The shard can't go on, and must be made again without the archive from there on. */

@@ -212,7 +212,7 @@ final class SnapshotFetch {
     levelAtMicros = chunk.isLast() ? host.loop().nowMicros() : Micros.BEGINNING;
     levelWith = chunk.isLast() ? reply.position() : levelWith;
     host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, chunk.events().sizeBytes());
-    shard.leaveOut(reply.lostWindows());
+
     shard.gather(chunk.events());
     shard.deliver(checkedBeforeMicros, nodeUsage.get(), false);
     check();

@@ -1,7 +1,6 @@
 package io.tidemark.owner;
 
 import io.tidemark.host.Network;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
@@ -39,24 +38,17 @@ final class SnapshotMessages {
    * @param fedBytes all that the source's feeds have given its shard, from which the receiver
    *     learns how fast the partition grows
    * @param position of the source's feeds when it made the chunk
-   * @param lostWindows those that the source knows to have lost events, which its chunks may lack
    */
-  record ChunkReply(
-      long id,
-      Optional<SnapshotChunk> chunk,
-      long fedBytes,
-      FeedPosition position,
-      LostWindows lostWindows) {
+  record ChunkReply(long id, Optional<SnapshotChunk> chunk, long fedBytes, FeedPosition position) {
     static ChunkReply refusal(long id) {
-      return new ChunkReply(
-          id, Optional.empty(), 0, FeedPosition.at(Micros.BEGINNING), LostWindows.NONE);
+      return new ChunkReply(id, Optional.empty(), 0, FeedPosition.at(Micros.BEGINNING));
     }
 
     WireWriter toMessage(int partition) {
       WireWriter out =
           ArchiveMessage.SNAPSHOT_CHUNK.about(partition).int64(id).bool(chunk.isPresent());
       chunk.ifPresent(present -> present.writeTo(out));
-      return lostWindows.writeTo(position.writeTo(out.varint(fedBytes)));
+      return position.writeTo(out.varint(fedBytes));
     }
 
     static ChunkReply read(WireReader in) {
@@ -64,8 +56,7 @@ final class SnapshotMessages {
           in.int64(),
           in.bool() ? Optional.of(SnapshotChunk.read(in)) : Optional.empty(),
           in.varint(),
-          FeedPosition.read(in),
-          LostWindows.read(in));
+          FeedPosition.read(in));
     }
   }
 

@@ -2,7 +2,6 @@ package io.tidemark.owner;
 
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
@@ -47,15 +46,13 @@ final class SnapshotSource {
     ShardHandle shard = group.get().flush(partition);
     FeedPosition position = group.get().position();
     long fedBytes = shard.fedBytes();
-    LostWindows lost = shard.lostWindows();
+
     shard.readSnapshot(
         request.cursor().completeBeforeMicros(),
         (snapshot, archive) ->
             snapshot
                 .chunk(archive, request.cursor(), request.maxBytes())
-                .map(
-                    chunk ->
-                        new ChunkReply(request.id(), Optional.of(chunk), fedBytes, position, lost))
+                .map(chunk -> new ChunkReply(request.id(), Optional.of(chunk), fedBytes, position))
                 .map(reply -> reply.toMessage(partition).toBytes()),
         message ->
             message.ifPresentOrElse(

@@ -2,12 +2,11 @@ package io.tidemark.route;
 
 import io.tidemark.event.EventBatch;
 import io.tidemark.lane.Frontier;
-import io.tidemark.lane.LostWindows;
 
 /**
  * Where an owner's feeds end, on the node's loop. Every committed event of its partitions with
  * {@code earliest} at or after the start arrives at least once, in no particular order. Earlier
- * ones may arrive too.
+ * ones may arrive too. Entries whose loss an operator has accepted are left out without notice.
  */
 public interface FeedSink {
   /** Stamped events. The batch is never changed, and may be kept. */
@@ -23,9 +22,6 @@ public interface FeedSink {
    * Events with {@code earliest} before this were removed by {@code keep}, and will not all come.
    */
   void removedBefore(long timeMicros);
-
-  /** These windows may have been final with events that a forced lane has gone on without. */
-  void lost(LostWindows windows);
 
   /** Bytes taken but not yet worked through. While there are many, feeds get no more credit. */
   long backlogBytes();

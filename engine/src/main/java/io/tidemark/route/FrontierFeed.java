@@ -3,7 +3,6 @@ package io.tidemark.route;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.event.EventBatch;
 import io.tidemark.lane.Frontier;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.time.Micros;
 import java.util.Optional;
 
@@ -42,9 +41,6 @@ public final class FrontierFeed implements FeedSink {
 
   @Override
   public void removedBefore(long timeMicros) {}
-
-  @Override
-  public void lost(LostWindows windows) {}
 
   @Override
   public long backlogBytes() {

@@ -7,7 +7,6 @@ import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Frontier;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.StreamConsumer;
@@ -61,7 +60,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   private final List<Row> rows = new ArrayList<>();
   private Frontier frontier = Frontier.UNKNOWN;
   private long removedBeforeMicros = Micros.BEGINNING;
-  private LostWindows lostWindows = LostWindows.NONE;
+
   private boolean caughtUp;
   private boolean closed;
   private Layout followed;
@@ -336,10 +335,6 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
       if (mark.removedBeforeMicros() > removedBeforeMicros) {
         removedBeforeMicros = mark.removedBeforeMicros();
         sink.removedBefore(removedBeforeMicros);
-      }
-      if (!lostWindows.includes(mark.lostWindows())) {
-        lostWindows = lostWindows.with(mark.lostWindows());
-        sink.lost(lostWindows);
       }
 
       Consumer<Proposal> onProposal = changes::add;

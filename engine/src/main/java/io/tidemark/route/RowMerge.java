@@ -11,7 +11,6 @@ import io.tidemark.host.Timing;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamMark;
@@ -69,7 +68,6 @@ final class RowMerge {
   private long reachMicros = Micros.BEGINNING;
   private long skippedReachMicros = Micros.BEGINNING;
   private long removedBeforeMicros = Micros.BEGINNING;
-  private LostWindows lostWindows = LostWindows.NONE;
 
   /** Starts each lane before its first event at or after {@code fromMicros}. */
   RowMerge(
@@ -225,7 +223,7 @@ final class RowMerge {
         Lane.NO_TERM,
         Micros.BEGINNING,
         removedBeforeMicros,
-        lostWindows,
+        false,
         current,
         stale,
         rest,
@@ -330,8 +328,7 @@ final class RowMerge {
         skippedReachMicros = Math.max(skippedReachMicros, first.reachMicros());
       }
       // Two holders that were asked for a time may start at different entries.
-      return LaneFeed.continues(first.position(), position)
-          || first.removedBeforeMicros() != Micros.BEGINNING;
+      return LaneFeed.continues(first.position(), position) || first.hasSkipped();
     }
 
     /**
@@ -346,7 +343,7 @@ final class RowMerge {
         return true;
       }
       long offered = first.position();
-      if (first.removedBeforeMicros() == Micros.BEGINNING || offered <= position) {
+      if (!first.hasSkipped() || offered <= position) {
         return false;
       }
       long now = host.loop().nowMicros();
@@ -390,9 +387,6 @@ final class RowMerge {
       restMicros = mark.restMicros();
       reachMicros = Math.max(reachMicros, mark.reachMicros());
       removedBeforeMicros = Math.max(removedBeforeMicros, mark.removedBeforeMicros());
-      if (!mark.lostWindows().isEmpty()) {
-        lostWindows = lostWindows.with(mark.lostWindows());
-      }
       if (frontier.isClosed()) {
         host.loop().execute(consumer::close);
       }

@@ -523,39 +523,6 @@ class HistoryTest {
   }
 
   @Test
-  void windowsAreLostForGoodOnlyIfNoDiskHasThemAndEveryOwnerIsPastThem() throws IOException {
-    cluster.lost = Ranges.of(0, 20 * SECOND);
-    cluster.node(7).archive().skipTo(Boundary.ofTime(10 * SECOND));
-    appendWindows(cluster.node(7).archive(), 7, 10, 20, PAGE_BYTES);
-    cluster.away.add(7);
-    for (int owner = 0; owner < 3; owner++) {
-      cluster.node(owner).archive().skipTo(Boundary.ofTime(20 * SECOND));
-      appendWindows(cluster.node(owner).archive(), owner, 20, 22, PAGE_BYTES);
-    }
-    cluster.runSeconds(30);
-    assertThat(node.history.lostForGood(ARCHIVE)).as("a member is silent").isEqualTo(Ranges.NONE);
-
-    cluster.away.clear();
-    cluster.runSeconds(60);
-    assertThat(node.history.lostForGood(ARCHIVE)).isEqualTo(Ranges.of(0, 10 * SECOND));
-
-    cluster.current = new int[] {0, 1, 2, 4};
-    assertThat(node.history.lostForGood(ARCHIVE))
-        .as("a stand-in may have them in memory")
-        .isEqualTo(Ranges.NONE);
-
-    cluster.gone.add(4);
-    assertThat(node.history.lostForGood(ARCHIVE))
-        .as("one that is gone has no memory")
-        .isEqualTo(Ranges.of(0, 10 * SECOND));
-
-    cluster.proper = new int[] {1, 2};
-    assertThat(node.history.lostForGood(ARCHIVE))
-        .as("only a proper node can tell")
-        .isEqualTo(Ranges.NONE);
-  }
-
-  @Test
   void aLongerKeepFetchesAgainWhatAShorterOneRemoved() throws IOException {
     HistoryCluster before = new HistoryCluster("900s");
     appendEntries(before.node(0).lane(), 1000);

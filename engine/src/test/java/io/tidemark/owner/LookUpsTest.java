@@ -8,10 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.history.Ranges;
-import io.tidemark.lane.LostWindows;
+import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -99,12 +100,6 @@ class LookUpsTest {
   @Test
   void aCopyThatCountsInLostWindowsIsNotTakenForAnEarlierOne() {
     OwnerFixture fixture = withLostWindows(55_000, 62_000, 1100, 61_200, 61_900, 100_000);
-    // A copy of the lost times has made a repeat, so the owner reads the lanes again.
-    fixture
-        .feed()
-        .sink
-        .lost(new LostWindows(Ranges.of(ms(55_000), ms(62_000)), Ranges.NONE, Ranges.NONE));
-    fixture.settle(ms(104_000));
 
     assertThat(find(fixture, ms(61_900))).isInstanceOf(Answer.Missing.class);
     assertThat(find(fixture, ms(100_000))).isInstanceOf(Answer.Missing.class);
@@ -115,10 +110,11 @@ class LookUpsTest {
         new OwnerFixture(
             LongStream.of(copiesAt).mapToObj(at -> authorization("a", 100, at, at)).toList());
     fixture.settle(ms(from - 5000));
-    fixture
-        .feed()
-        .sink
-        .lost(new LostWindows(Ranges.of(ms(from), ms(until)), Ranges.NONE, Ranges.NONE));
+    Ranges later = Ranges.of(ms(until), Micros.NEVER);
+    fixture.losses =
+        new AcceptedLosses(
+            IncompleteWindows.inAllPartitions(later, later), Ranges.of(ms(from), ms(until)));
+    ((PartitionGroup) fixture.feed().sink).beforeFeeding();
     fixture.settle(ms(copiesAt[copiesAt.length - 1] + 4000));
     return fixture;
   }

@@ -14,7 +14,6 @@ import io.tidemark.history.History;
 import io.tidemark.history.NodeConditions;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Frontier;
-import io.tidemark.membership.LostHistory;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
@@ -25,13 +24,10 @@ import io.tidemark.result.Stage;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.route.FeedSink;
 import io.tidemark.route.Feeds;
-import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
-import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -53,13 +49,8 @@ final class OwnerFixture implements Clock {
   final List<Feed> feeds = new ArrayList<>();
   final ClusterProgress progress;
 
-  /**
-   * Apart from the machine's disk, since an owner is tested with one that no node could start on.
-   */
-  final SimulatedDisk lostHistoryDisk = new SimulatedDisk(1);
-
   Owner owner;
-  LostHistory lostHistory;
+  AcceptedLosses losses = AcceptedLosses.NONE;
   boolean caughtUp = true;
   long removedBefore = Micros.BEGINNING;
   long passed = Micros.BEGINNING;
@@ -91,7 +82,7 @@ final class OwnerFixture implements Clock {
           Host spied = spy.apply(host);
           History history = History.open(spied);
           history.restoreRemoved(Micros.NEVER);
-          lostHistory = lostHistory(host);
+
           owner =
               new Owner(
                   spied,
@@ -100,7 +91,7 @@ final class OwnerFixture implements Clock {
                   new FailureDetector(host),
                   progress,
                   history,
-                  lostHistory);
+                  () -> losses);
           history.start(new NodeConditions(node -> false, node -> false, () -> false));
           return (from, message) -> {};
         });
@@ -108,16 +99,6 @@ final class OwnerFixture implements Clock {
 
   OwnerFixture(List<Event> events) {
     this(1, Settings.DEFAULTS, 64 << 20, events);
-  }
-
-  private LostHistory lostHistory(Host real) throws IOException {
-    return new LostHistory(
-        (Host)
-            Proxy.newProxyInstance(
-                Host.class.getClassLoader(),
-                new Class<?>[] {Host.class},
-                (self, method, args) ->
-                    method.getName().equals("disk") ? lostHistoryDisk : method.invoke(real, args)));
   }
 
   /** The exact shards' feed, once it is open. */

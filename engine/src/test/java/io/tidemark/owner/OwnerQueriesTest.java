@@ -7,9 +7,7 @@ import static io.tidemark.owner.EventFixtures.signal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.event.Kind;
-import io.tidemark.history.Ranges;
 import io.tidemark.host.Counter;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
@@ -17,15 +15,12 @@ import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OwnerQueriesTest {
-  private static final LostWindows DOUBT =
-      new LostWindows(Ranges.NONE, Ranges.NONE, Ranges.of(ms(2000), ms(3000)));
-  private static final String LOST_HISTORY = "members/lost-history";
+
   private static final long LONG_WAIT = 600 * Micros.SECOND;
 
   private final OwnerFixture fixture =
@@ -83,83 +78,6 @@ class OwnerQueriesTest {
             new Query.FindEvent(partition, KEY, Kind.SIGNAL, "unknown", null))) {
       assertThat(fixture.ask(query, LONG_WAIT)).isInstanceOf(Answer.Unavailable.class);
     }
-  }
-
-  @Test
-  void anOwnerThatRestartsCallsNoKeyEmptyUntilItsFeedsCanHaveToldItOfALoss() {
-    restartAfterALoss(false, fixture.lostHistoryDisk::wipe);
-
-    assertThat(fixture.result(KEY, ms(0)).stage()).isEqualTo(Stage.FINAL);
-    assertThat(fixture.ask(emptyResult(2000), 0)).isNotInstanceOf(Answer.OneResult.class);
-
-    fixture.feed().sink.lost(DOUBT);
-    fixture.caughtUp = true;
-    fixture.settle(ms(60_000));
-    fixture.ask(emptyResult(2000), Answer.Missing.class);
-    fixture.ask(emptyResult(3000), Answer.OneResult.class);
-  }
-
-  /** Feeds count as caught up in a stall, without the lanes that are silent. */
-  @Test
-  void norWhileTheForcedLaneIsSilent() {
-    restartAfterALoss(true, () -> {});
-
-    fixture.ask(emptyResult(2000), Answer.Missing.class);
-    fixture.ask(emptyResult(3000), Answer.OneResult.class);
-  }
-
-  @Test
-  void norIfItWasKilledBeforeItsDiskHadTheLoss() {
-    fixture.machine.disk().stall(LOST_HISTORY);
-    fixture.feed().sink.lost(DOUBT);
-    fixture.settle(ms(60_000));
-    fixture.ask(emptyResult(3000), Answer.OneResult.class);
-
-    fixture.machine.kill();
-    fixture.machine.start();
-    fixture.feed();
-
-    assertThat(fixture.result("absent", ms(2000)).stage()).isEqualTo(Stage.PROVISIONAL);
-  }
-
-  @Test
-  void windowsAreStoredOnceTheLossIs() {
-    Runnable resume = fixture.machine.disk().stall(LOST_HISTORY);
-    fixture.feed().sink.lost(DOUBT);
-    fixture.settle(ms(60_000));
-    assertThat(fixture.feed().sink.storedBeforeMicros()).isLessThan(ms(2000));
-
-    resume.run();
-    fixture.world.runFor(2 * Micros.SECOND);
-
-    assertThat(fixture.feed().sink.storedBeforeMicros()).isGreaterThan(ms(4000));
-  }
-
-  /** As if it had copied the windows from another node. */
-  @Test
-  void norIfItNeverHadTheLossOnItsDisk() {
-    restartAfterALoss(true, fixture.lostHistoryDisk::wipe);
-
-    Answer answer = fixture.ask(emptyResult(2000), 0);
-
-    KnownBug.expectFailure(
-        "last-finals-change-after-loss",
-        () -> assertThat(answer).isNotInstanceOf(Answer.OneResult.class));
-  }
-
-  private void restartAfterALoss(boolean caughtUp, Runnable whileDown) {
-    fixture.feed().sink.lost(DOUBT);
-    fixture.settle(ms(60_000));
-    fixture.ask(emptyResult(2000), Answer.Missing.class);
-    fixture.machine.kill();
-    whileDown.run();
-    fixture.caughtUp = caughtUp;
-    fixture.machine.start();
-    assertThat(fixture.feed().from).isGreaterThan(ms(4000));
-  }
-
-  private Query emptyResult(long windowMillis) {
-    return new Query.KeyResult(fixture.partitionOf("absent"), "absent", ms(windowMillis));
   }
 
   @Test

@@ -5,10 +5,6 @@ import static io.tidemark.owner.EventFixtures.steady;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
-import io.tidemark.history.Ranges;
-import io.tidemark.lane.LostWindows;
-import io.tidemark.query.Answer;
-import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,7 +16,6 @@ class PreviewEmptyFinalsTest {
 
   private final OwnerFixture fixture =
       new OwnerFixture(1, Settings.DEFAULTS, 256 << 10, steady(30, 100));
-  private OwnerFixture.Feed previewFeed;
 
   @BeforeEach
   void stall() {
@@ -30,29 +25,14 @@ class PreviewEmptyFinalsTest {
     fixture.passed = ms(50_000);
     fixture.world.runFor(3 * Micros.SECOND);
     assertThat(fixture.feeds).hasSize(2);
-    previewFeed = fixture.feeds.get(1);
   }
 
   @Test
   void anOwnerGivesEmptyFinalsOnceItsPreviewHasCaughtUp() {
-    assertThat(fixture.ask(idleResult(1000), 0)).isInstanceOf(Answer.Unavailable.class);
 
     fixture.caughtUp = true;
 
     assertThat(fixture.owner.caughtUp()).isTrue();
     assertThat(fixture.result(IDLE, ms(1000)).stage()).isEqualTo(Stage.FINAL);
-  }
-
-  @Test
-  void butNotWhereOnlyThePreviewHasHeardOfALoss() {
-    previewFeed.sink.lost(new LostWindows(Ranges.NONE, Ranges.NONE, Ranges.of(ms(1000), ms(2000))));
-    fixture.caughtUp = true;
-
-    assertThat(fixture.ask(idleResult(1000), Answer.Missing.class).detail()).contains("a loss");
-    assertThat(fixture.result(IDLE, ms(2000)).stage()).isEqualTo(Stage.FINAL);
-  }
-
-  private Query idleResult(long windowMillis) {
-    return new Query.KeyResult(fixture.partitionOf(IDLE), IDLE, ms(windowMillis));
   }
 }

@@ -10,7 +10,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.history.Ranges;
-import io.tidemark.lane.LostWindows;
+import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.KnownBug;
@@ -107,9 +107,10 @@ class PreviewLookUpsTest {
   @Test
   void nothingIsDeniedIfThePreviewWasFedWithoutLostEvents() {
     holdUntil(50_000);
-    preview.sink.lost(new LostWindows(Ranges.of(ms(36_000), ms(40_000)), Ranges.NONE, Ranges.NONE));
+    Ranges lost = Ranges.of(ms(36_000), ms(40_000));
+    fixture.losses = new AcceptedLosses(IncompleteWindows.inAllPartitions(lost, lost), lost);
 
-    fixture.ask(find("absent"), Answer.Unavailable.class);
+    assertThat(fixture.ask(find("absent"), Answer.NotFound.class).mayBeLost()).isTrue();
   }
 
   @Test

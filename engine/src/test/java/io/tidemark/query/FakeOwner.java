@@ -1,6 +1,7 @@
 package io.tidemark.query;
 
 import io.tidemark.node.QueryTransport;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
@@ -92,7 +93,11 @@ final class FakeOwner implements QueryTransport.Local {
       long next = finals.fromMicros();
       Answer.Lost lost = lostByPartition.get(query.partition());
       if (lost != null && lost.fromMicros() <= next && next < lost.untilMicros()) {
-        return lost;
+        return new Answer.Blocks(
+            node,
+            List.of(),
+            lost.untilMicros(),
+            new IncompleteSpan(lost.fromMicros(), lost.untilMicros(), true));
       }
       for (; next < finalBefore() && blocks.size() < 3; next += WINDOW) {
         blocks.add(block(query, next, Stage.FINAL));

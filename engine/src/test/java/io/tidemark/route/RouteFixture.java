@@ -16,7 +16,6 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Frontier;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalFixture;
@@ -207,9 +206,6 @@ final class RouteFixture {
       }
       frontier = newer;
     }
-
-    @Override
-    public void lost(LostWindows windows) {}
 
     @Override
     public void removedBefore(long time) {

@@ -1,10 +1,12 @@
 package io.tidemark.query;
 
 import io.tidemark.event.Event;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.Pair;
 import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Status;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +14,28 @@ import org.jspecify.annotations.Nullable;
  * What an owner says to a {@link Query}. {@code owner} is the number of the node that computed it.
  */
 public sealed interface Answer {
-  /** In order of window. Windows before {@code nextMicros} that have no block had no results. */
-  record Blocks(int owner, List<ResultBlock> blocks, long nextMicros) implements Answer {}
+  /** An answer that has one status as a whole. */
+  sealed interface WithStatus extends Answer {
+    Status status();
+
+    default boolean isFinal() {
+      return status() == Status.FINAL;
+    }
+  }
+
+  /**
+   * In order of window. Windows before {@code nextMicros} that have no block had no results.
+   *
+   * @param incomplete null, unless it answers {@link Query.Finals} and none of its windows will
+   *     reach the stage that was asked for. It then includes them all, and may go on beyond them
+   */
+  record Blocks(
+      int owner, List<ResultBlock> blocks, long nextMicros, @Nullable IncompleteSpan incomplete)
+      implements Answer {
+    public Blocks(int owner, List<ResultBlock> blocks, long nextMicros) {
+      this(owner, blocks, nextMicros, null);
+    }
+  }
 
   /** That window has too many results for one answer. Read it with {@link Query.Page}. */
   record Large(long window) implements Answer {}
@@ -26,10 +48,18 @@ public sealed interface Answer {
   record OneResult(int owner, Result result) implements Answer {}
 
   /** {@code next} is null on the last page. */
-  record PairPage(boolean isFinal, List<Pair> pairs, @Nullable String next) implements Answer {}
+  record PairPage(Status status, List<Pair> pairs, @Nullable String next) implements WithStatus {
+    public PairPage(boolean isFinal, List<Pair> pairs, @Nullable String next) {
+      this(Status.of(isFinal), pairs, next);
+    }
+  }
 
   /** The copy that counts. {@code pairs} is null for a signal. */
-  record Found(Event event, boolean isFinal, @Nullable PairCounts pairs) implements Answer {}
+  record Found(Event event, Status status, @Nullable PairCounts pairs) implements WithStatus {
+    public Found(Event event, boolean isFinal, @Nullable PairCounts pairs) {
+      this(event, Status.of(isFinal), pairs);
+    }
+  }
 
   /**
    * The owner has every event that was saved before it was asked, and found no copy of this one. It
@@ -40,16 +70,28 @@ public sealed interface Answer {
    *     earliest} from this time on
    * @param isFinal whether that is over a horizon after {@code sent}, so that no copy with this
    *     {@code sent} will ever be saved
+   * @param mayBeLost whether some of those times are incomplete, so that a copy may have been saved
+   *     and lost. Where such an answer would be final, it is {@link Lost} instead
    */
-  record NotFound(long lookedFromMicros, long frontierMicros, boolean isFinal) implements Answer {
+  record NotFound(long lookedFromMicros, long frontierMicros, boolean isFinal, boolean mayBeLost)
+      implements Answer {
+    public NotFound(long lookedFromMicros, long frontierMicros, boolean isFinal) {
+      this(lookedFromMicros, frontierMicros, isFinal, false);
+    }
+
     /** Whether the event that was looked up never will be saved. Its own stamp can tell sooner. */
     public boolean rulesOut(Event event) {
-      return isFinal || (event.stamp() != null && event.stamp().earliest() < frontierMicros);
+      return isFinal
+          || (!mayBeLost && event.stamp() != null && event.stamp().earliest() < frontierMicros);
     }
   }
 
-  /** A list that is not final may still gain events, and lose them. */
-  record Events(boolean isFinal, List<Event> events) implements Answer {}
+  /** A provisional list may still gain events, and lose them. */
+  record Events(Status status, List<Event> events) implements WithStatus {
+    public Events(boolean isFinal, List<Event> events) {
+      this(Status.of(isFinal), events);
+    }
+  }
 
   /**
    * Covers the windows before {@code untilMicros}: none, if the first one asked for is not final
@@ -88,17 +130,15 @@ public sealed interface Answer {
   record Removed(long oldestWindow) implements Answer {}
 
   /**
-   * No node has the partition's windows from {@code fromMicros} up to {@code untilMicros}, and none
-   * ever will, since an operator has accepted the loss of their events. It answers {@link
-   * Query.Finals} and {@link Query.Page}. It also answers a {@link Query.FindEvent} with {@code
-   * sent} that needs those windows, once no copy can be saved any more. That event may have
-   * counted. A look-up also gets it, for the authorization's own window, if that window's finals
-   * are still served but a signal of its key's pairs there is lost.
+   * The windows from {@code fromMicros} up to {@code untilMicros} are {@link Status#INCOMPLETE},
+   * and there is nothing to give in their place. It answers a look-up that has found no copy when
+   * none can be saved any more: that event may have been saved and lost. It also ends a {@link
+   * Subscription} that has not asked for incomplete results.
    */
   record Lost(long fromMicros, long untilMicros) implements Answer {
     public String detail() {
-      return "The windows from %d up to %d were lost with their disks, for some keys or all. The first window after them is %d."
-          .formatted(fromMicros, untilMicros, untilMicros);
+      return "The windows from %d up to %d are incomplete: an operator has accepted a loss of events there."
+          .formatted(fromMicros, untilMicros);
     }
   }
 

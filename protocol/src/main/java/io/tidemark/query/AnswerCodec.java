@@ -4,16 +4,19 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
 import io.tidemark.result.Grade;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.Pair;
 import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
+import io.tidemark.result.Status;
 import io.tidemark.result.Totals;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An {@link Answer} as bytes, between nodes and in the binary protocol alike. */
 public final class AnswerCodec {
@@ -61,6 +64,7 @@ public final class AnswerCodec {
           .varint(blocks.owner())
           .list(blocks.blocks(), AnswerCodec::writeBlock)
           .int64(blocks.nextMicros());
+      writeSpan(out, blocks.incomplete());
     } else if (answer instanceof Answer.Changes changes) {
       out.int8(CHANGES)
           .varint(changes.owner())
@@ -75,12 +79,12 @@ public final class AnswerCodec {
       writeResult(out.int8(ONE_RESULT).varint(one.owner()), one.result());
     } else if (answer instanceof Answer.PairPage page) {
       out.int8(PAIR_PAGE)
-          .bool(page.isFinal())
+          .varint(page.status().ordinal())
           .list(page.pairs(), AnswerCodec::writePair)
           .optional(page.next());
     } else if (answer instanceof Answer.Found found) {
       writeEvent(out.int8(FOUND), found.event());
-      out.bool(found.isFinal()).bool(found.pairs() != null);
+      out.varint(found.status().ordinal()).bool(found.pairs() != null);
       if (found.pairs() != null) {
         writeCounts(out, found.pairs());
       }
@@ -88,9 +92,12 @@ public final class AnswerCodec {
       out.int8(NOT_FOUND)
           .int64(absent.lookedFromMicros())
           .int64(absent.frontierMicros())
-          .bool(absent.isFinal());
+          .bool(absent.isFinal())
+          .bool(absent.mayBeLost());
     } else if (answer instanceof Answer.Events events) {
-      out.int8(EVENTS).list(events.events(), AnswerCodec::writeEvent).bool(events.isFinal());
+      out.int8(EVENTS)
+          .list(events.events(), AnswerCodec::writeEvent)
+          .varint(events.status().ordinal());
     } else if (answer instanceof Answer.Unavailable unavailable) {
       out.int8(UNAVAILABLE).string(unavailable.detail());
     } else if (answer instanceof Answer.Removed removed) {
@@ -118,18 +125,21 @@ public final class AnswerCodec {
   public static Answer read(WireReader in) {
     int type = in.int8();
     return switch (type) {
-      case BLOCKS -> new Answer.Blocks(in.natural(), in.list(AnswerCodec::readBlock), in.int64());
+      case BLOCKS ->
+          new Answer.Blocks(
+              in.natural(), in.list(AnswerCodec::readBlock), in.int64(), readSpan(in));
       case CHANGES -> new Answer.Changes(in.natural(), in.list(AnswerCodec::readBlock), in.int64());
       case LARGE -> new Answer.Large(in.int64());
       case PAGE -> new Answer.Page(in.natural(), readBlock(in), in.optional());
       case ONE_RESULT -> new Answer.OneResult(in.natural(), readResult(in));
       case PAIR_PAGE ->
-          new Answer.PairPage(in.bool(), in.list(AnswerCodec::readPair), in.optional());
-      case FOUND -> new Answer.Found(readEvent(in), in.bool(), in.bool() ? readCounts(in) : null);
-      case NOT_FOUND -> new Answer.NotFound(in.int64(), in.int64(), in.bool());
+          new Answer.PairPage(readStatus(in), in.list(AnswerCodec::readPair), in.optional());
+      case FOUND ->
+          new Answer.Found(readEvent(in), readStatus(in), in.bool() ? readCounts(in) : null);
+      case NOT_FOUND -> new Answer.NotFound(in.int64(), in.int64(), in.bool(), in.bool());
       case EVENTS -> {
         List<Event> events = in.list(AnswerCodec::readEvent);
-        yield new Answer.Events(in.bool(), events);
+        yield new Answer.Events(readStatus(in), events);
       }
       case UNAVAILABLE -> new Answer.Unavailable(in.string());
       case REMOVED -> new Answer.Removed(in.int64());
@@ -149,12 +159,46 @@ public final class AnswerCodec {
         .int64(block.window())
         .varint(block.stage().ordinal())
         .bool(block.hasPairs())
-        .bytes(block.bytes());
+        .bytes(block.bytes())
+        .varint(block.settled().ordinal());
   }
 
   private static ResultBlock readBlock(WireReader in) {
-    return new ResultBlock(
-        in.natural(), in.int64(), in.oneOf(Stage.values()), in.bool(), in.bytes());
+    int partition = in.natural();
+    long window = in.int64();
+    Stage stage = in.oneOf(Stage.values());
+    return new ResultBlock(partition, window, stage, in.bool(), in.bytes(), readSettled(in, stage));
+  }
+
+  private static Stage readSettled(WireReader in, Stage stage) {
+    Stage settled = in.oneOf(Stage.values());
+    if (settled.compareTo(stage) < 0) {
+      throw new MalformedException("A result is final before it is settled.");
+    }
+    return settled;
+  }
+
+  private static Status readStatus(WireReader in) {
+    return in.oneOf(Status.values());
+  }
+
+  private static void writeSpan(WireWriter out, @Nullable IncompleteSpan span) {
+    out.bool(span != null);
+    if (span != null) {
+      out.int64(span.fromMicros()).int64(span.untilMicros()).bool(span.totalsToo());
+    }
+  }
+
+  private static @Nullable IncompleteSpan readSpan(WireReader in) {
+    if (!in.bool()) {
+      return null;
+    }
+    long from = in.int64();
+    long until = in.int64();
+    if (from >= until) {
+      throw new MalformedException("A span of incomplete windows is empty.");
+    }
+    return new IncompleteSpan(from, until, in.bool());
   }
 
   private static void writeResult(WireWriter out, Result result) {
@@ -166,15 +210,20 @@ public final class AnswerCodec {
         .wideZigzag(totals.exactSumHigh())
         .varint(totals.signals());
     writeCounts(out, result.pairs());
+    out.varint(result.settled().ordinal());
   }
 
   private static Result readResult(WireReader in) {
+    String key = in.string();
+    long window = in.int64();
+    Stage stage = in.oneOf(Stage.values());
     return new Result(
-        in.string(),
-        in.int64(),
-        in.oneOf(Stage.values()),
+        key,
+        window,
+        stage,
         Totals.of(in.varint(), in.wideZigzag(), in.wideZigzag(), in.wideZigzag(), in.varint()),
-        readCounts(in));
+        readCounts(in),
+        readSettled(in, stage));
   }
 
   private static void writeCounts(WireWriter out, PairCounts counts) {

@@ -1,6 +1,7 @@
 package io.tidemark.query;
 
 import io.tidemark.result.Stage;
+import io.tidemark.result.Status;
 import java.util.Comparator;
 
 /** Which of two owners' answers to the same query a reader would rather have. */
@@ -12,28 +13,26 @@ final class AnswerRanking {
     if (query instanceof Query.Finals finals && answer instanceof Answer.Blocks blocks) {
       return blocks.nextMicros() > finals.fromMicros();
     }
-    return query instanceof Query.Busiest || stage(answer) == Stage.FINAL;
+    return query instanceof Query.Busiest || settled(answer) == Stage.FINAL;
   }
 
   /** The one nearer to final, or else the one that has seen more events, or else the newer. */
   static Answer better(Answer older, Answer newer) {
     Comparator<Answer> order =
-        Comparator.comparing(AnswerRanking::stage).thenComparingLong(AnswerRanking::seen);
+        Comparator.comparing(AnswerRanking::settled).thenComparingLong(AnswerRanking::seen);
     return order.compare(older, newer) > 0 ? older : newer;
   }
 
-  private static Stage stage(Answer answer) {
+  private static Stage settled(Answer answer) {
     if (answer instanceof Answer.OneResult one) {
-      return one.result().stage();
+      return one.result().settled();
     }
     if (answer instanceof Answer.Blocks blocks) {
-      return blocks.blocks().isEmpty() ? Stage.PROVISIONAL : blocks.blocks().get(0).stage();
+      return blocks.blocks().isEmpty() ? Stage.PROVISIONAL : blocks.blocks().get(0).settled();
     }
     boolean open =
         (answer instanceof Answer.NotFound absent && !absent.isFinal())
-            || (answer instanceof Answer.Found found && !found.isFinal())
-            || (answer instanceof Answer.PairPage page && !page.isFinal())
-            || (answer instanceof Answer.Events list && !list.isFinal());
+            || (answer instanceof Answer.WithStatus whole && whole.status() == Status.PROVISIONAL);
     return open ? Stage.PROVISIONAL : Stage.FINAL;
   }
 

@@ -1,6 +1,9 @@
 package io.tidemark.query;
 
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.result.Status;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
@@ -20,6 +23,7 @@ final class FinalsPoller {
   private final HedgedReads reads;
   private final Loop loop;
   private final long window;
+  private final boolean takesIncomplete;
   private final Deque<ResultBlock> undelivered = new ArrayDeque<>();
   private Query.Finals query;
   private int owner;
@@ -27,18 +31,26 @@ final class FinalsPoller {
   private long askedAtMicros;
   private Answer.@Nullable Lost lost;
 
+  /** Whether the last answer's windows are. */
+  private boolean isIncomplete;
+
+  /** Those windows, until the listener has been told. */
+  private @Nullable IncompleteSpan unannounced;
+
   /** When a window's final usually arrives: on the loop's clock, less the window's end. */
   private long usualLagMicros = Micros.NEVER;
 
   /** Whether the last answer was waited for. If not, it was old, and says little of the next. */
   private boolean waited;
 
-  FinalsPoller(Subscription subscription, HedgedReads reads, Query.Finals first) {
+  FinalsPoller(
+      Subscription subscription, HedgedReads reads, Query.Finals first, boolean takesIncomplete) {
     this.subscription = subscription;
     this.reads = reads;
     this.loop = reads.loop();
     this.window = reads.layout().settings().windowMicros();
     this.query = first;
+    this.takesIncomplete = takesIncomplete;
   }
 
   Query.Finals query() {
@@ -47,10 +59,15 @@ final class FinalsPoller {
 
   /** The first window that has not been delivered. */
   long nextMicros() {
+    if (unannounced != null) {
+      return unannounced.fromMicros();
+    }
     return undelivered.isEmpty() ? query.fromMicros() : undelivered.peek().window();
   }
 
-  /** The lost windows that it has come to, if any. It then asks no more. */
+  /**
+   * The incomplete windows that it has come to and may not deliver, if any. It then asks no more.
+   */
   Answer.@Nullable Lost lost() {
     return lost;
   }
@@ -85,15 +102,22 @@ final class FinalsPoller {
       askForPage(large.window(), "", new ArrayList<>());
       return;
     }
-    if (answer instanceof Answer.Lost windows) {
-      lost = windows;
-      subscription.onLost();
-      return;
-    }
+
     if (!(answer instanceof Answer.Blocks blocks)) {
       subscription.end(answer);
       return;
     }
+    IncompleteSpan span = blocks.incomplete();
+    if (span != null && !takesIncomplete) {
+      lost = new Answer.Lost(query.fromMicros(), span.untilMicros());
+      subscription.onLost();
+      return;
+    }
+    isIncomplete = span != null;
+    unannounced =
+        span == null
+            ? null
+            : new IncompleteSpan(query.fromMicros(), blocks.nextMicros(), span.totalsToo());
     // Down at once and up slowly, so that one late window does not become the usual.
     long lag = loop.nowMicros() - blocks.nextMicros();
     usualLagMicros = Math.min(lag, usualLagMicros + (lag - usualLagMicros) / 16);
@@ -125,19 +149,30 @@ final class FinalsPoller {
               if (page.next() != null) {
                 askForPage(start, page.next(), earlier);
               } else {
-                onAnswer(new Answer.Blocks(page.owner(), List.of(join(earlier)), start + window));
+                onAnswer(asAnswer(page.owner(), join(earlier)));
               }
             });
   }
 
+  private Answer asAnswer(int owner, ResultBlock whole) {
+    long end = whole.window() + window;
+    IncompleteSpan span =
+        whole.stage().compareTo(query.stage()) >= 0
+            ? null
+            : new IncompleteSpan(whole.window(), end, whole.totalsStatus() != Status.FINAL);
+    return new Answer.Blocks(owner, List.of(whole), end, span);
+  }
+
+  /** A loss may have been accepted between two pages. */
   private static ResultBlock join(List<ResultBlock> pages) {
     ByteBuffer all =
         ByteBuffer.allocate(
             Math.toIntExact(pages.stream().mapToLong(page -> page.bytes().length).sum()));
     pages.forEach(page -> all.put(page.bytes()));
     ResultBlock first = pages.get(0);
+    Stage stage = pages.stream().map(ResultBlock::stage).min(Stage::compareTo).orElseThrow();
     return new ResultBlock(
-        first.partition(), first.window(), first.stage(), first.hasPairs(), all.array());
+        first.partition(), first.window(), stage, first.hasPairs(), all.array(), first.settled());
   }
 
   void wake() {
@@ -145,10 +180,19 @@ final class FinalsPoller {
   }
 
   private void deliver() {
+    if (subscription.isFlowing() && unannounced != null) {
+      IncompleteSpan span = unannounced;
+      unannounced = null;
+      subscription.listener().onIncompleteWindows(query.partition(), span);
+    }
     while (subscription.isFlowing() && !undelivered.isEmpty()) {
       ResultBlock block = undelivered.remove();
       subscription.countUndelivered(-block.memoryBytes());
-      subscription.listener().onFinal(block, owner);
+      if (isIncomplete) {
+        subscription.listener().onIncomplete(block, owner);
+      } else {
+        subscription.listener().onFinal(block, owner);
+      }
     }
     subscription.onProgress();
     askIfIdle();

@@ -8,8 +8,10 @@ import io.tidemark.result.Stage;
  *
  * @param stage how final its finals are: {@code TOTALS_FINAL} comes sooner, {@code FINAL} has pairs
  * @param provisional whether to deliver results before they reach that stage, too
+ * @param incomplete whether to go on through windows that will never reach that stage, and deliver
+ *     their results. If not, it ends there with {@link Answer.Lost}
  */
-public record Interest(Stage stage, KeyFilter keys, boolean provisional) {
+public record Interest(Stage stage, KeyFilter keys, boolean provisional, boolean incomplete) {
   public static final Interest ALL_FINALS = new Interest(Stage.FINAL, KeyFilter.ALL, false);
 
   public Interest {
@@ -18,14 +20,25 @@ public record Interest(Stage stage, KeyFilter keys, boolean provisional) {
     }
   }
 
+  public Interest(Stage stage, KeyFilter keys, boolean provisional) {
+    this(stage, keys, provisional, false);
+  }
+
   public Interest withKeys(KeyFilter keys) {
-    return new Interest(stage, keys, provisional);
+    return new Interest(stage, keys, provisional, incomplete);
   }
 
   // Off by default, as such results may still change. They bring news before a window is final; how
   // much sooner was not measured as such. Turn it on for displays and early warnings. See
   // journal/http.md.
   public Interest withProvisional() {
-    return new Interest(stage, keys, true);
+    return new Interest(stage, keys, true, incomplete);
+  }
+
+  // Keeps a subscription going after an accepted loss. Off by default, as a listener that knows
+  // nothing of incomplete windows would take them for empty ones. Turn it on if the listener has
+  // onIncompleteWindows and onIncomplete. See journal/incomplete.md.
+  public Interest withIncomplete() {
+    return new Interest(stage, keys, provisional, true);
   }
 }

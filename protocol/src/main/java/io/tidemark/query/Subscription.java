@@ -2,6 +2,7 @@ package io.tidemark.query;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Cancellable;
@@ -25,7 +26,19 @@ public final class Subscription implements Cancellable {
     /** Results that have changed. None comes after the final of its partition and window. */
     default void onProvisional(ResultBlock block, int owner) {}
 
-    /** All partitions' finals for the windows before {@code window} have been delivered. */
+    /**
+     * With {@link Interest#withIncomplete}: these windows of a partition will have no finals. It
+     * comes before their results, and also if they have none.
+     */
+    default void onIncompleteWindows(int partition, IncompleteSpan windows) {}
+
+    /** Takes the place of {@link #onFinal} in those windows. */
+    default void onIncomplete(ResultBlock block, int owner) {}
+
+    /**
+     * All partitions' finals and incomplete results for the windows before {@code window} have been
+     * delivered.
+     */
     default void onCompleteBefore(long window) {}
 
     /** An owner has answered, even if it is paused, so {@link #undeliveredBytes} may have grown. */
@@ -36,8 +49,8 @@ public final class Subscription implements Cancellable {
 
     /**
      * The subscription can't go on: {@link Answer.Removed}, {@link Answer.Invalid}, or {@link
-     * Answer.Lost}, which comes after all finals of earlier windows. Some of later ones may have
-     * come too, so go on with {@link Position#skipTo}.
+     * Answer.Lost} at incomplete windows that were not asked for. That comes after all finals of
+     * earlier windows. Some of later ones may have come too, so go on with {@link Position#skipTo}.
      */
     void onEnd(Answer why);
   }
@@ -74,7 +87,10 @@ public final class Subscription implements Cancellable {
               long next = windowOf(settings, from.next(partition));
               var chain =
                   new FinalsPoller(
-                      this, reads, new Query.Finals(partition, next, interest.stage(), keys));
+                      this,
+                      reads,
+                      new Query.Finals(partition, next, interest.stage(), keys),
+                      interest.incomplete());
               finals.add(chain);
               if (interest.provisional()) {
                 changes.add(new ChangesPoller(this, reads, chain));

@@ -10,8 +10,32 @@ import java.util.List;
  * by {@link ResultWriter}, and read by {@link ResultCursor}.
  *
  * @param hasPairs false if the pairs were left out for speed; they then read as zero
+ * @param settled as in {@link Result}
  */
-public record ResultBlock(int partition, long window, Stage stage, boolean hasPairs, byte[] bytes) {
+public record ResultBlock(
+    int partition, long window, Stage stage, boolean hasPairs, byte[] bytes, Stage settled) {
+  public ResultBlock {
+    stage.requireWithin(settled);
+  }
+
+  /** One that no loss has touched. */
+  public ResultBlock(int partition, long window, Stage stage, boolean hasPairs, byte[] bytes) {
+    this(partition, window, stage, hasPairs, bytes, stage);
+  }
+
+  public Status totalsStatus() {
+    return Status.ofPart(Stage.TOTALS_FINAL, stage, settled);
+  }
+
+  public Status pairsStatus() {
+    return Status.ofPart(Stage.FINAL, stage, settled);
+  }
+
+  /** As {@link Result#finalUpTo}. */
+  public ResultBlock finalUpTo(Stage last) {
+    return new ResultBlock(partition, window, stage.orEarlier(last), hasPairs, bytes, settled);
+  }
+
   public ResultCursor cursor() {
     return new ResultCursor(this);
   }
@@ -42,7 +66,7 @@ public record ResultBlock(int partition, long window, Stage stage, boolean hasPa
         cursor.copyTo(kept);
       }
     }
-    return new ResultBlock(partition, window, stage, hasPairs, kept.toBytes());
+    return new ResultBlock(partition, window, stage, hasPairs, kept.toBytes(), settled);
   }
 
   /** Roughly what it takes on the heap. */

@@ -87,7 +87,8 @@ public final class ResultCursor {
         block.window(),
         block.stage(),
         wide != null ? wide : new Totals(count, sum, sumLow, sumHigh, signals),
-        new PairCounts(certain, likely, possible, digest));
+        new PairCounts(certain, likely, possible, digest),
+        block.settled());
   }
 
   public String key() {

@@ -5,5 +5,16 @@ public enum Stage {
   PROVISIONAL,
   /** The totals are final, and the pairs provisional. */
   TOTALS_FINAL,
-  FINAL
+  FINAL;
+
+  Stage orEarlier(Stage other) {
+    return compareTo(other) <= 0 ? this : other;
+  }
+
+  /** No part of a result is final before it has all its events. */
+  void requireWithin(Stage settled) {
+    if (compareTo(settled) > 0) {
+      throw new IllegalArgumentException("stage=%s is beyond settled=%s".formatted(this, settled));
+    }
+  }
 }

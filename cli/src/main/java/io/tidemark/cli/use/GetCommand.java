@@ -1,6 +1,7 @@
 package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.result.Status;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Parameters;
       "  tidemark get --url http://127.0.0.1:7400 --json",
       "%nExits with 0 if the answer is final; 3 if it is provisional or the event is not found so far; "
           + "4 if it was not saved and never will be, which takes --sent; "
+          + "5 if it is incomplete, after an accepted loss; "
           + ExitCodes.USUAL
     })
 public final class GetCommand implements Callable<Integer> {
@@ -57,31 +59,35 @@ public final class GetCommand implements Callable<Integer> {
     if (event != null) {
       return showEvent(node, event);
     }
-    return showResults(node) ? ExitCodes.OK : ExitCodes.NO;
+    return ExitCodes.of(showResults(node));
   }
 
-  private boolean showResults(NodeHttp node) throws IOException {
+  private Status showResults(NodeHttp node) throws IOException {
     String path = window.path(node) + (key == null ? "" : "/keys/" + NodeHttp.encode(key));
     var table = new ResultTable(options.out(), options.json);
-    boolean isFinal;
+    Status status = Status.FINAL;
     try (var lines = node.open(path + "?" + window.waitParameter(), window.waitMicros, Map.of())) {
       for (String line; (line = lines.readLine()) != null; ) {
         table.add(line);
+        status =
+            status.and(Status.parse(NodeHttp.JSON.readTree(line).at("/pairs/status").asText()));
       }
-      isFinal =
-          table.rows() > 0
-              ? table.allFinal()
-              : "final".equals(lines.header("Tidemark-Pairs-Status"));
+      // A listing may lack a key, so its header can say less than all its lines do.
+      String ofListing = lines.header("Tidemark-Pairs-Status");
+      status = ofListing == null ? status : status.and(Status.parse(ofListing));
     }
     if (table.rows() == 0) {
       options
           .err()
           .println(
-              isFinal
-                  ? "No event touches that window."
-                  : "No event touches that window so far. That is provisional.");
+              switch (status) {
+                case FINAL -> "No event touches that window.";
+                case PROVISIONAL -> "No event touches that window so far. That is provisional.";
+                case INCOMPLETE ->
+                    "No event is left in that window. That is incomplete: a loss was accepted there.";
+              });
     }
-    return isFinal;
+    return status;
   }
 
   private int showEvent(NodeHttp node, String event) throws IOException {
@@ -96,7 +102,7 @@ public final class GetCommand implements Callable<Integer> {
     try {
       JsonNode found = node.get(path, window.waitMicros);
       options.out().println(options.json ? found : describe(found));
-      return found.path("status").asText().equals("final") ? ExitCodes.OK : ExitCodes.NO;
+      return ExitCodes.of(Status.parse(found.path("status").asText()));
     } catch (NodeHttp.Refused refused) {
       if (refused.status != NOT_FOUND) {
         throw refused;
@@ -107,7 +113,7 @@ public final class GetCommand implements Callable<Integer> {
               String.valueOf(refused.getMessage())
                   .replace("?sent=", "--sent ")
                   .replace("?wait=", "--wait "));
-      return refused.isFinal ? ExitCodes.NEVER : ExitCodes.NO;
+      return refused.absence == Status.FINAL ? ExitCodes.NEVER : ExitCodes.of(refused.absence);
     }
   }
 

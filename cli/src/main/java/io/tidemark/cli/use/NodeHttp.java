@@ -2,6 +2,7 @@ package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.result.Status;
 import io.tidemark.server.runtime.SetupException;
 import java.io.BufferedReader;
 import java.io.EOFException;
@@ -23,13 +24,13 @@ final class NodeHttp {
   static final class Refused extends IllegalArgumentException {
     final int status;
 
-    /** Whether a look-up's event will never be saved. */
-    final boolean isFinal;
+    /** For a look-up that has found nothing: the status of that answer. */
+    final Status absence;
 
-    Refused(int status, boolean isFinal, String detail) {
+    Refused(int status, Status absence, String detail) {
       super(detail);
       this.status = status;
-      this.isFinal = isFinal;
+      this.absence = absence;
     }
   }
 
@@ -159,9 +160,16 @@ final class NodeHttp {
     }
     throw new Refused(
         status,
-        problem.path("final").asBoolean(),
+        absenceIn(problem),
         status == HttpURLConnection.HTTP_UNAUTHORIZED
             ? "This cluster wants a valid token. Give --token, or set TIDEMARK_TOKEN."
             : detail);
+  }
+
+  private static Status absenceIn(JsonNode problem) {
+    boolean isIncomplete =
+        problem.path("code").asText().equals(Status.INCOMPLETE.text())
+            && !problem.path("retry").asBoolean();
+    return isIncomplete ? Status.INCOMPLETE : Status.of(problem.path("final").asBoolean());
   }
 }

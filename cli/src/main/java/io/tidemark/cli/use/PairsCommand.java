@@ -1,6 +1,7 @@
 package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.result.Status;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,8 @@ import picocli.CommandLine.Parameters;
       "%nExamples:",
       "  tidemark pairs --dir /tmp/six m42 --window 1799070000000000 --grade likely",
       "  tidemark pairs --dir /tmp/six m42 --authorization a1 --json",
-      "%nExits with 0 if the list is final; 3 if it is provisional; " + ExitCodes.USUAL
+      "%nExits with 0 if the list is final; 3 if it is provisional; 5 if it is incomplete, after an accepted loss; "
+          + ExitCodes.USUAL
     })
 public final class PairsCommand implements Callable<Integer> {
   private static final String ROW = "%-24s %-24s %s%n";
@@ -56,16 +58,16 @@ public final class PairsCommand implements Callable<Integer> {
                 authorization == null ? "" : NodeHttp.encode(authorization));
     var progress = new ProgressLogger(options.err());
     long listed = 0;
-    boolean isFinal = true;
+    Status status = Status.FINAL;
     String next = "&" + window.waitParameter();
     while (next != null && listed < limit && !options.out().checkError()) {
       JsonNode page =
           node.get(path + next + "&limit=" + Math.min(PAGE, limit - listed), window.waitMicros);
       print(page.get("pairs"), listed == 0);
       listed += page.get("pairs").size();
-      isFinal &= page.get("status").asText().equals("final");
+      status = status.and(Status.parse(page.get("status").asText()));
       // The wait is also the time for an owner's work. A provisional page would use all of it up.
-      String wait = isFinal ? "&" + window.waitParameter() : "";
+      String wait = status != Status.PROVISIONAL ? "&" + window.waitParameter() : "";
       next =
           page.get("next").isNull()
               ? null
@@ -76,10 +78,8 @@ public final class PairsCommand implements Callable<Integer> {
         .err()
         .printf(
             "%s pairs, %s%s.%n",
-            TextFormats.count(listed),
-            isFinal ? "final" : "provisional",
-            next == null ? "" : "; there are more");
-    return isFinal ? ExitCodes.OK : ExitCodes.NO;
+            TextFormats.count(listed), status.text(), next == null ? "" : "; there are more");
+    return ExitCodes.of(status);
   }
 
   private void print(JsonNode pairs, boolean first) {

@@ -11,7 +11,6 @@ final class ResultTable {
   private final PrintWriter out;
   private final boolean json;
   private long rows;
-  private boolean allFinal = true;
 
   ResultTable(PrintWriter out, boolean json) {
     this.out = out;
@@ -20,7 +19,6 @@ final class ResultTable {
 
   void add(String line) throws IOException {
     JsonNode result = NodeHttp.JSON.readTree(line);
-    allFinal &= result.at("/pairs/status").asText().equals("final");
     if (json) {
       out.println(line);
     } else {
@@ -37,10 +35,6 @@ final class ResultTable {
 
   long rows() {
     return rows;
-  }
-
-  boolean allFinal() {
-    return allFinal;
   }
 
   private void printRow(JsonNode result, JsonNode totals, JsonNode pairs) {

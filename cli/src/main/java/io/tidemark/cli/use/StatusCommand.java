@@ -64,6 +64,9 @@ public final class StatusCommand implements Callable<Integer> {
       out.printf(
           "Behind by    %s%n", TextFormats.millis(status.get("now").asLong() - frontier.asLong()));
     }
+    for (JsonNode span : status.path("incomplete")) {
+      out.printf("Incomplete   %s%n", TextFormats.incompleteSpan(span));
+    }
     long jump = status.path("clock_jump").asLong();
     if (jump != 0) {
       out.printf(

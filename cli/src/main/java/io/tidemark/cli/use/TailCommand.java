@@ -1,6 +1,7 @@
 package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.result.Status;
 import io.tidemark.server.runtime.SetupException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Parameters;
       "%nExamples:",
       "  tidemark tail --dir /tmp/six m42 m43 --provisional",
       "  tidemark tail --dir /tmp/six --from 2027-01-04T13:40:00Z --count 100 --json",
-      "%nAfter an accepted loss, it stops at windows that are lost, with exit code 1, and names the first window after them. Start it again with that as --from.",
+      "%nIt goes on through the windows that an accepted loss has left incomplete, and names them on stderr.",
       "%nExits with 0 after --count results; " + ExitCodes.USUAL
     })
 public final class TailCommand implements Callable<Integer> {
@@ -112,6 +113,13 @@ public final class TailCommand implements Callable<Integer> {
       } else if (!line.isEmpty()) {
         String[] field = line.split(": ", 2);
         fields.put(field[0], field[field.length - 1]);
+      } else if (Status.INCOMPLETE.text().equals(fields.get("event"))) {
+        options
+            .err()
+            .printf(
+                "Incomplete, after an accepted loss: %s.%n",
+                TextFormats.incompleteSpan(NodeHttp.JSON.readTree(fields.get("data"))));
+        fields.clear();
       } else if (fields.containsKey("event")) {
         JsonNode problem = NodeHttp.JSON.readTree(fields.get("data"));
         String detail = problem.path("detail").asText();

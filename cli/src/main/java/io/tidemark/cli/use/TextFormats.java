@@ -1,5 +1,8 @@
 package io.tidemark.cli.use;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.result.IncompleteSpan;
+import io.tidemark.result.Status;
 import io.tidemark.time.Micros;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -72,5 +75,20 @@ public final class TextFormats {
         throw new CommandLine.TypeConversionException(e.getMessage());
       }
     }
+  }
+
+  /** A span of incomplete windows, as in a node's status or a stream. */
+  static String incompleteSpan(JsonNode span) {
+    boolean totalsToo = span.at("/totals/status").asText().equals(Status.INCOMPLETE.text());
+    return incompleteSpan(
+        new IncompleteSpan(span.get("from").asLong(), span.get("until").asLong(), totalsToo));
+  }
+
+  public static String incompleteSpan(IncompleteSpan span) {
+    return "%s from %s up to %s"
+        .formatted(
+            span.totalsToo() ? "totals and pairs" : "pairs",
+            span.fromMicros() <= 0 ? "the beginning" : instant(span.fromMicros()),
+            instant(span.untilMicros()));
   }
 }

@@ -124,9 +124,9 @@ public final class PendingQueries {
     int self = context.host.self();
     windows = new WindowAnswers(this, state, self);
     changes = new ChangeAnswers(this, state, context.loop, self, incarnation);
-    LostSignals lostSignals = new LostSignals(state, context.lostHistory);
-    keys = new KeyAnswers(this, state, lostSignals, self);
-    events = new EventAnswers(this, state, lostSignals);
+
+    keys = new KeyAnswers(this, state, self);
+    events = new EventAnswers(this, state);
   }
 
   public void take(PendingQuery pending) {

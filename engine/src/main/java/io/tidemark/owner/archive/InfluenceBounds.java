@@ -67,4 +67,9 @@ public record InfluenceBounds(Settings settings) {
   public long roundUp(long timeMicros) {
     return settings.windowOf(timeMicros + window() - 1);
   }
+
+  /** As {@link #roundUp}, for any time that a reader may name. */
+  public long firstWindowFrom(long timeMicros) {
+    return roundUp(Math.max(Micros.BEGINNING, Math.min(timeMicros, Micros.NEVER)));
+  }
 }

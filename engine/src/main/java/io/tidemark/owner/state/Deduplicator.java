@@ -243,7 +243,6 @@ public final class Deduplicator {
       if (gap <= 0 || gap > state.influence.repeatsMicros()) {
         return false;
       }
-      state.lostCopies.noteRepeat(there.page.earliest[index], batch.events.earliest[arrival]);
     }
     return matches.size() <= FEW_COPIES;
   }
@@ -325,7 +324,7 @@ public final class Deduplicator {
     if (Math.abs(newer.earliest() - older.earliest()) <= state.influence.repeatsMicros()
         && mayCount(second)) {
       drop(second);
-      state.lostCopies.noteRepeat(Math.min(newer.earliest(), older.earliest()), second.earliest());
+
       counters.add(Counter.REPEATED_COPIES, 1);
       if (newer.event().amount() != older.event().amount()
           || !Objects.equals(newer.event().device(), older.event().device())) {

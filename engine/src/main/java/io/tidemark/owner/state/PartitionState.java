@@ -59,7 +59,6 @@ public final class PartitionState {
   public final PagePool pages = new PagePool(this::damaged);
   public final TableHash hash;
   public final IdTable ids;
-  public final LostCopies lostCopies;
 
   /** Only those that some event touches, from {@link #listedFromMicros} on. */
   public final TreeMap<Long, WindowState> windows = new TreeMap<>();
@@ -115,13 +114,8 @@ public final class PartitionState {
    */
   long exactFromMicros = Micros.BEGINNING;
 
-  /** The end of the last window that it is fed without some events, because they are lost. */
-  private long lostBeforeMicros = Micros.BEGINNING;
-
-  /** It is fed without some signals whose {@code earliest} lies in these times. */
-  private Ranges unpairedTimes = Ranges.NONE;
-
-  private Ranges unpairedWindows = Ranges.NONE;
+  /** Its feeds have left out some earlier events. */
+  private long missesBeforeMicros = Micros.BEGINNING;
 
   /** The archive, if this state's windows are appended to it, and queries may read it. */
   Optional<Catalog> archive = Optional.empty();
@@ -185,7 +179,6 @@ public final class PartitionState {
     this.influence = new InfluenceBounds(settings);
     this.partition = partition;
     this.ids = new IdTable(pages, influence, this::damaged);
-    this.lostCopies = new LostCopies(influence);
   }
 
   /**
@@ -409,44 +402,21 @@ public final class PartitionState {
    * only a gap here.
    */
   public void missEventsBefore(long timeMicros) {
-    long window = influence.roundUp(timeMicros) + influence.warmUpMicros();
-    exactFromMicros = Math.max(exactFromMicros, window);
+    missEventsBefore(timeMicros, influence.roundUp(timeMicros) + influence.warmUpMicros());
   }
 
-  /** Events before that window are lost. The earlier ones that it has not stored become a gap. */
-  public void leaveOutBefore(long window) {
-    lostBeforeMicros = Math.max(lostBeforeMicros, window);
-    exactFromMicros = Math.max(exactFromMicros, window);
-  }
-
-  /** Signals from each of those times on may be lost, and have been in earlier windows' pairs. */
-  public void missSignalsOf(Ranges times) {
-    unpairedTimes = unpairedTimes.with(times);
-  }
-
-  /** Leaves out a complete window if a lost signal may have paired with one of its events. */
-  void leaveOutIfUnpaired(WindowState window) {
-    if (isExactFor(window.startMicros)
-        && unpairedTimes.firstFrom(window.endMicros)
-            <= window.lastLatest + settings.withinMicros()) {
-      unpairedWindows = unpairedWindows.with(window.startMicros, window.endMicros);
-      leaveOutBefore(window.endMicros);
-    }
-  }
-
-  /** Those that it has left out for that reason. */
-  public Ranges unpairedWindows() {
-    return unpairedWindows;
+  /**
+   * It is fed without some events before that time. The windows before {@code firstWindow} that it
+   * has not stored become a gap.
+   */
+  public void missEventsBefore(long timeMicros, long firstWindow) {
+    missesBeforeMicros = Math.max(missesBeforeMicros, timeMicros);
+    exactFromMicros = Math.max(exactFromMicros, firstWindow);
   }
 
   /** Of earlier copies, this partition state may have been given only some, or none. */
   public long fedFromMicros() {
-    return exactFromMicros - influence.warmUpMicros();
-  }
-
-  /** Only the archive can say that an earlier copy was never saved. */
-  public long completeFromMicros() {
-    return Math.max(fedFromMicros(), lostBeforeMicros);
+    return Math.max(exactFromMicros - influence.warmUpMicros(), missesBeforeMicros);
   }
 
   public long exactFromMicros() {
@@ -492,7 +462,7 @@ public final class PartitionState {
   /** Has a new state begin with the events that it needs to compute that window and later ones. */
   public void warmUpFor(long window) {
     exactFromMicros = window;
-    startAt(Math.max(Micros.BEGINNING, fedFromMicros()));
+    startAt(fedFromMicros());
   }
 
   /** The totals of earlier windows are final, and need not be counted from pages. */
@@ -574,11 +544,6 @@ public final class PartitionState {
 
   /** Keeps copies of one stretch, and counts each until it is shown to be a repeat. */
   void add(PageSlot slot, DecodedBatch batch, int from, int to) {
-    int signals = 0;
-    for (int i = from; i < to; i++) {
-      signals += batch.events.signal(i);
-    }
-    lostCopies.noteCopy(batch.events.earliest[from], batch.events.latest[from], signals > 0);
     tally(batch, from, to, 1);
     slot.append(batch, from, to);
   }

@@ -7,7 +7,6 @@ import io.tidemark.history.Catalog;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Worker;
-import io.tidemark.membership.LostHistory;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.time.Loop;
 import java.util.EnumMap;
@@ -32,7 +31,6 @@ public final class ShardContext {
   public final Catalog catalog;
   public final Loop loop;
   public final ReadMemory readMemory;
-  public final LostHistory lostHistory;
 
   final WorkMemory workMemory;
 
@@ -41,13 +39,8 @@ public final class ShardContext {
   private final Map<String, Worker> longReadWorkers = new HashMap<>();
 
   public ShardContext(
-      Host host,
-      Catalog catalog,
-      Loop loop,
-      WorkMemory workMemory,
-      ReadMemory readMemory,
-      LostHistory lostHistory) {
-    this.lostHistory = lostHistory;
+      Host host, Catalog catalog, Loop loop, WorkMemory workMemory, ReadMemory readMemory) {
+
     this.readMemory = readMemory;
     this.workMemory = workMemory;
     this.host = host;

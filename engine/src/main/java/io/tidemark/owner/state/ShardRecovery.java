@@ -1,7 +1,6 @@
 package io.tidemark.owner.state;
 
 import io.tidemark.host.DiskUnavailableException;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
@@ -63,14 +62,13 @@ public final class ShardRecovery {
    * Reads the archive, or starts empty.
    *
    * @param neededFromMicros the first window that must be computed. It may start earlier
-   * @param replayed if there are any such losses, the state takes no copy from the archive
    */
-  public Recovered run(long neededFromMicros, LostWindows replayed) throws IOException {
+  public Recovered run(long neededFromMicros) throws IOException {
     context.catalog.requireLoaded();
     context.catalog.claim();
     long end = context.catalog.coverage().end().position();
     PartitionState state = newState();
-    if (replayed.isEmpty() && neededFromMicros - state.influence.warmUpMicros() <= end) {
+    if (neededFromMicros - state.influence.warmUpMicros() <= end) {
       try (Archive archive = context.openArchive()) {
         read(state, archive, end);
         return new Recovered(state, newAuthor, sync() ? end : Micros.BEGINNING);
@@ -87,7 +85,7 @@ public final class ShardRecovery {
       }
     }
     PartitionState empty = newState();
-    empty.lostCopies.ruleOut(replayed);
+
     empty.warmUpFor(Math.max(end, neededFromMicros));
     return new Recovered(empty, newAuthor, sync() ? empty.storedBeforeMicros : Micros.BEGINNING);
   }
@@ -146,7 +144,6 @@ public final class ShardRecovery {
         }
         matches.clear();
       }
-      state.lostCopies.noteCopy(page.earliest[i], page.latest[i], page.signal(i) > 0);
       if (page.latest[i] >= state.finalBeforeMicros && view.marks().counts(i)) {
         state.recount(page.event(i), 1);
       }

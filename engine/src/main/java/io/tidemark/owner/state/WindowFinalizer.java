@@ -59,7 +59,7 @@ public final class WindowFinalizer {
   private boolean counting;
   private boolean storing;
   private boolean diskFull;
-  private boolean awaitsLostHistory;
+
   private long retryAtMicros = Long.MIN_VALUE;
   private long nextSliceAtMicros = Long.MIN_VALUE;
   private long syncedBeforeMicros;
@@ -98,13 +98,7 @@ public final class WindowFinalizer {
 
   private void countNext() {
     Map.Entry<Long, WindowState> next = state.windows.ceilingEntry(state.finalBeforeMicros);
-    while (next != null && isComplete(next.getValue())) {
-      if (next.getKey() < storeByMicros) {
-        state.leaveOutIfUnpaired(next.getValue());
-      }
-      if (state.isExactFor(next.getKey())) {
-        break;
-      }
+    while (next != null && isComplete(next.getValue()) && !state.isExactFor(next.getKey())) {
       state.finish(next.getValue(), WindowFinals.none(state.partition, next.getKey()));
       partly = null;
       next = state.windows.ceilingEntry(state.finalBeforeMicros);
@@ -303,13 +297,6 @@ public final class WindowFinalizer {
 
   /** A window is written in one go if the next is final too, since the shard is behind then. */
   private void store(WindowFinals finals, List<PageSlot> slots) {
-    awaitsLostHistory = !context.lostHistory.isDurable();
-    if (awaitsLostHistory) {
-      // A stored window does not show that it lacks lost events, and after a restart no feed may.
-      retryAtMicros = loop.nowMicros() + Timing.TICK_MICROS;
-      loop.schedule(Timing.TICK_MICROS, onProgress);
-      return;
-    }
     long end = finals.window() + state.settings.windowMicros();
     int slices = state.finalBeforeMicros > end ? 1 : SLICES;
     if (slices > 1 && loop.nowMicros() < nextSliceAtMicros) {
@@ -385,10 +372,6 @@ public final class WindowFinalizer {
 
   /** Whether windows are waiting for a job here, and not for more events. */
   public boolean isBusy() {
-    return counting
-        || storing
-        || diskFull
-        || awaitsLostHistory
-        || nextSliceAtMicros > Long.MIN_VALUE;
+    return counting || storing || diskFull || nextSliceAtMicros > Long.MIN_VALUE;
   }
 }

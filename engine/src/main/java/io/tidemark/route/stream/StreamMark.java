@@ -2,7 +2,6 @@ package io.tidemark.route.stream;
 
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -21,9 +20,9 @@ import java.util.Arrays;
  * @param term from a lane: the term of that entry, if the stream has just brought it and {@code
  *     frontier} is its own. Else {@link Lane#NO_TERM}
  * @param reachMicros from a lane: the highest {@code earliest} up to that entry
- * @param removedBeforeMicros events before this were asked for, but {@code keep} has removed some,
- *     or they are lost
- * @param lostWindows as {@link Lane.Loss#windows}, of all losses in the stream's lanes
+ * @param removedBeforeMicros events before this were asked for, but {@code keep} has removed some
+ * @param skipsLost from a lane: it has stepped over entries that were asked for, and whose loss an
+ *     operator has accepted
  * @param current the sender has no backlog for this stream
  * @param stale the sender is not itself hearing from all that it depends on
  * @param restMicros there are no events, so the next message may come this much later than usual
@@ -38,7 +37,7 @@ public record StreamMark(
     long term,
     long reachMicros,
     long removedBeforeMicros,
-    LostWindows lostWindows,
+    boolean skipsLost,
     boolean current,
     boolean stale,
     long restMicros,
@@ -56,7 +55,7 @@ public record StreamMark(
           Lane.NO_TERM,
           Micros.BEGINNING,
           Micros.BEGINNING,
-          LostWindows.NONE,
+          false,
           false,
           false,
           0,
@@ -82,12 +81,17 @@ public record StreamMark(
         Lane.NO_TERM,
         reachMicros,
         removedBeforeMicros,
-        lostWindows,
+        skipsLost,
         current,
         stale,
         restMicros,
         stragglers,
         holders);
+  }
+
+  /** Whether a lane has left out entries, as removed or lost. */
+  public boolean hasSkipped() {
+    return skipsLost || removedBeforeMicros != Micros.BEGINNING;
   }
 
   void writeTo(WireWriter out) {
@@ -98,7 +102,7 @@ public record StreamMark(
                 | (position > 0 ? POSITIONED : 0)
                 | (soundUntilMicros != Micros.NEVER ? IN_DOUBT : 0)
                 | (removed ? REMOVED : 0)
-                | (lostWindows.isEmpty() ? 0 : LOST)
+                | (skipsLost ? LOST : 0)
                 | (holders.length > 0 ? MOVED : 0)
                 | (term != Lane.NO_TERM ? HAS_TERM : 0))
         .int64(frontier.micros())
@@ -115,9 +119,7 @@ public record StreamMark(
     if (removed) {
       out.int64(removedBeforeMicros);
     }
-    if (!lostWindows.isEmpty()) {
-      lostWindows.writeTo(out);
-    }
+
     out.varint(restMicros / Micros.MILLI).varint(stragglers.length);
     for (int lane : stragglers) {
       out.varint(lane);
@@ -137,7 +139,7 @@ public record StreamMark(
     long reach = (flags & POSITIONED) != 0 ? frontier + in.zigzag() : Micros.BEGINNING;
     long term = (flags & HAS_TERM) != 0 ? in.varint() : Lane.NO_TERM;
     long removedBefore = (flags & REMOVED) != 0 ? in.int64() : Micros.BEGINNING;
-    LostWindows lostWindows = (flags & LOST) != 0 ? LostWindows.read(in) : LostWindows.NONE;
+
     long rest = in.below(1_000) * Micros.MILLI;
     int[] stragglers = new int[in.count()];
     Arrays.setAll(stragglers, i -> in.below(lanes));
@@ -151,7 +153,7 @@ public record StreamMark(
         term,
         reach,
         removedBefore,
-        lostWindows,
+        (flags & LOST) != 0,
         (flags & CURRENT) != 0,
         (flags & STALE) != 0,
         rest,

@@ -204,8 +204,7 @@ public final class EngineGateway {
           410,
           "removed",
           "The 'keep' setting has removed all windows before " + removed.oldestWindow() + ".");
-    } else if (answer instanceof Answer.Lost lost) {
-      return new Problem(410, "lost", lost.detail());
+
     } else if (answer instanceof Answer.BeforeStart before) {
       return Problem.notFound(before.detail());
     }

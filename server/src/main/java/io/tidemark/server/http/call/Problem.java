@@ -3,7 +3,7 @@ package io.tidemark.server.http.call;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidemark.event.Refusal;
-import io.tidemark.query.Answer;
+import io.tidemark.result.Status;
 import io.tidemark.server.limits.LimitException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
@@ -17,11 +17,13 @@ import org.slf4j.LoggerFactory;
 public final class Problem extends RuntimeException {
   private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
 
+  private record Absence(long lookedFromMicros, Status status) {}
+
   private final int status;
   private final String code;
   private final Map<String, String> headers = new LinkedHashMap<>();
   private @Nullable String field;
-  private Answer.@Nullable NotFound absence;
+  private @Nullable Absence absence;
 
   public Problem(int status, String code, String detail) {
     super(detail, null, false, false);
@@ -85,10 +87,11 @@ public final class Problem extends RuntimeException {
   }
 
   /**
-   * For a look-up that found nothing: how far back it looked, and whether a copy can still come.
+   * For a look-up that found nothing: how far back it looked, and the status of that. It is
+   * provisional while a copy can still come.
    */
-  public Problem absence(Answer.NotFound answer) {
-    absence = answer;
+  public Problem absence(long lookedFromMicros, Status ofAbsence) {
+    absence = new Absence(lookedFromMicros, ofAbsence);
     return this;
   }
 
@@ -101,9 +104,13 @@ public final class Problem extends RuntimeException {
             .put("code", code)
             .put("detail", getMessage())
             .put(
-                "retry", status >= 500 || status == 429 || (absence != null && !absence.isFinal()));
+                "retry",
+                status >= 500
+                    || status == 429
+                    || (absence != null && absence.status() == Status.PROVISIONAL));
     if (absence != null) {
-      json.put("looked_from", absence.lookedFromMicros()).put("final", absence.isFinal());
+      json.put("looked_from", absence.lookedFromMicros())
+          .put("final", absence.status() == Status.FINAL);
     }
     return field == null ? json : json.put("field", field);
   }

@@ -11,6 +11,7 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.Milestone;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.node.ReplicaStatus;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
@@ -126,6 +127,12 @@ public final class Metrics {
         "Changes to the members that this node knows of.",
         s -> s.copies().layoutVersion());
     registerCopies();
+    gauge(
+        "incomplete_until_timestamp_seconds",
+        "The end of the last window that an accepted loss has left incomplete, which may lie ahead. 0 if there is none.",
+        s ->
+            seconds(
+                s.incomplete().stream().mapToLong(IncompleteSpan::untilMicros).max().orElse(0)));
     gauge(
         "owner_caught_up", "1 if this node answers for its keys.", s -> s.ownerCaughtUp() ? 1 : 0);
     gauge(

@@ -16,6 +16,7 @@ import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
 import io.tidemark.server.http.call.JsonExecutor;
 import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.http.read.ResultJson;
 import io.tidemark.server.runtime.NodeContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +89,7 @@ public final class StatusCalls {
             .put("owner_caught_up", status.ownerCaughtUp())
             .put("simulated", node.faults() != null);
     json.set("held_back_by", Json.tree(status.heldBackBy()));
+    json.putArray("incomplete").addAll(status.incomplete().stream().map(ResultJson::of).toList());
     json.set("not_ready", Json.tree(status.notReady()));
     json.set("missing", Json.tree(status.copies().missing()));
     ObjectNode scrub = json.putObject("history_scrub");

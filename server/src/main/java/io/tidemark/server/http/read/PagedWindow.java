@@ -15,7 +15,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** The listing of a final window that is too large to be held at once. It holds one page. */
+/**
+ * The listing of a final or incomplete window that is too large to be held at once. It holds one
+ * page.
+ */
 final class PagedWindow implements HttpReply.Chunks {
   private static final long PAGE_WAIT_MICROS = 60 * Micros.SECOND;
 
@@ -32,20 +35,27 @@ final class PagedWindow implements HttpReply.Chunks {
     cursor = new PageCursor(engine.layout(), KeyFilter.ALL, window);
   }
 
-  /** Fails unless every partition has the window, and has it final. */
-  static CompletableFuture<PagedWindow> open(EngineGateway engine, HttpCall call, long window) {
+  /** Fails unless every partition has the window, and has it settled. */
+  static CompletableFuture<HttpReply> open(EngineGateway engine, HttpCall call, long window) {
     PagedWindow listing = new PagedWindow(engine, call, window);
     listing.letGo();
     KeyFilter none = KeyFilter.only(List.of());
-    return CompletableFuture.allOf(
+    return WindowCollector.all(
             IntStream.range(0, engine.layout().partitions())
-                .mapToObj(
-                    partition ->
-                        listing.ask(
-                            new Query.Page(partition, window, none, ""),
-                            WindowCollector.SECOND_CHANCE_MICROS))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApply(allFinal -> listing);
+                .mapToObj(partition -> new Query.Page(partition, window, none, ""))
+                .map(
+                    query ->
+                        listing
+                            .ask(query, WindowCollector.SECOND_CHANCE_MICROS)
+                            .thenApply(listing::blockOf)))
+        .thenApply(
+            parts ->
+                HttpReply.stream(ReadCalls.NDJSON, listing)
+                    .withHeaders(WindowCollector.statusHeaders(parts)));
+  }
+
+  private ComputedBlock blockOf(Answer.Page page) {
+    return new ComputedBlock(page.block(), engine.name(page.owner()));
   }
 
   @Override
@@ -61,8 +71,7 @@ final class PagedWindow implements HttpReply.Chunks {
         .thenCompose(
             page -> {
               cursor.pass(page);
-              List<ComputedBlock> blocks =
-                  List.of(new ComputedBlock(page.block(), engine.name(page.owner())));
+              List<ComputedBlock> blocks = List.of(blockOf(page));
               call.lease().take(Resource.REPLY_BYTES, ResultChunks.workingBytes(blocks));
               current = chunksOf(blocks);
               return next();

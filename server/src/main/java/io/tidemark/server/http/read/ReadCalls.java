@@ -1,5 +1,7 @@
 package io.tidemark.server.http.read;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,6 +16,7 @@ import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
 import io.tidemark.result.Pair;
 import io.tidemark.result.Result;
+import io.tidemark.result.Status;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
@@ -39,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that read one window, one key or one event. */
 public final class ReadCalls {
-  private static final String NDJSON = "application/x-ndjson";
+  static final String NDJSON = "application/x-ndjson";
   private static final int USUAL_PAGE = 1_000;
   private static final int MAX_PAGE = 10_000;
   private static final int USUAL_BUSIEST = 10;
@@ -89,7 +92,7 @@ public final class ReadCalls {
         .exceptionallyCompose(
             failure ->
                 Problem.isTooLarge(failure)
-                    ? PagedWindow.open(engine, call, window).thenApply(ReadCalls::finalListing)
+                    ? PagedWindow.open(engine, call, window)
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -98,10 +101,6 @@ public final class ReadCalls {
       return new ComputedBlock(one.blocks().get(0), engine.name(one.owner()));
     }
     throw Problem.tooLarge("The window has to be read in pages.");
-  }
-
-  private static HttpReply finalListing(PagedWindow pages) {
-    return HttpReply.stream(NDJSON, pages).withHeaders(WindowCollector.statusHeaders(List.of()));
   }
 
   /** Whether the window should be final once the wait is over. Without a clock, any may be. */
@@ -122,7 +121,8 @@ public final class ReadCalls {
         .thenApply(this::blocksOf)
         .thenApplyAsync(
             blocks ->
-                HttpReply.of(200, NDJSON, Json.write(4096, out -> writeTop(out, blocks, limit))),
+                HttpReply.of(200, NDJSON, Json.write(4096, out -> writeTop(out, blocks, limit)))
+                    .withHeaders(WindowCollector.statusHeaders(blocks)),
             JsonExecutor.of(call));
   }
 
@@ -156,10 +156,27 @@ public final class ReadCalls {
               if (answer instanceof Answer.Found found) {
                 return HttpReply.json(toJson(found));
               }
-              Answer.NotFound absent = (Answer.NotFound) answer;
+
               String event = "%s '%s' of key '%s'".formatted(settings.nameOf(kind), id, key);
-              throw Problem.notFound(explain(absent, event, sent)).absence(absent);
+              if (answer instanceof Answer.NotFound absent) {
+                throw (absent.mayBeLost()
+                        ? mayBeLost(event)
+                        : Problem.notFound(explain(absent, event, sent)))
+                    .absence(absent.lookedFromMicros(), Status.of(absent.isFinal()));
+              }
+              throw mayBeLost(event)
+                  .absence(
+                      Math.max(0, requireNonNull(sent) - settings.horizonMicros()),
+                      Status.INCOMPLETE);
             });
+  }
+
+  private static Problem mayBeLost(String event) {
+    return new Problem(
+        404,
+        Status.INCOMPLETE.text(),
+        "No %s was found, but the time that was searched is incomplete: an operator has accepted a loss of events there. It may have been saved and lost."
+            .formatted(event));
   }
 
   private static String explain(Answer.NotFound absent, String event, @Nullable Long sent) {
@@ -182,7 +199,7 @@ public final class ReadCalls {
         .thenApplyAsync(
             answer -> {
               Answer.Events list = (Answer.Events) answer;
-              ObjectNode json = Json.object().put("status", ResultJson.status(list.isFinal()));
+              ObjectNode json = Json.object().put("status", list.status().text());
               ArrayNode events = json.putArray("events");
               list.events().forEach(event -> events.add(toJson(event)));
               return HttpReply.json(json);
@@ -230,7 +247,7 @@ public final class ReadCalls {
 
   private static void write(Answer.PairPage page, JsonGenerator out) throws IOException {
     out.writeStartObject();
-    out.writeStringField("status", ResultJson.status(page.isFinal()));
+    out.writeStringField("status", page.status().text());
     out.writeArrayFieldStart("pairs");
     for (Pair pair : page.pairs()) {
       out.writeStartObject();
@@ -246,10 +263,10 @@ public final class ReadCalls {
   }
 
   private ObjectNode toJson(Answer.Found found) {
-    ObjectNode json = toJson(found.event()).put("status", ResultJson.status(found.isFinal()));
+    ObjectNode json = toJson(found.event()).put("status", found.status().text());
     if (found.pairs() != null) {
       json.putObject("pairs")
-          .put("status", ResultJson.status(found.isFinal()))
+          .put("status", found.status().text())
           .put("certain", found.pairs().certain())
           .put("likely", found.pairs().likely())
           .put("possible", found.pairs().possible());

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cluster.Settings;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.query.Interest;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
@@ -19,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/results}: the text of the server-sent events. {@link ResultQueue} orders them. */
@@ -59,7 +61,8 @@ public final class ResultEventStream implements HttpReply.Chunks {
     // provisional: off by default, as such results may still change. They bring news before a
     // window is final; how much sooner was not measured as such. Turn it on for displays and early
     // warnings. See journal/http.md.
-    Interest interest = new Interest(Stage.FINAL, filter, call.flag("provisional"));
+    Interest interest =
+        new Interest(Stage.FINAL, filter, call.flag("provisional")).withIncomplete();
     int partitions = engine.layout().partitions();
     int polled = keys.isEmpty() ? partitions : Math.min(partitions, keys.size());
     call.lease().take(Resource.STREAMS, 1);
@@ -101,9 +104,19 @@ public final class ResultEventStream implements HttpReply.Chunks {
             taken -> {
               current = new ResultChunks(taken.blocks(), this::write);
               reachedMicros = taken.completeBeforeMicros();
-              return next();
+              return taken.incomplete().isEmpty()
+                  ? next()
+                  : CompletableFuture.completedFuture(announce(taken.incomplete()));
             })
         .exceptionally(this::lastWords);
+  }
+
+  /** These events have no id, so a stream that is resumed within a span names its rest again. */
+  private static byte[] announce(List<IncompleteSpan> spans) {
+    return spans.stream()
+        .map(span -> "event: incomplete\ndata: " + ResultJson.of(span) + "\n\n")
+        .collect(Collectors.joining())
+        .getBytes(StandardCharsets.US_ASCII);
   }
 
   private byte[] lastWords(Throwable failure) {
@@ -113,14 +126,14 @@ public final class ResultEventStream implements HttpReply.Chunks {
   }
 
   private void write(JsonGenerator out, Result result, String computedBy) throws IOException {
-    boolean isFinal = result.stage() == Stage.FINAL;
+    boolean isSettled = result.settled() == Stage.FINAL;
     if (lastSeen != null
-        && !(isFinal
+        && !(isSettled
             ? lastSeen.precedes(result, engine.layout())
             : lastSeen.precedesAllOf(result.window()))) {
       return;
     }
-    if (isFinal) {
+    if (isSettled) {
       toldMicros = result.window() + engine.settings().windowMicros();
       out.writeRaw("id: " + new ResultEventId(result.window(), result.key()).format() + "\n");
     }

@@ -1,19 +1,27 @@
 package io.tidemark.server.http.read;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
-import io.tidemark.result.Stage;
+import io.tidemark.result.Status;
 import io.tidemark.result.Totals;
+import io.tidemark.server.http.call.Json;
 import java.io.IOException;
 import java.util.HexFormat;
 
 /** Results in the contract's JSON. */
-final class ResultJson {
+public final class ResultJson {
   private ResultJson() {}
 
-  static String status(boolean isFinal) {
-    return isFinal ? "final" : "provisional";
+  /** No window starts before 0, so a span from the beginning is said to start there. */
+  public static ObjectNode of(IncompleteSpan span) {
+    ObjectNode json =
+        Json.object().put("from", Math.max(0, span.fromMicros())).put("until", span.untilMicros());
+    json.putObject("totals").put("status", span.totalsStatus().text());
+    json.putObject("pairs").put("status", Status.INCOMPLETE.text());
+    return json;
   }
 
   static void writeLine(JsonGenerator out, Result result, String computedBy) throws IOException {
@@ -21,15 +29,15 @@ final class ResultJson {
     out.writeStringField("key", result.key());
     out.writeNumberField("window", result.window());
     out.writeStringField("computed_by", computedBy);
-    write(out, result.totals(), result.stage() != Stage.PROVISIONAL);
-    write(out, result.pairs(), result.stage() == Stage.FINAL);
+    write(out, result.totals(), result.totalsStatus());
+    write(out, result.pairs(), result.pairsStatus());
     out.writeEndObject();
     out.writeRaw('\n');
   }
 
-  private static void write(JsonGenerator out, Totals totals, boolean isFinal) throws IOException {
+  private static void write(JsonGenerator out, Totals totals, Status status) throws IOException {
     out.writeObjectFieldStart("totals");
-    out.writeStringField("status", status(isFinal));
+    out.writeStringField("status", status.text());
     out.writeNumberField("count", totals.count());
     if (totals.fitsInLongs()) {
       out.writeNumberField("sum", totals.sum());
@@ -44,10 +52,9 @@ final class ResultJson {
     out.writeEndObject();
   }
 
-  private static void write(JsonGenerator out, PairCounts pairs, boolean isFinal)
-      throws IOException {
+  private static void write(JsonGenerator out, PairCounts pairs, Status status) throws IOException {
     out.writeObjectFieldStart("pairs");
-    out.writeStringField("status", status(isFinal));
+    out.writeStringField("status", status.text());
     out.writeNumberField("certain", pairs.certain());
     out.writeNumberField("likely", pairs.likely());
     out.writeNumberField("possible", pairs.possible());

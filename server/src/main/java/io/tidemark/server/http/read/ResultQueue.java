@@ -1,14 +1,17 @@
 package io.tidemark.server.http.read;
 
 import io.tidemark.host.SizeLimit;
+import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
 import io.tidemark.query.Query;
 import io.tidemark.query.Subscription;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
+import io.tidemark.result.Status;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.Problem;
@@ -44,8 +47,12 @@ final class ResultQueue implements Cancellable {
 
   private static final long PAGE_BYTES = SizeLimit.RESULT_PAGE_BYTES.usual();
 
-  /** With these blocks, all finals of the windows before {@code completeBeforeMicros} are taken. */
-  record Taken(List<ComputedBlock> blocks, long completeBeforeMicros) {}
+  /**
+   * With these blocks, all finals of the windows before {@code completeBeforeMicros} are taken.
+   * Those of them that are incomplete must be named before the blocks are sent.
+   */
+  record Taken(
+      List<IncompleteSpan> incomplete, List<ComputedBlock> blocks, long completeBeforeMicros) {}
 
   private final EngineGateway engine;
   private final Caller caller;
@@ -53,7 +60,7 @@ final class ResultQueue implements Cancellable {
   private final Interest interest;
   private final KeyFilter keys;
   private final List<Subscription> subscriptions = new ArrayList<>();
-  private final Queue<ComputedBlock> incomplete =
+  private final Queue<ComputedBlock> gathering =
       new PriorityQueue<>(
           Comparator.<ComputedBlock>comparingLong(each -> each.block().window())
               .thenComparingInt(each -> each.block().partition()));
@@ -61,7 +68,10 @@ final class ResultQueue implements Cancellable {
   private final Map<Integer, Cancellable> countingPairs = new HashMap<>();
   private List<ComputedBlock> ready = new ArrayList<>();
   private int readyBytes;
-  private long incompleteBytes;
+  private long gatheringBytes;
+
+  /** The windows that some partition has called incomplete, and that have not been taken yet. */
+  private Windows incomplete = Windows.NONE;
 
   /** What the blocks that were last taken need, until the next are asked for. */
   private long takenBytes;
@@ -98,7 +108,7 @@ final class ResultQueue implements Cancellable {
     Position start = Position.at(completeBeforeMicros);
     subscriptions.add(new Subscription(engine.reads(caller), interest, start, new Finals()));
     if (interest.provisional()) {
-      Interest totals = new Interest(Stage.TOTALS_FINAL, keys, false);
+      Interest totals = new Interest(Stage.TOTALS_FINAL, keys, false).withIncomplete();
       subscriptions.add(new Subscription(engine.reads(caller), totals, start, new FinalTotals()));
     }
   }
@@ -107,8 +117,8 @@ final class ResultQueue implements Cancellable {
     subscriptions.forEach(Subscription::cancel);
     subscriptions.clear();
     countingPairs.values().forEach(Cancellable::cancel);
-    incomplete.clear();
-    incompleteBytes = 0;
+    gathering.clear();
+    gatheringBytes = 0;
   }
 
   /** From the first window that is not complete, up to and including that one. */
@@ -121,7 +131,7 @@ final class ResultQueue implements Cancellable {
   /** Or else each of them would be read in pages, after another try that finds no room. */
   private void skipEmptyWindows() {
     unsubscribe();
-    Interest finals = new Interest(Stage.FINAL, keys, false);
+    Interest finals = new Interest(Stage.FINAL, keys, false).withIncomplete();
     Position start = Position.at(completeBeforeMicros);
     subscriptions.add(new Subscription(engine.reads(caller), finals, start, new Scout()));
   }
@@ -132,6 +142,11 @@ final class ResultQueue implements Cancellable {
     if (answer instanceof Answer.Page page) {
       add(new ComputedBlock(page.block(), engine.name(page.owner())));
       cursor.pass(page);
+      if (page.block().pairsStatus() == Status.INCOMPLETE) {
+        long end = completeBeforeMicros + engine.settings().windowMicros();
+        boolean totalsToo = page.block().totalsStatus() == Status.INCOMPLETE;
+        incomplete = incomplete.with(new IncompleteSpan(completeBeforeMicros, end, totalsToo));
+      }
     } else {
       failure = EngineGateway.problemOf(answer);
     }
@@ -196,7 +211,10 @@ final class ResultQueue implements Cancellable {
       ready = new ArrayList<>();
       readyBytes = 0;
       subscriptions.forEach(Subscription::resume);
-      taker.complete(new Taken(blocks, before));
+      List<IncompleteSpan> spans =
+          incomplete.within(Micros.BEGINNING, completeBeforeMicros).spans();
+      incomplete = incomplete.within(completeBeforeMicros, Micros.NEVER);
+      taker.complete(new Taken(spans, blocks, before));
       taker = null;
     } else if (taker != null && failure != null) {
       taker.completeExceptionally(failure);
@@ -214,7 +232,7 @@ final class ResultQueue implements Cancellable {
   private void chargeForMemory() {
     // The room to print what waits is claimed now, so that taking it never needs more. By then the
     // subscriptions may be gone, and with them the way back to pages.
-    long bytes = incompleteBytes + readyBytes;
+    long bytes = gatheringBytes + readyBytes;
     bytes += Math.max(takenBytes, ResultChunks.workingBytes(ready));
     for (Subscription subscription : subscriptions) {
       bytes += subscription.undeliveredBytes();
@@ -223,7 +241,7 @@ final class ResultQueue implements Cancellable {
       lease.resize(Resource.REPLY_BYTES, bytes);
     } catch (LimitException full) {
       boolean hasFirstWindow =
-          Stream.concat(ready.stream(), incomplete.stream())
+          Stream.concat(ready.stream(), gathering.stream())
               .anyMatch(each -> each.block().window() == takenBeforeMicros);
       ready.clear();
       readyBytes = 0;
@@ -249,7 +267,7 @@ final class ResultQueue implements Cancellable {
 
   private void preview(ResultBlock block, int owner) {
     long totalsSent = newestTotals.getOrDefault(block.partition(), Micros.BEGINNING);
-    if (block.stage() != Stage.FINAL
+    if (block.settled() != Stage.FINAL
         && block.window() >= completeBeforeMicros
         && block.window() > totalsSent) {
       add(new ComputedBlock(block, engine.name(owner)));
@@ -258,17 +276,30 @@ final class ResultQueue implements Cancellable {
   }
 
   private void previewTotals(ResultBlock block, int owner) {
-    if (block.stage() == Stage.TOTALS_FINAL) {
+    if (block.settled() == Stage.TOTALS_FINAL) {
       preview(block, owner);
       newestTotals.merge(block.partition(), block.window(), Math::max);
     }
   }
 
-  private final class Finals implements Subscription.Listener {
+  /** Incomplete results carry their status, and otherwise go the way of finals. */
+  private abstract class PassingThrough implements Subscription.Listener {
+    @Override
+    public void onIncomplete(ResultBlock block, int owner) {
+      onFinal(block, owner);
+    }
+
+    @Override
+    public void onIncompleteWindows(int partition, IncompleteSpan windows) {
+      incomplete = incomplete.with(windows).within(takenBeforeMicros, Micros.NEVER);
+    }
+  }
+
+  private final class Finals extends PassingThrough {
     @Override
     public void onFinal(ResultBlock block, int owner) {
-      incomplete.add(new ComputedBlock(block, engine.name(owner)));
-      incompleteBytes += block.bytes().length;
+      gathering.add(new ComputedBlock(block, engine.name(owner)));
+      gatheringBytes += block.bytes().length;
     }
 
     @Override
@@ -284,7 +315,7 @@ final class ResultQueue implements Cancellable {
 
     @Override
     public void onProvisional(ResultBlock block, int owner) {
-      if (block.stage() == Stage.PROVISIONAL) {
+      if (block.settled() == Stage.PROVISIONAL) {
         preview(block, owner);
       }
     }
@@ -293,9 +324,9 @@ final class ResultQueue implements Cancellable {
     public void onCompleteBefore(long window) {
       completeBeforeMicros = window;
       waitingSinceMicros = engine.loop().nowMicros();
-      while (!incomplete.isEmpty() && incomplete.peek().block().window() < window) {
-        incompleteBytes -= incomplete.peek().block().bytes().length;
-        add(incomplete.remove());
+      while (!gathering.isEmpty() && gathering.peek().block().window() < window) {
+        gatheringBytes -= gathering.peek().block().bytes().length;
+        add(gathering.remove());
       }
       handOver();
     }
@@ -308,7 +339,7 @@ final class ResultQueue implements Cancellable {
   }
 
   /** Keeps no block. It only finds the first window that may have one, for the pages to begin. */
-  private final class Scout implements Subscription.Listener {
+  private final class Scout extends PassingThrough {
     private long firstMicros = Micros.NEVER;
 
     @Override
@@ -337,12 +368,12 @@ final class ResultQueue implements Cancellable {
   }
 
   /** Owners leave the pairs out of these blocks for speed, so they are asked for afterwards. */
-  private final class FinalTotals implements Subscription.Listener {
+  private final class FinalTotals extends PassingThrough {
     @Override
     public void onFinal(ResultBlock block, int owner) {
       if (block.hasPairs()) {
         previewTotals(block, owner);
-      } else if (block.stage() != Stage.FINAL && block.window() >= completeBeforeMicros) {
+      } else if (block.settled() != Stage.FINAL && block.window() >= completeBeforeMicros) {
         Query query = new Query.Window(block.partition(), block.window());
         countingPairs.getOrDefault(block.partition(), Cancellable.NOTHING).cancel();
         countingPairs.put(

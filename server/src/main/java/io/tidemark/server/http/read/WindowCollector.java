@@ -1,7 +1,9 @@
 package io.tidemark.server.http.read;
 
 import io.tidemark.event.Refusal;
+import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
+import io.tidemark.result.Status;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.time.Micros;
 import java.util.List;
@@ -66,24 +68,23 @@ final class WindowCollector {
 
   /** How much of the whole listing is final, which a listing without lines can't show. */
   static Map<String, String> statusHeaders(List<ComputedBlock> parts) {
-    boolean totalsAreFinal = parts.stream().noneMatch(WindowCollector::isOpen);
-    boolean pairsAreFinal =
-        totalsAreFinal
-            && parts.stream()
-                .map(ComputedBlock::block)
-                .allMatch(block -> block.stage() == Stage.FINAL || block.bytes().length == 0);
-    return Map.of(
-        "Tidemark-Totals-Status", ResultJson.status(totalsAreFinal),
-        "Tidemark-Pairs-Status", ResultJson.status(pairsAreFinal));
+    Status totals = Status.FINAL;
+    Status pairs = Status.FINAL;
+    for (ComputedBlock part : parts) {
+      ResultBlock block = part.block();
+      totals = totals.and(block.totalsStatus());
+      boolean awaitsNoPair = block.bytes().length == 0 && block.settled() == Stage.TOTALS_FINAL;
+      pairs = pairs.and(awaitsNoPair ? block.totalsStatus() : block.pairsStatus());
+    }
+    return Map.of("Tidemark-Totals-Status", totals.text(), "Tidemark-Pairs-Status", pairs.text());
   }
 
-  /** Once its totals are final, a partition gains no more keys. */
+  /** Once its totals are settled, a partition gains no more keys. */
   private static boolean isOpen(ComputedBlock part) {
-    return part.block().stage() == Stage.PROVISIONAL;
+    return part.block().settled() == Stage.PROVISIONAL;
   }
 
-  private static CompletableFuture<List<ComputedBlock>> all(
-      Stream<CompletableFuture<ComputedBlock>> asks) {
+  static CompletableFuture<List<ComputedBlock>> all(Stream<CompletableFuture<ComputedBlock>> asks) {
     List<CompletableFuture<ComputedBlock>> parts = asks.toList();
     return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> parts.stream().map(CompletableFuture::join).toList());

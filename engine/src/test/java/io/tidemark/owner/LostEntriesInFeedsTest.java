@@ -1,0 +1,84 @@
+package io.tidemark.owner;
+
+import static io.tidemark.owner.EventFixtures.KEY;
+import static io.tidemark.owner.EventFixtures.ms;
+import static io.tidemark.owner.EventFixtures.steady;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.history.Ranges;
+import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.membership.IncompleteWindows.Windows;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Result;
+import io.tidemark.result.Status;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The lanes have lost the events of seconds 150 up to 250, and the owner's archive ends at 100. It
+ * either replays the lanes from there, or skips ahead and computes the gap afterwards.
+ */
+class LostEntriesInFeedsTest {
+  private static final Ranges LOST = Ranges.of(ms(150_000), ms(250_000));
+
+  /** By the clock, keep has passed all windows. Lost events must not be taken for removed ones. */
+  private final OwnerFixture fixture =
+      new OwnerFixture(1, Settings.of(Map.of("keep", "1h")), 64 << 20, survivors());
+
+  private static List<Event> survivors() {
+    return steady(500, 1).stream().filter(one -> !LOST.contains(one.stamp().earliest())).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void incompleteWindowsAreComputedFromWhatIsLeft(boolean skipsAhead) {
+    startAfterLoss(LOST, skipsAhead);
+
+    assertWindow(10, Status.FINAL, 1);
+    assertWindow(140, Status.FINAL, 1);
+    assertWindow(200, Status.INCOMPLETE, 0);
+    assertWindow(260, Status.INCOMPLETE, 1);
+    assertWindow(320, Status.FINAL, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finalsThatRestOnLostEventsAreLeftToTheArchivesThatHaveThem(boolean skipsAhead) {
+    startAfterLoss(Ranges.of(ms(240_000), ms(250_000)), skipsAhead);
+
+    int partition = fixture.partitionOf(KEY);
+    assertWindow(140, Status.FINAL, 1);
+    fixture.ask(new Query.KeyResult(partition, KEY, ms(149_000)), Answer.Missing.class);
+    fixture.ask(new Query.KeyResult(partition, KEY, ms(239_000)), Answer.Missing.class);
+    fixture.ask(
+        new Query.FindEvent(partition, KEY, Kind.SIGNAL, "s209", ms(209_000)),
+        Answer.Missing.class);
+    assertWindow(240, Status.INCOMPLETE, 0);
+    assertWindow(320, Status.FINAL, 1);
+  }
+
+  private void startAfterLoss(Ranges inNoArchive, boolean skipsAhead) {
+    fixture.settle(ms(100_000));
+    fixture.machine.kill();
+    var incomplete =
+        new IncompleteWindows(Windows.affectedBy(inNoArchive, fixture.settings), Map.of());
+    fixture.losses = new AcceptedLosses(incomplete, LOST);
+    fixture.progress.columnStored(0, ms(skipsAhead ? 490_000 : 100_000));
+    fixture.passed = ms(7_200_000);
+    fixture.machine.start();
+    fixture.settle(ms(500_000));
+    fixture.fillGaps(ms(500_000));
+  }
+
+  private void assertWindow(long second, Status status, long count) {
+    Result result = fixture.result(KEY, ms(1000 * second));
+    assertThat(result.totalsStatus()).isEqualTo(status);
+    assertThat(result.totals().count()).isEqualTo(count);
+  }
+}
