@@ -253,6 +253,35 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Members"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/found:
+    post:
+      operationId: found
+      x-right: administer
+      summary: Make a new cluster of running nodes whose data folders are empty.
+      description: >-
+        Every node must answer within five seconds. If not, the answer is 503, and the call may be repeated. It is 409 with the
+        code `already-founded` if a node belongs to a cluster, and with `wrong-code` if no waiting node shows the code.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [code]
+              properties:
+                code: {type: string, maxLength: 64, description: "The `found_code` in the status of any waiting node."}
+      responses:
+        "200":
+          description: The cluster is founded. Its nodes are ready some seconds later.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [detail]
+                properties:
+                  detail: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/members/add:
     post:
       operationId: addMembers
@@ -630,6 +659,7 @@ components:
         region: {type: string}
         ready: {type: boolean}
         not_ready: {type: array, items: {type: string}, description: Why not.}
+        found_code: {type: [string, "null"], description: "What `/v1/found` needs. Null unless the node waits for a cluster to be founded."}
         whole: {type: boolean, description: "It is ready, has all the history that it should hold, and has learnt since it started who holds every running lane."}
         missing: {type: array, items: {type: string}, description: The history that it still lacks.}
         history_scrub:

@@ -86,6 +86,7 @@ final class ClusterFileCommand implements Callable<Integer> {
     System.err.printf(
         "Wrote %s. On %s: ./tidemark node --config %1$s --name %s --insecure%n",
         out, hosts.get(0), cluster.name(0));
+    System.err.println("When every node runs, run the `tidemark found` that one of them logs.");
     return 0;
   }
 

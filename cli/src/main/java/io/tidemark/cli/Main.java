@@ -9,6 +9,7 @@ import io.tidemark.cli.operate.NodeCommand;
 import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.UpCommand;
 import io.tidemark.cli.use.ClockCommand;
+import io.tidemark.cli.use.FoundCommand;
 import io.tidemark.cli.use.GetCommand;
 import io.tidemark.cli.use.MembersCommand;
 import io.tidemark.cli.use.PairsCommand;
@@ -46,6 +47,7 @@ import picocli.CommandLine.ScopeType;
       ClockCommand.class,
       InitCommand.class,
       NodeCommand.class,
+      FoundCommand.class,
     },
     footer = {
       "%nAlso:",

@@ -52,6 +52,10 @@ public final class Ingest {
           Refusal.OVERLOADED,
           "This node is being sent more than the cluster can take. Slow down, and send it again.");
 
+  private static final Receipt.Refused NO_CLUSTER =
+      new Receipt.Refused(
+          Refusal.UNAVAILABLE,
+          "This node waits to join a cluster, or for 'tidemark found'. Send to another node.");
   private static final Receipt.Refused SHUTTING_DOWN =
       new Receipt.Refused(Refusal.UNAVAILABLE, "This node is shutting down. Send to another node.");
 
@@ -70,6 +74,7 @@ public final class Ingest {
 
   private final IngestThrottle throttle;
   private boolean shuttingDown;
+  private BooleanSupplier hasNoCluster = () -> false;
 
   public Ingest(
       Host host,
@@ -215,6 +220,11 @@ public final class Ingest {
     return blocker(clock.read());
   }
 
+  /** Gives a better reason than the clock, which no peer checks while the node has no cluster. */
+  public void refuseWhile(BooleanSupplier hasNoCluster) {
+    this.hasNoCluster = hasNoCluster;
+  }
+
   /** Takes no more events or holds. Those that were taken still get their receipts. */
   public void shutDown() {
     shuttingDown = true;
@@ -228,6 +238,9 @@ public final class Ingest {
   private Receipt.@Nullable Refused blocker(Clock.@Nullable Reading now) {
     if (shuttingDown) {
       return SHUTTING_DOWN;
+    }
+    if (hasNoCluster.getAsBoolean()) {
+      return NO_CLUSTER;
     }
     if (now == null) {
       return new Receipt.Refused(

@@ -42,9 +42,13 @@ final class NodeHealth {
   /** Longer, since an owner that is in touch may only be slow to read its history. */
   private static final long OVERDUE_MICROS = Timing.GIVE_UP_MICROS;
 
+  private static final String UNCONFIRMED =
+      "No peer has confirmed, since this node started, that its data folder is this cluster's. Start the other nodes.";
+
   private final Host host;
   private final long startedAtMicros;
-  private final Founding founding;
+  private final ClusterIdentity identity;
+  private final FoundingPoll founding;
   private final CheckedClock checkedClock;
   private final NarrowedClock clock;
   private final ChangeLog changes;
@@ -60,7 +64,8 @@ final class NodeHealth {
   NodeHealth(
       Host host,
       long startedAtMicros,
-      Founding founding,
+      ClusterIdentity identity,
+      FoundingPoll founding,
       CheckedClock checkedClock,
       NarrowedClock clock,
       ChangeLog changes,
@@ -74,6 +79,7 @@ final class NodeHealth {
       Owner owner) {
     this.host = host;
     this.startedAtMicros = startedAtMicros;
+    this.identity = identity;
     this.founding = founding;
     this.checkedClock = checkedClock;
     this.clock = clock;
@@ -104,6 +110,7 @@ final class NodeHealth {
         checkedClock.jumpMicros(),
         checkedClock.estimateMicros(),
         owner.caughtUp(),
+        founding.code().orElse(null),
         store.unavailableEntries(),
         history.scrubProgress(SeriesKind.LANE),
         history.scrubProgress(SeriesKind.ARCHIVE),
@@ -139,12 +146,16 @@ final class NodeHealth {
   }
 
   /**
-   * Of two nodes from different clusters, either may have the wrong folder. One that has caught up
-   * in its own lane has heard from that lane's other holders, so it goes on.
+   * Why this node must answer no query. Of two nodes from different clusters, either may have the
+   * wrong folder. One that has caught up in its own lane has heard from that lane's other holders,
+   * so it goes on.
    */
   Optional<String> doubtAboutFolder() {
+    if (!identity.isConfirmed()) {
+      return founding.whyWaiting().or(identity::conflict).or(() -> Optional.of(UNCONFIRMED));
+    }
     Lane own = lanes.get(host.self());
-    return own != null && own.caughtUp() ? Optional.empty() : founding.conflict();
+    return own != null && own.caughtUp() ? Optional.empty() : identity.conflict();
   }
 
   private ReplicaStatus copies() {
@@ -165,6 +176,10 @@ final class NodeHealth {
   }
 
   private List<String> notReady() {
+    Optional<String> waiting = founding.whyWaiting();
+    if (waiting.isPresent()) {
+      return List.of(waiting.get());
+    }
     List<String> reasons = new ArrayList<>();
     doubtAboutFolder().ifPresent(reasons::add);
     changes.disagreement().ifPresent(reasons::add);

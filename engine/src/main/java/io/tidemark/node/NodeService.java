@@ -56,6 +56,9 @@ public interface NodeService {
    */
   long acceptClockJump();
 
+  /** Founds a cluster, if every member waits for that and one of them shows this code. */
+  void found(String code, Consumer<FoundOutcome> done);
+
   /** Reaches any node's owner, this one's included. */
   QuerySender querySender();
 

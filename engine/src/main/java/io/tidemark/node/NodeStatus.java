@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param clock what the node's own clock claims, trusted or not; null if it knows no bound
  * @param narrowed the part of that which it stamps with; null if its clock is not trusted
  * @param clockJumpMicros how far ahead most clocks have jumped, while that is not believed; else 0
+ * @param foundCode what {@link NodeService#found} needs; null unless the node waits for that
  * @param unavailableEntries what replays wait for in the lanes that this node holds
  * @param incomplete the windows that accepted losses have left incomplete in some partition
  */
@@ -29,6 +30,7 @@ public record NodeStatus(
     long clockJumpMicros,
     long nowMicros,
     boolean ownerCaughtUp,
+    @Nullable String foundCode,
     List<UnavailableEntries> unavailableEntries,
     ScrubProgress laneScrub,
     ScrubProgress archiveScrub,

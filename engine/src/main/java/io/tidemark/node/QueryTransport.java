@@ -304,8 +304,7 @@ public final class QueryTransport implements QuerySender {
     }
     WireWriter out = message(ANSWER, origin.id(), capacity);
     int header = out.size();
-    if (AnswerCodec.write(out, answer).size()
-        > Network.MAX_MESSAGE_BYTES - Founding.TRAILER_BYTES) {
+    if (AnswerCodec.write(out, answer).size() > Network.MAX_MESSAGE_BYTES - MessageTrailer.BYTES) {
       answer(
           origin,
           new Answer.Invalid(

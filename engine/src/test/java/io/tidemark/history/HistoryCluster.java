@@ -41,7 +41,7 @@ final class HistoryCluster {
     world = new World(1, Cluster.standard(12, Settings.of(settings)));
     world.machines().forEach(machine -> machine.setTuning(HistoryCluster::size));
     world.network().drop((from, to, message) -> away.contains(from) || away.contains(to));
-    world.boot(
+    world.bootEmpty(
         host -> {
           TestNode node = new TestNode(host);
           nodes.put(host.self(), node);

@@ -10,7 +10,7 @@ import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.HostWithNetwork;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Network;
-import io.tidemark.node.Founding;
+import io.tidemark.node.MessageTrailer;
 import io.tidemark.node.Node;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamCredit;
@@ -20,7 +20,6 @@ import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -69,7 +68,7 @@ class AcceptedLossTest {
                       host.network()
                           .send(
                               to,
-                              Arrays.copyOf(message, message.length + Founding.TRAILER_BYTES),
+                              MessageTrailer.append(message, nodes[2].identity()),
                               payloadBytes);
               StreamMultiplexer streams =
                   new StreamMultiplexer(
@@ -79,7 +78,7 @@ class AcceptedLossTest {
               streams.follow(reading, reading);
               return (from, message) -> {
                 nodes[2].receive(from, message);
-                WireReader in = new WireReader(message, 0, message.length - Founding.TRAILER_BYTES);
+                WireReader in = new WireReader(message, 0, message.length - MessageTrailer.BYTES);
                 // Only what is for a follower: the node's own streams serve all the rest.
                 if (in.int8() == MessageTopic.ROUTE.code()
                     && (message[1] == FEED || message[1] == GONE)) {

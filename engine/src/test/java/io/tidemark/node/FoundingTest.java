@@ -1,49 +1,215 @@
 package io.tidemark.node;
 
+import static io.tidemark.host.SavedIdentity.NONE;
 import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.node.FoundOutcome.Kind;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
-import io.tidemark.wire.WireReader;
+import io.tidemark.time.Micros;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FoundingTest {
+  private World world;
+  private Node[] nodes;
+  private final List<FoundOutcome> outcomes = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void emptyNodesWaitUntilAnyOfThemIsGivenTheCodeOfAny(int size) {
+    bootEmpty(1, size);
+    world.runFor(20 * SECOND);
+    assertAllWait();
+    assertThat(nodes[0].status().notReady())
+        .singleElement()
+        .asString()
+        .endsWith("tidemark found --url URL --code " + codeOf(0));
+
+    String code = codeOf(size - 1);
+    assertThat(found(0, code)).isEqualTo(Kind.FOUNDED);
+
+    awaitFinals();
+    assertThat(found(0, code)).isEqualTo(Kind.ALREADY_FOUNDED);
+  }
+
+  @Test
+  void aCodeFromAnEarlierStartFoundsNothing() {
+    bootEmpty(1, 3);
+    String code = codeOf(0);
+    found(0, code);
+    awaitFinals();
+
+    restartAllAndEmpty(0, 1, 2);
+
+    assertThat(found(0, code)).isEqualTo(Kind.WRONG_CODE);
+    world.runFor(10 * SECOND);
+    assertAllWait();
+  }
+
+  @Test
+  void nothingIsFoundedBesideTheOneDiskThatIsLeft() {
+    int identity = bootAndFound(3);
+    var cut = world.network().isolate(2);
+    restartAllAndEmpty(0, 1);
+    String code = codeOf(0);
+
+    assertThat(found(0, code)).isEqualTo(Kind.TRY_AGAIN);
+    assertThat(outcomes.get(0).detail()).contains(world.layout().cluster().name(2));
+    cut.cancel();
+    assertThat(found(0, code)).isEqualTo(Kind.ALREADY_FOUNDED);
+
+    world.runFor(5 * SECOND);
+    assertThat(identities()).containsExactly(identity);
+    assertThat(nodes).noneMatch(FoundingTest::isUnconfirmed);
+  }
+
+  /** Nobody knows its lane, and it has lost its own mark of the founding. */
+  @Test
+  void aFounderThatIsEmptiedBeforeItsLaneHasBegunJoinsByItself() {
+    bootEmpty(1, 3);
+    var silence = world.network().drop((from, to, bytes) -> bytes[0] == MessageTopic.LANE.code());
+    found(0, codeOf(0));
+    world.runFor(2 * SECOND);
+    restartAllAndEmpty(0);
+    silence.cancel();
+
+    awaitFinals();
+  }
+
+  /** The identity passes from one emptied node to the next, but no lane does. */
+  @Test
+  void nodesThatHaveKeptOnlyTheIdentityBeginNoLane() {
+    int identity = bootAndFound(3);
+    var silence =
+        world.network().drop((from, to, bytes) -> bytes[0] != MessageTopic.IDENTITY.code());
+    for (int node = 0; node < 3; node++) {
+      restartAllAndEmpty(node);
+      world.runFor(5 * SECOND);
+    }
+    silence.cancel();
+    world.runFor(20 * SECOND);
+
+    assertThat(identities()).containsExactly(identity);
+    for (Node node : nodes) {
+      assertThat(node.status().frontier()).isEqualTo(Micros.BEGINNING);
+      assertThat(node.status().notReady()).anyMatch(why -> why.contains("No node knows its lane"));
+    }
+    restartAllAndEmpty(0, 1, 2);
+    assertThat(found(1, codeOf(1))).isEqualTo(Kind.FOUNDED);
+    awaitFinals();
+  }
+
+  @Test
+  void anEmptyNodeNeverConfirmsTheBackupThatItHasCopiedTheIdentityFrom() {
+    int earlier = bootAndFound(3);
+    SimulatedDisk backup = world.machine(0).disk().snapshot();
+    restartAllAndEmpty(0, 1, 2);
+    found(0, codeOf(0));
+    awaitFinals();
+    world.network().isolate(2);
+    world.machine(0).crash();
+    world.machine(0).disk().rollBackTo(backup);
+
+    restartAllAndEmpty(1);
+    world.runFor(10 * SECOND);
+    restartAllAndEmpty();
+    world.runFor(10 * SECOND);
+
+    assertThat(nodes[1].identity()).isEqualTo(earlier);
+    assertThat(nodes).allMatch(FoundingTest::isUnconfirmed);
+  }
+
+  /** Format 8 let a cluster run before, or without, an agreement on its identity. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aClusterThatHasEntriesButNoIdentityIsFoundedAlready(int size) {
+    bootAndFound(size);
+    for (SimulatedMachine machine : world.machines()) {
+      machine.crash();
+      List.copyOf(machine.disk().paths()).stream()
+          .filter(path -> path.startsWith("founding/"))
+          .forEach(machine.disk()::lose);
+    }
+
+    restartAllAndEmpty();
+
+    awaitFinals();
+    assertThat(identities()).hasSize(1).doesNotContain(NONE);
+  }
+
+  /** The transport writes these itself, and not through the node's network. */
+  @Test
+  void theNoticesToADuplicateCarryTheIdentity() {
+    int identity = bootAndFound(3);
+
+    assertThat(nodes[0].incarnationNotices(1))
+        .isNotEmpty()
+        .allMatch(notice -> MessageTrailer.identityOf(notice) == identity);
+  }
+
   /**
-   * One node only restarts. The two others are emptied, or restored from a backup of any moment,
-   * again and again from the first start on, while a third of the messages are lost.
+   * A third of the messages are lost, while nodes crash and the word is given to several at once.
    */
   @Test
-  void noSecondNumberIsAgreedWhileOneDiskLasts() {
-    int agreements = 0;
+  @Tag("slow")
+  void pollsThatOverlapOrDieFoundExactlyOneCluster() {
     for (int seed = 0; seed < 1_000; seed++) {
       Random random = new Random(seed);
-      World world = new World(seed, Cluster.standard(3, Settings.DEFAULTS));
-      world.boot(
-          host -> {
-            Founding founding = new Founding(host);
-            founding.start();
-            return (from, message) -> {
-              assertThat(founding.admits(from, message)).isTrue();
-              founding.receive(from, new WireReader(message, 1, message.length - 1));
-            };
-          });
-      world.network().drop((from, to, message) -> random.nextInt(3) == 0);
+      bootEmpty(seed, 3 + seed % 2);
+      var loss = world.network().drop((from, to, message) -> random.nextInt(3) == 0);
+      Set<Integer> seen = new HashSet<>(Set.of(NONE));
+      for (int step = 0; step < 1_000 && identities().contains(NONE); step++) {
+        int node = random.nextInt(nodes.length);
+        if (random.nextInt(5) == 0) {
+          world.machine(node).crash();
+          world.machine(node).start();
+        } else {
+          beginFounding(node, requireNonNullElse(nodes[node].status().foundCode(), ""));
+        }
+        world.runFor(random.nextInt(1 << random.nextInt(12)) * MILLI);
+        seen.addAll(identities());
+      }
+      assertThat(seen).as("seed " + seed).hasSize(2);
+      loss.cancel();
+      awaitFinals();
+    }
+  }
+
+  /**
+   * The node that took the word only restarts. The others are emptied, or go back to any moment.
+   */
+  @Test
+  @Tag("slow")
+  void noSecondClusterIsFoundedWhileOneDiskLasts() {
+    for (int seed = 0; seed < 1_000; seed++) {
+      Random random = new Random(seed);
+      bootEmpty(seed, 3);
+      found(seed % 3, codeOf(0));
+      int identity = nodes[seed % 3].identity();
+      world
+          .network()
+          .drop((from, to, message) -> random.nextInt(3) == 0 || !isAboutIdentity(message));
       List<List<SimulatedDisk>> backups =
           List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-      Set<String> agreed = new HashSet<>();
       for (int step = 0; step < 30; step++) {
-        world.runFor(random.nextInt(1_500) * MILLI);
-        noteAgreed(world, agreed);
         int node = random.nextInt(3);
         SimulatedMachine machine = world.machine(node);
         List<SimulatedDisk> own = backups.get(node);
@@ -55,45 +221,97 @@ class FoundingTest {
           machine.disk().rollBackTo(own.get(random.nextInt(own.size())));
         }
         machine.start();
+        beginFounding(node, requireNonNullElse(nodes[node].status().foundCode(), ""));
+        world.runFor(random.nextInt(1_500) * MILLI);
+        assertThat(identities()).as("seed " + seed).isSubsetOf(NONE, identity);
       }
-      world.runFor(20 * SECOND);
-      noteAgreed(world, agreed);
-
-      assertThat(agreed).as("seed " + seed).hasSizeLessThan(2);
-      agreements += agreed.size();
+      assertThat(world.runUntil(() -> identities().equals(Set.of(identity)), 20 * SECOND))
+          .as("seed " + seed)
+          .isTrue();
     }
-    // If two offers are saved, none is agreed, and all nodes go on hearing each other.
-    assertThat(agreements).isGreaterThan(900);
   }
 
-  /** The transport writes these itself, before any other message can have come. */
   @Test
-  void aReplacementTakesTheClustersNumberFromTheNoticesToADuplicate() {
-    World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
-    Node[] nodes = new Node[3];
-    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
-    world.runFor(5 * SECOND);
-    List<byte[]> notices = nodes[0].incarnationNotices(1);
-    assertThat(notices).isNotEmpty();
-    world.network().drop((from, to, message) -> to == 1);
-    world.machine(1).crash();
-    world.machine(1).disk().wipe();
-    world.machine(1).start();
-    world.runFor(SECOND);
-
-    world.machine(1).host().loop().execute(() -> nodes[1].receive(0, notices.get(0)));
-    world.runFor(SECOND);
-
-    Set<String> agreed = new HashSet<>();
-    noteAgreed(world, agreed);
-    assertThat(agreed).hasSize(1);
-    assertThat(world.machine(1).disk().paths()).containsAll(agreed);
+  @Tag("slow")
+  void foundingTakesNoMoreMessagesForEachNodeInALargerCluster() {
+    assertThat(messagesForEachNode(96)).isLessThan(1.5 * messagesForEachNode(24));
   }
 
-  private static void noteAgreed(World world, Set<String> agreed) {
-    world.machines().stream()
-        .flatMap(machine -> machine.disk().paths().stream())
-        .filter(path -> path.startsWith("founding/agreed-"))
-        .forEach(agreed::add);
+  private double messagesForEachNode(int size) {
+    bootAndFound(size);
+    long before = identityMessages();
+    world.runFor(2 * SECOND);
+    assertThat(identityMessages()).as("messages once the cluster runs").isEqualTo(before);
+    return (double) before / size;
+  }
+
+  private long identityMessages() {
+    return IntStream.range(0, nodes.length)
+        .mapToObj(world.network()::traffic)
+        .mapToLong(
+            sent -> sent.messages(MessageTopic.IDENTITY) + sent.messages(MessageTopic.FOUNDING))
+        .sum();
+  }
+
+  private static boolean isAboutIdentity(byte[] message) {
+    return message[0] == MessageTopic.IDENTITY.code() || message[0] == MessageTopic.FOUNDING.code();
+  }
+
+  private void bootEmpty(int seed, int size) {
+    world = new World(seed, Cluster.standard(size, Settings.DEFAULTS));
+    nodes = new Node[size];
+    world.bootEmpty(host -> (nodes[host.self()] = Node.open(host))::receive);
+  }
+
+  private int bootAndFound(int size) {
+    bootEmpty(1, size);
+    assertThat(found(0, codeOf(0))).isEqualTo(Kind.FOUNDED);
+    awaitFinals();
+    return nodes[0].identity();
+  }
+
+  private void restartAllAndEmpty(int... emptied) {
+    world.machines().forEach(SimulatedMachine::crash);
+    IntStream.of(emptied).forEach(node -> world.machine(node).disk().wipe());
+    world.runFor(2 * SECOND);
+    world.machines().forEach(SimulatedMachine::start);
+  }
+
+  private String codeOf(int node) {
+    return requireNonNull(nodes[node].status().foundCode());
+  }
+
+  private Kind found(int node, String code) {
+    outcomes.clear();
+    beginFounding(node, code);
+    assertThat(world.runUntil(() -> !outcomes.isEmpty(), 10 * SECOND)).isTrue();
+    return outcomes.get(0).kind();
+  }
+
+  private void beginFounding(int node, String code) {
+    world.machine(node).host().loop().execute(() -> nodes[node].found(code, outcomes::add));
+  }
+
+  private void awaitFinals() {
+    long now = world.nowMicros();
+    while (!Arrays.stream(nodes)
+        .map(Node::status)
+        .allMatch(one -> one.whole() && one.frontier() > now)) {
+      assertThat(world.nowMicros() - now).as("the wait for finals").isLessThan(30 * SECOND);
+      world.runFor(200 * MILLI);
+    }
+  }
+
+  private void assertAllWait() {
+    assertThat(identities()).containsExactly(NONE);
+    assertThat(nodes).allMatch(node -> node.status().frontier() == Micros.BEGINNING);
+  }
+
+  private Set<Integer> identities() {
+    return new HashSet<>(Arrays.stream(nodes).map(Node::identity).toList());
+  }
+
+  private static boolean isUnconfirmed(Node node) {
+    return node.status().notReady().stream().anyMatch(why -> why.contains("No peer has confirmed"));
   }
 }

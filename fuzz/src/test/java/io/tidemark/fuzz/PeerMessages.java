@@ -3,7 +3,7 @@ package io.tidemark.fuzz;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.event.Kind;
 import io.tidemark.host.MessageTopic;
-import io.tidemark.node.Founding;
+import io.tidemark.node.MessageTrailer;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -43,16 +43,16 @@ final class PeerMessages implements FuzzTarget {
 
   /**
    * Keeps the trailer, since a node drops a message with another one before any decoder sees it.
-   * The topic that agrees on the trailer has it edited too.
+   * The topic that spreads the trailer has it edited too.
    */
   static byte[] edit(byte[] message, Edit edit) {
-    if (message[0] == MessageTopic.FOUNDING.code()) {
+    if (message[0] == MessageTopic.IDENTITY.code()) {
       return edit.applyTo(message);
     }
-    int end = message.length - Founding.TRAILER_BYTES;
+    int end = message.length - MessageTrailer.BYTES;
     return new WireWriter()
         .raw(edit.applyTo(Arrays.copyOf(message, end)))
-        .raw(message, end, Founding.TRAILER_BYTES)
+        .raw(message, end, MessageTrailer.BYTES)
         .toBytes();
   }
 
@@ -82,11 +82,13 @@ final class PeerMessages implements FuzzTarget {
     world.runFor(800 * Micros.MILLI);
     world.machine(1).start();
     // So light a load strains no owner, and so no holder would plead by itself.
-    forge(world, MessageTopic.BACKPRESSURE.message().bool(true));
+    forge(cluster, MessageTopic.BACKPRESSURE.message().bool(true));
     // No node has left a lane either, so one is made to ask where lane 0's terms end.
-    forge(world, MessageTopic.LANE_TAIL.message().raw(new byte[3]));
+    forge(cluster, MessageTopic.LANE_TAIL.message().raw(new byte[3]));
     // And no producer has placed a hold.
-    forge(world, MessageTopic.HOLDS.message().int64(Micros.NEVER));
+    forge(cluster, MessageTopic.HOLDS.message().int64(Micros.NEVER));
+    // The cluster was founded before it started, so a node is made to offer another identity.
+    forge(cluster, MessageTopic.FOUNDING.message().bool(false).int32(1).string("code"));
     // A look-up of an absent event has every lane asked for its read index.
     Query find =
         new Query.FindEvent(world.layout().partitionOf("k"), "k", Kind.SIGNAL, "none", null);
@@ -98,8 +100,13 @@ final class PeerMessages implements FuzzTarget {
     world.runFor(2 * Micros.SECOND);
   }
 
-  private static void forge(World world, WireWriter message) {
-    world.machine(0).host().network().send(2, message.raw(new byte[Founding.TRAILER_BYTES]));
+  private static void forge(LiveCluster cluster, WireWriter message) {
+    cluster
+        .world()
+        .machine(0)
+        .host()
+        .network()
+        .send(2, MessageTrailer.append(message.toBytes(), cluster.node(0).identity()), 0);
   }
 
   @Override

@@ -29,6 +29,7 @@ public enum MessageTopic {
   BARRIER(13),
   READ_INDEX(14),
   FOUNDING(15),
+  IDENTITY(23),
   /** For the network itself, which pings peers and forwards messages round broken links. */
   LINK(16);
 

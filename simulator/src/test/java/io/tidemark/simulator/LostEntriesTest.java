@@ -519,6 +519,7 @@ class LostEntriesTest {
     cutPower();
     world.machines().forEach(machine -> machine.disk().wipe());
     world.runFor(60 * SECOND);
+    world.found();
     startAll();
     awaitWhole();
     world.runFor(30 * SECOND);
@@ -553,6 +554,7 @@ class LostEntriesTest {
     cutPower();
     world.machines().forEach(machine -> machine.disk().wipe());
     world.runFor(60 * SECOND);
+    world.found();
     startAll();
     awaitWhole();
     world.runFor(30 * SECOND);
@@ -562,10 +564,7 @@ class LostEntriesTest {
     restore(0, backup);
     world.runFor(20 * SECOND);
 
-    List<Long> sums = finalSums("shop", window);
-    KnownBug.expectFailure(
-        "backup-of-earlier-cluster-is-accepted",
-        () -> assertThat(sums).as("no final of the earlier cluster").containsOnly(-1L));
+    assertThat(finalSums("shop", window)).as("no final of the earlier cluster").containsOnly(-1L);
   }
 
   /** The two emptied nodes have a long time together before the third starts. */

@@ -36,7 +36,7 @@ class StateFileTest {
   private StateSaver<String> saver;
 
   StateFileTest() {
-    world.boot(
+    world.bootEmpty(
         host -> {
           saver = new StateSaver<>(host, FILE, saved::add);
           return (from, message) -> {};

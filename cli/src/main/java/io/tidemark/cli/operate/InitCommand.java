@@ -128,6 +128,9 @@ public final class InitCommand implements Callable<Integer> {
     System.err.printf(
         "Next: ./tidemark node --config %s --name %s%s%n",
         path, cluster.name(0), insecure ? " --insecure" : "");
+    System.err.printf(
+        "Then, once, when every node runs: ./tidemark found --dir %s%n",
+        path.toAbsolutePath().getParent());
   }
 
   private static Member member(String host, List<Member> earlier) {

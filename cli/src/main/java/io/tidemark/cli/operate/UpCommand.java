@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.local.NotFoundedException;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.runtime.SecurityConfig;
@@ -91,6 +92,12 @@ public final class UpCommand implements Callable<Integer> {
     LocalCluster local = LocalCluster.start(spec());
     try {
       local.awaitReady(new ProgressBar(err, local.nodes().size(), started));
+    } catch (NotFoundedException e) {
+      // The nodes go on running, so that `found` can reach them.
+      if (detach) {
+        throw e;
+      }
+      err.println(e.getMessage());
     } catch (SetupException e) {
       local.stop();
       throw e;

@@ -97,22 +97,39 @@ final class NodeHttp {
 
   /** For a call that has no body, and does no harm if it is made twice. */
   JsonNode post(String path) throws IOException {
-    try (BufferedReader body = open("POST", path, 0, Map.of())) {
+    try (BufferedReader body = open("POST", path, 0, Map.of(), null)) {
+      return JSON.readTree(body);
+    }
+  }
+
+  /** Likewise, with a JSON object as the body. */
+  JsonNode post(String path, Map<String, ?> members) throws IOException {
+    Map<String, String> headers = Map.of("Content-Type", "application/json");
+    try (BufferedReader body = open("POST", path, 0, headers, JSON.writeValueAsBytes(members))) {
       return JSON.readTree(body);
     }
   }
 
   Body open(String path, long waitMicros, Map<String, String> headers) {
-    return open("GET", path, waitMicros, headers);
+    return open("GET", path, waitMicros, headers, null);
   }
 
-  private Body open(String method, String path, long waitMicros, Map<String, String> headers) {
+  private Body open(
+      String method,
+      String path,
+      long waitMicros,
+      Map<String, String> headers,
+      byte @Nullable [] body) {
     String first = null;
     for (int tried = 0; tried < access.urls().size(); tried++, moveOn()) {
       String url = access.urls().get(current);
       try {
         HttpURLConnection request = request(url + path, waitMicros, headers);
         request.setRequestMethod(method);
+        if (body != null) {
+          request.setDoOutput(true);
+          request.getOutputStream().write(body);
+        }
         return read(request);
       } catch (IOException e) {
         first = first != null ? first : url + ": " + e.getMessage();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.cli.Main;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.server.local.Folders;
 import io.tidemark.server.local.Ports;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.Permission;
@@ -45,6 +46,7 @@ class DeploymentTest {
     node(config, "virginia-0");
     node(config, "us-west-0");
     Process doomed = node(config, "london-0");
+    succeed("found", "--dir", dir);
     OperatorCalls admin = as(Permission.ADMINISTER);
     String virginia = file.clientUrl(0);
     for (int node = 0; node < 3; node++) {
@@ -70,6 +72,27 @@ class DeploymentTest {
     String london = ClusterFile.read(right).clientUrl(2);
     admin.awaitReady(london);
     admin.awaitFinalSum(london, result, 42);
+  }
+
+  @Test
+  void foundInAStartScriptFoundsOnlyOnce() throws Exception {
+    init("--insecure", "--hosts", "127.0.0.1", "--port", Ports.findFree(2));
+    Process first = node(config, "virginia-0");
+    succeed("found", "--dir", dir);
+    var calls = new OperatorCalls(null, null);
+    String url = file.clientUrl(0);
+    String result = calls.save(url, "a", 42);
+    first.destroyForcibly().onExit().join();
+    Folders.delete(file.dataFolderFor("virginia-0"));
+
+    node(config, "virginia-0");
+    OperatorCalls.until(() -> calls.get(url + "/v1/status").hasNonNull("found_code"));
+
+    assertThat(OperatorCalls.tidemark("found", "--dir", dir).err()).contains("founded before");
+    assertThat(calls.call("GET", url + result + "?local=true", "").statusCode()).isEqualTo(503);
+    String code = calls.get(url + "/v1/status").path("found_code").asText();
+    succeed("found", "--dir", dir, "--code", code);
+    calls.awaitFinalSum(url, calls.save(url, "b", 7), 7);
   }
 
   @Test

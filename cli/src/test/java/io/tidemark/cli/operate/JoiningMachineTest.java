@@ -46,6 +46,7 @@ class JoiningMachineTest {
     for (Member member : file.cluster().members()) {
       node(member.name());
     }
+    succeed("found", "--dir", dir);
     for (int node = 0; node < 3; node++) {
       admin.awaitReady(file.clientUrl(node));
     }
@@ -88,6 +89,7 @@ class JoiningMachineTest {
     for (Member member : file.cluster().members()) {
       node(member.name());
     }
+    succeed("found", "--dir", dir);
     for (int node = 0; node < 3; node++) {
       admin.awaitReady(file.clientUrl(node));
     }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
@@ -48,6 +49,7 @@ final class FencedLane implements Lane {
       IntPredicate defers,
       IntPredicate declaredGone,
       IntPredicate stillGone,
+      BooleanSupplier askToBegin,
       MembershipPolls polls,
       LaneDirectory directory,
       ForcingGate gate,

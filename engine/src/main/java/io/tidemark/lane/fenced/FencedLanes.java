@@ -25,6 +25,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
@@ -54,6 +55,7 @@ public final class FencedLanes {
   private Map<Integer, CommitPoint> seenBeforeStart = Map.of();
   private int lastToldLane = -1;
   private IntPredicate stillGone = declaredGone::contains;
+  private BooleanSupplier askToBegin = () -> true;
   private ForcingGate gate = ForcingGate.OPEN;
   private LongSupplier archivedBeforeMicros = () -> Micros.BEGINNING;
   private LongSupplier finalBeforeMicros = () -> Micros.BEGINNING;
@@ -91,6 +93,7 @@ public final class FencedLanes {
             defers,
             declaredGone::contains,
             node -> stillGone.test(node),
+            () -> askToBegin.getAsBoolean(),
             polls,
             directory,
             (nodes, withinMicros) -> gate.awaited(nodes, withinMicros),
@@ -130,6 +133,11 @@ public final class FencedLanes {
   /** Gives the nodes that were declared gone, even before this start, and have not run since. */
   public void leaveOut(IntPredicate stillGone) {
     this.stillGone = stillGone;
+  }
+
+  /** A founder's own lane asks this last, once every member has said that it knows no such lane. */
+  public void beginOnlyIf(BooleanSupplier askToBegin) {
+    this.askToBegin = askToBegin;
   }
 
   /** Says where this node's stored finals end, for a lane that may have gone back. */

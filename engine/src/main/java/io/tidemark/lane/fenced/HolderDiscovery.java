@@ -21,6 +21,7 @@ final class HolderDiscovery {
   private final Host host;
   private final LaneHolders holders;
   private long leaderSeenAtMicros;
+  private boolean refusedToBegin;
   private long foundersAskedAtMicros = Micros.BEGINNING;
 
   HolderDiscovery(FencedLane.Shared shared, LaneHolders holders) {
@@ -73,9 +74,14 @@ final class HolderDiscovery {
     }
     if (joining
         ? holders.firstStandIns().stream().allMatch(node -> hasAnswered(node) || isAway(node))
-        : unheardFounders().findAny().isEmpty()) {
+        : unheardFounders().findAny().isEmpty() && askToBegin()) {
       holders.adopt(LaneConfiguration.founding(holders.usual()));
     }
+  }
+
+  private boolean askToBegin() {
+    refusedToBegin = !shared.askToBegin().getAsBoolean();
+    return !refusedToBegin;
   }
 
   /** Whom a new lane still waits for, in words for an operator. */
@@ -89,6 +95,10 @@ final class HolderDiscovery {
     }
     List<String> names =
         unheardFounders().limit(MAX_NAMES).map(host.layout().cluster()::name).toList();
+    if (names.isEmpty() && refusedToBegin) {
+      return Optional.of(
+          "No node knows its lane, and none has shown that the cluster is new, so every disk may have been lost. Put the disks back. Or stop all nodes, empty their folders, start them, and run 'tidemark found'.");
+    }
     return names.isEmpty()
         ? Optional.empty()
         : Optional.of(

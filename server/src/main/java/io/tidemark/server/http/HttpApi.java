@@ -18,6 +18,7 @@ import io.tidemark.server.http.connection.HttpRoute;
 import io.tidemark.server.http.connection.HttpRouter;
 import io.tidemark.server.http.ingest.IngestCalls;
 import io.tidemark.server.http.operate.AdminCalls;
+import io.tidemark.server.http.operate.FoundCall;
 import io.tidemark.server.http.operate.MemberCalls;
 import io.tidemark.server.http.operate.Metrics;
 import io.tidemark.server.http.operate.StatusCalls;
@@ -102,6 +103,7 @@ public final class HttpApi {
         HttpRoute.of("GET /metrics", READ, new Metrics(node, engine, timeToFinal)::scrape),
         HttpRoute.open("GET /healthz", status::health),
         HttpRoute.open("GET /readyz", status::readiness),
+        HttpRoute.of("POST /v1/found", ADMINISTER, call -> FoundCall.answer(engine, call)),
         HttpRoute.of("GET /v1/members", READ, members::list),
         HttpRoute.of("POST /v1/members/add", ADMINISTER, members::add),
         HttpRoute.of("POST /v1/members/remove", ADMINISTER, members::remove),

@@ -5,6 +5,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.membership.SavedChanges;
@@ -18,6 +19,7 @@ import io.tidemark.server.runtime.RetriableSetupException;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.security.Tls;
 import io.tidemark.server.transport.LayoutRequest;
+import io.tidemark.server.transport.LayoutRequest.Shown;
 import io.tidemark.wire.MalformedException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -44,10 +46,12 @@ import org.slf4j.LoggerFactory;
  * one that it gets from a peer.
  *
  * <p>The file also tells a node that its disk is behind: it lists added or removed nodes that the
- * disk does not know. A node whose disk is empty then waits for a peer, so as not to found the
- * cluster anew.
+ * disk does not know. A node whose disk is empty then waits for a peer, since the cluster is not
+ * new.
+ *
+ * @param cluster the identity of the cluster whose layout that is, or {@link SavedIdentity#NONE}
  */
-record NodeIdentity(Layout layout, int self, NodeEntry entry) {
+record NodeIdentity(Layout layout, int cluster, int self, NodeEntry entry) {
   private static final Logger LOG = LoggerFactory.getLogger("Node");
   private static final int ASKED_AT_ONCE = 8;
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
@@ -65,25 +69,29 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
     boolean listed = file.entry(name).isPresent();
     Optional<Layout> saved = saved(file, shared.founding(), name);
     Layout layout = saved.orElse(shared.founding());
+    var known = new Shown(layout, savedIdentity(file, name));
     if (layout.cluster().numberOf(name) < 0) {
       LOG.info("{}: Asking its peers for its place in the cluster.", name);
-      layout = awaitMembership(shared, name, layout, listed);
+      known = awaitMembership(shared, name, known, listed);
     } else if (saved.isEmpty() && !unknownTo(layout, file).isEmpty()) {
       String listing = "the added nodes " + unknownTo(layout, file);
       int founders = layout.cluster().size();
-      layout =
-          awaitChangedLayout(shared, name, listing, newer -> newer.cluster().size() > founders);
+      known =
+          awaitChangedLayout(
+              shared, name, known, listing, newer -> newer.cluster().size() > founders);
     } else if (saved.isEmpty() && !file.removed().isEmpty()) {
       String listing = "the removed nodes " + file.removed();
-      layout = awaitChangedLayout(shared, name, listing, newer -> newer.version() > 0);
+      known = awaitChangedLayout(shared, name, known, listing, newer -> newer.version() > 0);
     } else if (layout.cluster().size() < file.nodes().size()) {
       // The peers that this layout names may all have left, so those in the file are asked too.
-      layout = askPeers(shared, name, layout).orElse(layout);
+      known = askPeers(shared, name, known).orElse(known);
     }
+    layout = known.layout();
     int self = layout.cluster().numberOf(name);
 
     return new NodeIdentity(
         layout,
+        known.identity(),
         self,
         listed ? file.entry(name).orElseThrow() : unlistedEntry(file, name, layout.details(self)));
   }
@@ -114,6 +122,22 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
       mendForNextStart(folder, file.cluster());
       throw failedStart(folder, e);
     } catch (IOException | UnusableFolderException | MalformedException e) {
+      throw failedStart(folder, e);
+    }
+  }
+
+  /** None for a folder with another {@code id}, so that its node goes on to be refused. */
+  private static int savedIdentity(ClusterFile file, String name) {
+    Path folder = file.dataFolderFor(name);
+    try {
+      Disk disk = FolderDisk.forReading(folder);
+      return Files.isDirectory(folder)
+              && SavedCluster.read(disk)
+                  .map(saved -> saved.clusterId().equals(file.id()))
+                  .orElse(true)
+          ? SavedIdentity.read(disk).number()
+          : SavedIdentity.NONE;
+    } catch (IOException | DiskUnavailableException e) {
       throw failedStart(folder, e);
     }
   }
@@ -150,29 +174,32 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
         .toList();
   }
 
-  /** Without this wait, founders with empty disks would found their lanes again. */
-  private static Layout awaitChangedLayout(
-      ProcessContext shared, String name, String listing, Predicate<Layout> showsChange) {
-    Layout known = shared.founding();
+  /** Without this wait, founders with empty disks could be founded again, beside added nodes. */
+  private static Shown awaitChangedLayout(
+      ProcessContext shared,
+      String name,
+      Shown known,
+      String listing,
+      Predicate<Layout> showsChange) {
     LOG.warn(
         "{}: Its disk is empty, and the cluster file lists {}. It waits for a peer that knows of that. If it never happened, take them out of the file and restart it.",
         name,
         listing);
     while (true) {
-      Layout answer = askPeers(shared, name, known).orElse(known);
-      if (showsChange.test(answer)) {
+      Shown answer = askPeers(shared, name, known).orElse(known);
+      if (showsChange.test(answer.layout())) {
         return answer;
       }
       LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
     }
   }
 
-  private static Layout awaitMembership(
-      ProcessContext shared, String name, Layout known, boolean listed) {
+  private static Shown awaitMembership(
+      ProcessContext shared, String name, Shown known, boolean listed) {
     long deadline = System.nanoTime() + UNLISTED_TIMEOUT.toNanos();
     while (true) {
-      Optional<Layout> answer = askPeers(shared, name, known);
-      if (answer.isPresent() && answer.get().cluster().numberOf(name) >= 0) {
+      Optional<Shown> answer = askPeers(shared, name, known);
+      if (answer.isPresent() && answer.get().layout().cluster().numberOf(name) >= 0) {
         return answer.get();
       } else if (!listed && (answer.isEmpty() || System.nanoTime() > deadline)) {
         String message =
@@ -185,32 +212,43 @@ record NodeIdentity(Layout layout, int self, NodeEntry entry) {
   }
 
   /** The newest layout among the first few peers that answer; empty if none in the file does. */
-  private static Optional<Layout> askPeers(ProcessContext shared, String name, Layout known) {
+  private static Optional<Shown> askPeers(ProcessContext shared, String name, Shown known) {
     ClusterFile file = shared.file();
     Tls tls = Tls.of(file.security(), name);
     List<Integer> peers = new ArrayList<>(file.present());
     peers.remove(Integer.valueOf(file.listed().numberOf(name)));
     Collections.shuffle(peers);
     for (int first = 0; first < peers.size(); first += ASKED_AT_ONCE) {
-      List<CompletableFuture<Layout>> answers =
+      List<CompletableFuture<Shown>> answers =
           peers.stream()
               .skip(first)
               .limit(ASKED_AT_ONCE)
               .map(
-                  peer -> LayoutRequest.ask(file, tls, name, peer, shared.threads().nextHttpLoop()))
+                  peer ->
+                      LayoutRequest.ask(
+                          file, tls, name, known.identity(), peer, shared.threads().nextHttpLoop()))
               .toList();
-      Optional<Layout> newest =
-          answers.stream()
-              .flatMap(NodeIdentity::await)
-              .max(Comparator.comparingInt(Layout::version));
-      if (newest.isPresent()) {
-        return Optional.of(known.upTo(newest.get().history()));
+      List<Shown> shown = answers.stream().flatMap(NodeIdentity::await).toList();
+      if (!shown.isEmpty()) {
+        return Optional.of(newest(known, shown));
       }
     }
     return Optional.empty();
   }
 
-  private static Stream<Layout> await(CompletableFuture<Layout> answer) {
+  /** Peers may have folders of different clusters. Only one that most of them share is believed. */
+  private static Shown newest(Shown known, List<Shown> shown) {
+    List<Integer> identities =
+        shown.stream().map(Shown::identity).filter(one -> one != SavedIdentity.NONE).toList();
+    return shown.stream()
+        .filter(one -> 2 * Collections.frequency(identities, one.identity()) > identities.size())
+        .filter(one -> one.layout().version() > known.layout().version())
+        .max(Comparator.comparingInt(one -> one.layout().version()))
+        .map(one -> new Shown(known.layout().upTo(one.layout().history()), one.identity()))
+        .orElse(known);
+  }
+
+  private static Stream<Shown> await(CompletableFuture<Shown> answer) {
     try {
       return Stream.of(answer.join());
     } catch (CompletionException e) {

@@ -11,6 +11,7 @@ import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.SimulatedClock;
 import io.tidemark.host.Timing;
 import io.tidemark.host.UnusableFolderException;
@@ -106,6 +107,7 @@ final class RunningNode implements NodeContext {
     var counters = new Counters();
     var disk = new FolderDisk(entry.data(), new DiskErrorLog(name, counters));
     folderLock = lock(disk, entry.data());
+    borrowIdentity(disk, identity.cluster(), entry.data());
     SharedThreads threads = shared.threads();
     EventLoop thread = threads.nextNodeLoop();
     var layout = new CurrentLayout(identity.layout());
@@ -115,6 +117,7 @@ final class RunningNode implements NodeContext {
         new PeerSetup(
             file, layout, self, thread, loop, threads.blocking(), tls, addresses, counters, halt);
     network = new PeerNetwork(setup);
+    network.greetAs(identity::cluster);
     clients = new DefaultChannelGroup(thread);
     // Without credentials, bindAddress has insisted on loopback or on --insecure.
     tokens = file.security() == null ? Tokens.NOT_REQUIRED : Tokens.of(file.security());
@@ -301,6 +304,8 @@ final class RunningNode implements NodeContext {
       Node node = Node.open(host);
       network.deliverTo((from, message) -> host.network().receive(from, message, node::receive));
       network.reportLostConnectionsTo(node::connectionLost);
+      network.greetAs(node::identity);
+      network.reportGreetingsTo(node::greetedBy);
       network.showLayoutsTo(node::learn);
       network.tellDuplicates(node::incarnationNotices);
       engine = node;
@@ -355,6 +360,18 @@ final class RunningNode implements NodeContext {
               + " without credentials: anybody could send, read and join. Make some with `tidemark init`, or pass --insecure.");
     }
     return address;
+  }
+
+  /** An empty node that starts from a peer's layout belongs to that peer's cluster from then on. */
+  private static void borrowIdentity(FolderDisk disk, int cluster, Path folder) {
+    try {
+      if (cluster != SavedIdentity.NONE
+          && SavedIdentity.read(disk).number() == SavedIdentity.NONE) {
+        new SavedIdentity(cluster, true, false).write(disk);
+      }
+    } catch (IOException | DiskUnavailableException e) {
+      throw NodeIdentity.failedStart(folder, e);
+    }
   }
 
   private static Closeable lock(FolderDisk disk, Path folder) {

@@ -46,6 +46,9 @@ public final class LocalCluster implements AutoCloseable {
   private final Thread stopAtExit;
   private @Nullable NodeCalls calls;
 
+  /** Whether this object made the folder's cluster, and has yet to found it. */
+  private volatile boolean isNew;
+
   private LocalCluster(Path dir, ClusterFile file, NodeProcesses processes) {
     this.dir = dir;
     this.file = file;
@@ -54,7 +57,10 @@ public final class LocalCluster implements AutoCloseable {
     stopAtExit = new Thread(processes::killAll);
   }
 
-  /** Starts the folder's cluster, or restarts it, without waiting for it to be ready. */
+  /**
+   * Starts the folder's cluster, or restarts it, without waiting for it to be ready. If the folder
+   * is new, {@link #awaitReady} founds the cluster.
+   */
   public static LocalCluster start(LocalSpec spec) {
     Path dir = realFolder(spec.dir);
     var plan = new LocalPlan(spec, dir);
@@ -84,6 +90,7 @@ public final class LocalCluster implements AutoCloseable {
               return launch(processes, rows, row -> true);
             });
     var local = new LocalCluster(dir, ClusterFile.read(dir.resolve(ClusterFile.NAME)), processes);
+    local.isNew = plan.isNew();
     if (!spec.detached) {
       Runtime.getRuntime().addShutdownHook(local.stopAtExit);
     }
@@ -169,6 +176,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Tells {@code progress} how many are ready so far. Fails at once if a node has stopped. */
   public LocalCluster awaitReady(IntConsumer progress) {
     new ReadinessWait(this, nodes()).await(Duration.ofSeconds(300 + cluster().size()), progress);
+    isNew = false;
     return this;
   }
 
@@ -321,6 +329,30 @@ public final class LocalCluster implements AutoCloseable {
   @Override
   public void close() {
     stop();
+  }
+
+  /**
+   * Founds a new folder's cluster, once every node waits for that.
+   *
+   * @throws NotFoundedException if they all wait, and the folder is not new
+   */
+  void foundIfAllWait() {
+    Optional<String> code = Optional.empty();
+    // The last to start is asked first, so that few are asked in vain.
+    for (int place = nodes().size() - 1; place >= 0; place--) {
+      code = calls().foundCode(nodes().get(place)).join();
+      if (code.isEmpty()) {
+        return;
+      }
+    }
+    if (!isNew) {
+      throw new NotFoundedException(dir);
+    }
+    isNew =
+        calls()
+            .post(nodes().get(0), "/v1/found", Map.of("code", code.orElseThrow()))
+            .handle((response, failure) -> failure != null || response.statusCode() != 200)
+            .join();
   }
 
   synchronized NodeCalls calls() {

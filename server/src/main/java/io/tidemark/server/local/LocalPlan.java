@@ -24,7 +24,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a {@link LocalSpec}, and what its folder already holds, into a cluster file. */
@@ -50,7 +49,7 @@ final class LocalPlan {
     if (security == null && spec.secure) {
       security = new Credentials(dir).create(listed(), nodes);
     }
-    String id = before == null || startsAnew(before) ? UUID.randomUUID().toString() : before.id();
+    String id = before == null ? UUID.randomUUID().toString() : before.id();
     boolean wan = spec.wan != null ? spec.wan : before != null && before.wan();
     return before == null
         ? new ClusterFile(id, cluster, nodes, true, wan, 0, security)
@@ -77,24 +76,9 @@ final class LocalPlan {
     return processOf;
   }
 
-  /**
-   * Whether the nodes will found another cluster. It needs an id of its own, so that a backup of
-   * the earlier one is refused. If the members have changed, empty nodes found none, but wait.
-   */
-  private static boolean startsAnew(ClusterFile before) throws IOException {
-    if (!before.joined().isEmpty() || !before.removed().isEmpty()) {
-      return false;
-    }
-    for (NodeEntry node : before.nodes()) {
-      if (!Files.notExists(node.data())) {
-        try (Stream<Path> files = Files.list(node.data())) {
-          if (files.findAny().isPresent()) {
-            return false;
-          }
-        }
-      }
-    }
-    return true;
+  /** Whether the folder has had no cluster. */
+  boolean isNew() {
+    return before == null;
   }
 
   private Cluster listed() {

@@ -9,6 +9,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLContext;
@@ -38,6 +39,21 @@ final class NodeCalls {
         .handle(
             (response, failure) ->
                 failure != null ? "it does not answer" : whyNotReady(response.body()));
+  }
+
+  /** Completes with the code that the node shows while it waits for a cluster to be founded. */
+  CompletableFuture<Optional<String>> foundCode(int node) {
+    return send(request(node, "/v1/status"))
+        .handle(
+            (response, failure) -> failure != null ? Optional.empty() : foundCode(response.body()));
+  }
+
+  private static Optional<String> foundCode(String status) {
+    try {
+      return Optional.ofNullable(JSON.readTree(status).path("found_code").textValue());
+    } catch (IOException e) {
+      return Optional.empty();
+    }
   }
 
   CompletableFuture<HttpResponse<String>> post(int node, String path, Map<String, ?> body) {

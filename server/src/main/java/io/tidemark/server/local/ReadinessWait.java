@@ -38,6 +38,9 @@ final class ReadinessWait {
         continue;
       }
       stopped.ifPresent(this::failAsStopped);
+      if (waiting.size() == nodes.size()) {
+        local.foundIfAllWait();
+      }
       if (System.nanoTime() > deadline) {
         int node = waiting.keySet().iterator().next();
         throw new SetupException(

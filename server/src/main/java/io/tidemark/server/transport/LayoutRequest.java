@@ -15,6 +15,7 @@ import io.tidemark.wire.MalformedException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks one peer for the layout, and hangs up. It is for a node that joined later and has nothing on
@@ -23,14 +24,17 @@ import java.util.concurrent.TimeUnit;
 public final class LayoutRequest extends ChannelInboundHandlerAdapter {
   private static final int TIMEOUT_MILLIS = 3_000;
 
+  /** A layout, and the identity of the cluster that has it. */
+  public record Shown(Layout layout, int identity) {}
+
   private final ClusterFile file;
   private final Tls tls;
   private final PeerHello ours;
   private final PeerFrameCodec frames = new PeerFrameCodec(PeerHello.MAX_BYTES);
-  private final CompletableFuture<Layout> answer = new CompletableFuture<>();
-  private boolean greeted;
+  private final CompletableFuture<Shown> answer = new CompletableFuture<>();
+  private @Nullable PeerHello greeting;
 
-  private LayoutRequest(ClusterFile file, Tls tls, String self, int peer) {
+  private LayoutRequest(ClusterFile file, Tls tls, String self, int identity, int peer) {
     this.file = file;
     this.tls = tls;
     HostPort theirs = file.node(peer).peer();
@@ -38,6 +42,7 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
     ours =
         new PeerHello(
             file.id(),
+            identity,
             self,
             file.listed().name(peer),
             PeerHello.termsOf(file.cluster()),
@@ -53,9 +58,9 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
    * Asks the node at that place in the file. It may block to look up a name. The answer fails by
    * {@link SetupException} if the file differs from the cluster's, and otherwise if none comes.
    */
-  public static CompletableFuture<Layout> ask(
-      ClusterFile file, Tls tls, String self, int peer, EventLoop thread) {
-    var request = new LayoutRequest(file, tls, self, peer);
+  public static CompletableFuture<Shown> ask(
+      ClusterFile file, Tls tls, String self, int identity, int peer, EventLoop thread) {
+    var request = new LayoutRequest(file, tls, self, identity, peer);
     ChannelFuture connecting =
         Sockets.dialer(thread)
             .disableResolver()
@@ -90,8 +95,9 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
     ByteBuf bytes = (ByteBuf) read;
     try {
       for (byte[] message; !answer.isDone() && (message = frames.read(bytes)) != null; ) {
-        if (greeted) {
-          answer.complete(PeerHello.withHistory(new Layout(file.cluster()), message));
+        if (greeting != null) {
+          Layout layout = PeerHello.withHistory(new Layout(file.cluster()), message);
+          answer.complete(new Shown(layout, greeting.identity()));
         } else {
           check(PeerHello.decode(message), context.channel());
         }
@@ -103,6 +109,7 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
 
   private void check(PeerHello theirs, Channel channel) {
     if (!theirs.clusterId().equals(file.id())
+        || theirs.isForeignTo(ours)
         || !theirs.from().equals(ours.to())
         || !tls.proves(channel, theirs.from())) {
       throw new MalformedException("Another node is at the address of " + ours.to() + ".");
@@ -111,7 +118,7 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
     if (difference != null && theirs.settled()) {
       throw PeerHandshake.refusal(difference);
     }
-    greeted = true;
+    greeting = theirs;
     frames.raiseLimit(PeerHello.MAX_HISTORY_BYTES);
   }
 

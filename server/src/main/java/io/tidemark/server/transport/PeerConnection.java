@@ -151,7 +151,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       say(handshake.replyTo(hello));
     }
     PeerHello ours = requireNonNull(this.ours);
-    if (!handshake.sharesTerms(hello)) {
+    network.greeted(hello);
+    // An empty node gets the changes to the members only once it has joined, and saved that.
+    int newer =
+        hello.identity() == ours.identity()
+            ? Integer.compare(hello.layoutVersion(), ours.layoutVersion())
+            : 0;
+    if (!handshake.sharesCluster(ours, hello) || !handshake.sharesTerms(hello)) {
       hangUp();
     } else if (dialed && hello.duplicateRuns()) {
       frames.raiseLimit(PeerHello.MAX_HISTORY_BYTES);
@@ -161,11 +167,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       hangUp();
     } else if (dialed && handshake.hasDuplicateProcess(hello)) {
       hangUp();
-    } else if (hello.layoutVersion() > ours.layoutVersion() && !handshake.isRemoved(hello)) {
+    } else if (newer > 0 && !handshake.isRemoved(hello)) {
       frames.raiseLimit(PeerHello.MAX_HISTORY_BYTES);
       theirs = hello;
     } else {
-      if (hello.layoutVersion() < ours.layoutVersion()) {
+      if (newer < 0 || hello.layoutVersion() == PeerHello.NO_LAYOUT) {
         // This is also how a removed node is told so.
         send(network.history());
       }

@@ -76,6 +76,7 @@ final class PeerHandshake {
   private PeerHello hello(String to, HostPort theirAddress, boolean duplicateRuns) {
     return new PeerHello(
         setup.file().id(),
+        network.identity(),
         setup.name(),
         to,
         terms,
@@ -117,6 +118,11 @@ final class PeerHandshake {
     int sender = setup.cluster().numberOf(hello.from());
     turnAway(hello, "that node is still running at " + setup.addresses().peer(sender));
     return network.noticesForDuplicateOf(sender);
+  }
+
+  /** Whether an authenticated sender belongs to the same cluster, or one of the two to none. */
+  boolean sharesCluster(PeerHello ours, PeerHello theirs) {
+    return !theirs.isForeignTo(ours) || turnAway(theirs, "its data folder is from another cluster");
   }
 
   /** Whether an authenticated sender has the same founders and settings. */

@@ -6,6 +6,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
@@ -19,16 +20,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * What each end of a connection says first.
  *
+ * @param identity that of the sender's cluster, or {@link SavedIdentity#NONE}
  * @param terms all that nodes must agree on
  * @param settled whether the sender has found that its peers share its terms
  * @param duplicateRuns whether the sender turns the receiver away, since it hears another process
  *     of that name. Only the engine's notices follow
  * @param layoutVersion that of the sender's layout, or {@link #NO_LAYOUT}. The end with the higher
- *     one sends its history of changes next
+ *     one sends its history of changes next, if both have the same identity
  * @param yourAddress where the sender believed the receiver to be
  */
 public record PeerHello(
     String clusterId,
+    int identity,
     String from,
     String to,
     Map<String, String> terms,
@@ -88,6 +91,7 @@ public record PeerHello(
     }
     return new PeerHello(
         in.string(),
+        in.int32(),
         in.string(),
         in.string(),
         readTerms(in),
@@ -104,6 +108,7 @@ public record PeerHello(
         new WireWriter()
             .int32(MAGIC)
             .string(clusterId)
+            .int32(identity)
             .string(from)
             .string(to)
             .varint(terms.size());
@@ -115,6 +120,13 @@ public record PeerHello(
         .string(client.toString())
         .string(yourAddress.toString())
         .toBytes();
+  }
+
+  /** Whether both ends belong to a cluster, and not to the same one. */
+  boolean isForeignTo(PeerHello other) {
+    return identity != other.identity
+        && identity != SavedIdentity.NONE
+        && other.identity != SavedIdentity.NONE;
   }
 
   /** The first term on which the sender differs from {@code ours}, or null. */

@@ -7,6 +7,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Network;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.Sockets;
@@ -23,6 +24,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +50,8 @@ public final class PeerNetwork implements Network {
   private Receiver receiver = (from, message) -> {};
   private IntConsumer onConnectionLost = peer -> {};
   private Consumer<Layout> learner;
+  private IntSupplier identity = () -> SavedIdentity.NONE;
+  private ObjIntConsumer<String> onGreeting = (peer, theirs) -> {};
   private @Nullable Channel listener;
   private IntFunction<List<byte[]>> duplicateNotices = node -> List.of();
   private long nextWarningAtMicros = Long.MIN_VALUE;
@@ -89,6 +94,16 @@ public final class PeerNetwork implements Network {
    */
   public void reportLostConnectionsTo(IntConsumer listener) {
     onConnectionLost = listener;
+  }
+
+  /** Gives the cluster's identity for greetings. */
+  public void greetAs(IntSupplier identity) {
+    this.identity = identity;
+  }
+
+  /** Who is told the name and the identity in each peer's greeting. */
+  public void reportGreetingsTo(ObjIntConsumer<String> listener) {
+    onGreeting = listener;
   }
 
   /** Who takes a newer layout that a peer shows. Until this is called, it is adopted directly. */
@@ -150,6 +165,17 @@ public final class PeerNetwork implements Network {
 
   int self() {
     return setup.self();
+  }
+
+  int identity() {
+    return identity.getAsInt();
+  }
+
+  void greeted(PeerHello hello) {
+    int peer = setup.cluster().numberOf(hello.from());
+    if (peer < 0 || talksTo(peer)) {
+      onGreeting.accept(hello.from(), hello.identity());
+    }
   }
 
   Dialer dialer() {

@@ -21,6 +21,8 @@ class OpenApiTest {
         JsonNode result = node.firstEvents(1, path + "?from=0").get(0).data();
         description.check(
             operation, 200, node.call("HEAD", path, "").header("Content-Type"), List.of(result));
+      } else if (operation.id().equals("found")) {
+        assertThat(callUntilAvailable(operation, path).problem()).isEqualTo("409 already-founded");
       } else {
         String query =
             operation.id().equals("getEvent") ? "?sent=" + SavedEventsFixture.window() : "";
@@ -105,6 +107,7 @@ class OpenApiTest {
           "{\"dry_run\": true, \"nodes\": [{\"name\": \"n\", \"region\": \"tokyo\", \"peer\": \"h:2\", \"client\": \"h:1\"}]}";
       case "declareGone" -> "{\"dry_run\": true, \"repeated\": true, \"nodes\": [\"london-0\"]}";
       case "removeMembers" -> "{\"dry_run\": true, \"nodes\": [\"london-0\"]}";
+      case "found" -> "{\"code\": \"3f9a-07c1\"}";
       case "breakClock" -> "{\"jump_ms\": 0}";
       case "cutNodes" -> "{\"nodes\": []}";
       case "slowNode", "passFaultOn" -> "{\"ms\": 0}";

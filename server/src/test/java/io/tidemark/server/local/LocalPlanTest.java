@@ -13,17 +13,9 @@ class LocalPlanTest {
   @TempDir Path dir;
 
   @Test
-  void aClusterWhoseFoldersAreAllEmptyOrGoneGetsANewId() throws IOException {
+  void aClusterWhoseFoldersAreAllEmptyOrGoneKeepsItsIdSoThatTheyCanBePutBack() throws IOException {
     ClusterFile first = plan();
     Files.createDirectories(first.node(0).data());
-
-    assertThat(plan().id()).isNotEqualTo(first.id());
-  }
-
-  @Test
-  void oneFolderThatIsNotEmptyKeepsTheId() throws IOException {
-    ClusterFile first = plan();
-    Files.createDirectories(first.node(2).data().resolve("lanes"));
 
     assertThat(plan().id()).isEqualTo(first.id());
   }

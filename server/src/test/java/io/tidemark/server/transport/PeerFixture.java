@@ -7,6 +7,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counters;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.server.limits.ClientCapacity;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.local.Ports;
@@ -52,7 +53,8 @@ final class PeerFixture implements AutoCloseable {
     private final SharedThreads threads = new SharedThreads(1);
     final Loop loop;
 
-    private Peer(ClusterFile file, Layout known, int self, Tls tls) throws IOException {
+    private Peer(ClusterFile file, Layout known, int self, int identity, Tls tls)
+        throws IOException {
       HaltHandler halt = (reason, cause) -> halted.complete(reason);
       EventLoop thread = threads.nextNodeLoop();
       loop = new NettyLoop(thread, halt);
@@ -72,6 +74,7 @@ final class PeerFixture implements AutoCloseable {
                   addresses,
                   counters,
                   halt));
+      network.greetAs(() -> identity);
       network.deliverTo(
           (from, message) ->
               received.add(from + ":" + new String(message, StandardCharsets.UTF_8)));
@@ -134,9 +137,14 @@ final class PeerFixture implements AutoCloseable {
     return start(file, new Layout(file.cluster()), self);
   }
 
-  /** Returns when the node has been cleared to start, or has refused to. */
   Peer start(ClusterFile file, Layout known, int self) throws IOException {
-    var peer = new Peer(file, known, self, Tls.of(file.security(), known.cluster().name(self)));
+    return start(file, known, self, SavedIdentity.NONE);
+  }
+
+  /** Returns when the node has been cleared to start, or has refused to. */
+  Peer start(ClusterFile file, Layout known, int self, int identity) throws IOException {
+    var peer =
+        new Peer(file, known, self, identity, Tls.of(file.security(), known.cluster().name(self)));
     running.add(peer);
     peer.started.exceptionally(refusal -> null).join();
     return peer;

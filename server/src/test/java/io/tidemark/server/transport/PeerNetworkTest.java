@@ -10,6 +10,7 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.SharedThreads;
@@ -32,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerNetworkTest {
   private PeerFixture fixture;
@@ -242,7 +245,10 @@ class PeerNetworkTest {
     fixture.start(file, withNewNode(), 0);
 
     try (var threads = new SharedThreads(1)) {
-      Layout told = LayoutRequest.ask(file, Tls.NONE, "new", 0, threads.nextNodeLoop()).get();
+      Layout told =
+          LayoutRequest.ask(file, Tls.NONE, "new", SavedIdentity.NONE, 0, threads.nextNodeLoop())
+              .get()
+              .layout();
       assertThat(told.cluster().numberOf("new")).isEqualTo(3);
     }
   }
@@ -284,6 +290,29 @@ class PeerNetworkTest {
     removed.stop();
     until(() -> member.network.connections() == 0);
     assertThat(member.layout.get().version()).isEqualTo(2);
+  }
+
+  /** A node that has no identity yet may still join a third cluster. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, SavedIdentity.NONE})
+  void noChangeOfMembersPassesToANodeWithoutTheSameIdentity(int identity) throws Exception {
+    Peer changed = fixture.start(file, withNewNode(), 0, 5);
+    Peer other = fixture.start(file, new Layout(file.cluster()), 1, identity);
+
+    until(
+        () -> {
+          other.send(0, "hear me");
+          changed.send(1, "hear me");
+          return other.counters.get(Counter.MESSAGES_SENT) > 20;
+        });
+
+    assertThat(other.layout.get().version()).isZero();
+    if (identity == SavedIdentity.NONE) {
+      assertThat(other.next()).endsWith("hear me");
+    } else {
+      assertThat(other.received).isEmpty();
+      assertThat(changed.received).isEmpty();
+    }
   }
 
   private Layout withNewNode() {

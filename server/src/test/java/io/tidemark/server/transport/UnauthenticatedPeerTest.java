@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.limits.Resource;
 import io.tidemark.server.runtime.Caller;
@@ -147,6 +148,7 @@ class UnauthenticatedPeerTest {
     var hello =
         new PeerHello(
             file.id(),
+            SavedIdentity.NONE,
             "us-west-0",
             "virginia-0",
             PeerHello.termsOf(file.cluster()),

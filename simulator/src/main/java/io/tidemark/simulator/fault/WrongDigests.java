@@ -1,7 +1,7 @@
 package io.tidemark.simulator.fault;
 
 import io.tidemark.host.MessageTopic;
-import io.tidemark.node.Founding;
+import io.tidemark.node.MessageTrailer;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.wire.WireReader;
 
@@ -24,7 +24,7 @@ public final class WrongDigests {
         .drop(
             (from, to, message) -> {
               if (hasDigest(message) && draws.oneIn(oneIn)) {
-                message[message.length - Founding.TRAILER_BYTES - 1] ^= 1;
+                message[message.length - MessageTrailer.BYTES - 1] ^= 1;
                 nodes.allowances().falsifiedDigest(to);
               }
               return false;

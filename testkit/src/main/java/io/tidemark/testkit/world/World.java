@@ -3,9 +3,12 @@ package io.tidemark.testkit.world;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Milestone;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,6 +45,7 @@ public final class World {
   }
 
   final EventQueue eventQueue = new EventQueue(EPOCH_MICROS);
+  private final long seed;
   private final SplittableRandom random;
   private final List<Consumer<Layout>> layoutListeners = new ArrayList<>();
   private Layout layout;
@@ -55,9 +59,11 @@ public final class World {
   private @Nullable CostModel costs;
   private boolean warmingUp;
   private long trace;
+  private int foundings;
   private int running = -1;
 
   public World(long seed, Cluster cluster) {
+    this.seed = seed;
     random = new SplittableRandom(seed);
     layout = new Layout(cluster);
     network = new SimulatedNetwork(this, random.split());
@@ -85,8 +91,30 @@ public final class World {
     return costs;
   }
 
-  /** Gives every machine this program, and starts them all. These first processes are warm. */
+  /** As {@link #bootEmpty}, but the cluster is founded first, unless it has been booted before. */
   public void boot(NodeProgram program) {
+    if (foundings == 0 && machines.stream().allMatch(machine -> machine.findHost().isEmpty())) {
+      found();
+    }
+    bootEmpty(program);
+  }
+
+  /** Leaves on each disk what {@code tidemark found} would. The disks must have no identity. */
+  public void found() {
+    var identity =
+        new SavedIdentity(
+            SavedIdentity.draw(new SplittableRandom(seed + foundings++)), false, true);
+    try {
+      for (SimulatedMachine machine : machines) {
+        identity.write(machine.disk());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Gives every machine this program, and starts them all. These first processes are warm. */
+  public void bootEmpty(NodeProgram program) {
     machines.forEach(machine -> machine.install(program));
     machines.forEach(machine -> machine.start(true));
   }

@@ -10,6 +10,7 @@ import io.tidemark.event.Refusal;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.node.DiskLoss;
+import io.tidemark.node.FoundOutcome;
 import io.tidemark.node.NodeService;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.node.PeerStatus;
@@ -123,6 +124,10 @@ public final class EngineGateway {
   public CompletableFuture<DiskLoss> considerGone(
       Set<Integer> nodes, DiskLoss.Declaration word, DiskLoss.Telling telling) {
     return await((service, done) -> service.considerGone(nodes, word, telling, done));
+  }
+
+  public CompletableFuture<FoundOutcome> found(String code) {
+    return await((service, done) -> service.found(code, done));
   }
 
   public CompletableFuture<List<PeerStatus>> survey() {

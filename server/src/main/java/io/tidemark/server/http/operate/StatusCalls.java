@@ -87,6 +87,7 @@ public final class StatusCalls {
             .put("now", knownMicros(status.nowMicros()))
             .put("clock_jump", status.clockJumpMicros())
             .put("owner_caught_up", status.ownerCaughtUp())
+            .put("found_code", status.foundCode())
             .put("simulated", node.faults() != null);
     json.set("held_back_by", Json.tree(status.heldBackBy()));
     json.putArray("incomplete").addAll(status.incomplete().stream().map(ResultJson::of).toList());

@@ -1,0 +1,367 @@
+package io.tidemark.node;
+
+import static io.tidemark.host.SavedIdentity.NONE;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Network;
+import io.tidemark.host.SavedIdentity;
+import io.tidemark.host.Timing;
+import io.tidemark.host.Worker;
+import io.tidemark.wire.WireReader;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which cluster this node belongs to. Every message ends with the sender's identity, and a node
+ * takes only those that have its own. The exceptions are the messages by which it gets one.
+ *
+ * <pre>
+ * WAITING  -> CONFIRMED  by {@link FoundingPoll}, or by a member that is CONFIRMED
+ * WAITING  -> BORROWED   no such member answers for a while, and all peers show the same identity
+ * BORROWED -> CONFIRMED  by a member that is CONFIRMED, or once every member shows that identity
+ * SAVED    -> CONFIRMED  likewise, or by a member that is SAVED too
+ * </pre>
+ *
+ * A restart makes CONFIRMED into SAVED. An empty node can't confirm the node that it has borrowed
+ * from, since that one's folder may be a backup of an earlier cluster.
+ */
+final class ClusterIdentity {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterIdentity.class);
+
+  /** Peers that have just been heard are asked at once, up to so many in a period. */
+  private static final int ASKS_PER_PERIOD = 6;
+
+  private enum State {
+    WAITING,
+    BORROWED,
+    SAVED,
+    CONFIRMED
+  }
+
+  /** Whether a node that has no mark of the founding may begin its lane. */
+  private enum Permit {
+    NOT_ASKED,
+    ASKED,
+    GIVEN
+  }
+
+  private final Host host;
+  private final Worker worker;
+  private final Network network = new Outgoing();
+
+  /** By name, the peers whose last word showed an identity that this node does not have. */
+  private final SortedMap<String, Integer> others = new TreeMap<>();
+
+  private final BitSet agreeing = new BitSet();
+  private final BitSet askedLately = new BitSet();
+  private SavedIdentity saved;
+  private State state;
+  private boolean saving;
+  private int offered = NONE;
+  private long othersSinceMicros;
+  private int lastAsked;
+  private Permit permit = Permit.NOT_ASKED;
+
+  /** Answers repeat it, which shows that they were given after it was drawn. */
+  private int question;
+
+  /** Blocks while it reads the disk. */
+  ClusterIdentity(Host host) throws IOException {
+    this.host = host;
+    worker = host.worker("identity", host.loop());
+    saved = SavedIdentity.read(host.disk());
+    state = number() == NONE ? State.WAITING : saved.borrowed() ? State.BORROWED : State.SAVED;
+    lastAsked = host.self();
+    agreeing.set(host.self());
+  }
+
+  /**
+   * @param isGone whether an operator has declared a node gone, so that it need not be heard
+   * @param lanesHaveBegun whether every founder's lane is known to have begun
+   */
+  void start(IntPredicate isGone, BooleanSupplier lanesHaveBegun) {
+    IntStream.of(host.layout().holders(host.self())).forEach(this::ask);
+    Runnable review = () -> review(isGone, lanesHaveBegun);
+    review.run();
+    host.loop().every(host.layout().settings().paced(Timing.RETRY_MICROS), review);
+  }
+
+  /** {@link SavedIdentity#NONE} while this node waits. After that it never changes. */
+  int number() {
+    return saved.number();
+  }
+
+  boolean isConfirmed() {
+    return state == State.CONFIRMED;
+  }
+
+  /** The network through which all parts of the node must send. */
+  Network network() {
+    return network;
+  }
+
+  /** Returns false if the message must be dropped. */
+  boolean admits(int from, byte[] message) {
+    int theirs = MessageTrailer.identityOf(message);
+    if (theirs == number() && isConfirmed() && others.isEmpty()) {
+      return true;
+    }
+    if (from != host.self() && host.layout().isMember(from)) {
+      shownBy(name(from), theirs);
+      if (theirs != NONE) {
+        ask(from);
+      }
+    }
+    return (theirs == number() && theirs != NONE) || needsNoIdentity(from, message);
+  }
+
+  /** Notes the identity that a peer has shown. It may have joined without this node's knowledge. */
+  void shownBy(String peer, int theirs) {
+    if (theirs == NONE || theirs == number()) {
+      others.remove(peer);
+      return;
+    }
+    if (others.isEmpty()) {
+      othersSinceMicros = host.loop().nowMicros();
+    }
+    if (others.put(peer, theirs) == null && state != State.WAITING) {
+      LOG.error("{}: {}", name(host.self()), describeConflict("this node", peer));
+    }
+  }
+
+  /** The name of some node that is known to belong to a cluster, which may be this one. */
+  Optional<String> knownMember() {
+    return state != State.WAITING || saving
+        ? Optional.of(name(host.self()))
+        : others.keySet().stream().findFirst();
+  }
+
+  /** Notes that a cluster may be founded with this identity, while this process runs. */
+  void expect(int offer) {
+    offered = offer;
+  }
+
+  /** Makes this node the first of a new cluster, and calls back when that is saved. */
+  void found(int number, Runnable done) {
+    expect(number);
+    join(
+        number,
+        State.CONFIRMED,
+        () -> {
+          IntStream.of(host.layout().members()).forEach(node -> send(node, true, 0));
+          done.run();
+        });
+  }
+
+  /**
+   * Call it once every member has said that it knows no earlier life of this node's lane. Emptied
+   * nodes say that too. So it counts only if one of them has had its disk since the founding. If
+   * this node has not, it looks for such a member, and returns false until it has found one.
+   */
+  boolean askToBeginLane() {
+    if (!saved.founding() && permit == Permit.NOT_ASKED) {
+      permit = Permit.ASKED;
+      question = host.random().nextInt() | 1;
+    }
+    return saved.founding() || permit == Permit.GIVEN;
+  }
+
+  /** Why a node that has heard of a cluster does not belong to it yet. */
+  Optional<String> whyNotJoined() {
+    if (state != State.WAITING) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        dissenter()
+            .map(peer -> describeConflict(others.firstKey(), peer))
+            .orElse("Its data folder is empty, and it is joining the cluster."));
+  }
+
+  /** Names a member that has another cluster's folder, in words for an operator. */
+  Optional<String> conflict() {
+    return others.keySet().stream()
+        .filter(peer -> host.layout().isMember(host.layout().cluster().numberOf(peer)))
+        .findFirst()
+        .map(peer -> describeConflict("this node", peer));
+  }
+
+  /** Takes a message of {@link MessageTopic#IDENTITY}, whose trailer showed {@code theirs}. */
+  void receive(int from, int theirs, WireReader in) {
+    boolean isAnswer = in.bool();
+    int theirQuestion = in.int32();
+    State theirState = State.values()[in.below(State.values().length)];
+    boolean isFounding = in.bool();
+    if (state == State.WAITING) {
+      if (theirState == State.CONFIRMED && theirs != NONE && !saving) {
+        join(theirs, State.CONFIRMED, () -> {});
+      }
+    } else if (theirs == number() && from != host.self()) {
+      agreeing.set(from);
+      if (theirState == State.CONFIRMED || (theirState == State.SAVED && state == State.SAVED)) {
+        confirm();
+      }
+      if (permit == Permit.ASKED && isAnswer && theirQuestion == question && isFounding) {
+        permit = Permit.GIVEN;
+      }
+    }
+    if (!isAnswer) {
+      send(from, true, theirQuestion);
+    }
+  }
+
+  private void review(IntPredicate isGone, BooleanSupplier lanesHaveBegun) {
+    if (state == State.WAITING) {
+      borrowIfUndisputed();
+    } else if (!isConfirmed()
+        && IntStream.of(host.layout().members()).allMatch(isGone.or(agreeing::get))) {
+      confirm();
+    }
+    if ((saved.founding() || permit != Permit.NOT_ASKED) && lanesHaveBegun.getAsBoolean()) {
+      endFounding();
+    }
+    askedLately.clear();
+    if (hasQuestion()) {
+      int[] members = host.layout().members();
+      lastAsked = (lastAsked + 1) % members.length;
+      ask(members[lastAsked]);
+    }
+  }
+
+  private void borrowIfUndisputed() {
+    long waitedMicros = host.loop().nowMicros() - othersSinceMicros;
+    if (!saving
+        && !others.isEmpty()
+        && dissenter().isEmpty()
+        && waitedMicros >= host.layout().settings().paced(Timing.SILENCE_MICROS)) {
+      join(others.values().iterator().next(), State.BORROWED, () -> {});
+    }
+  }
+
+  /** One of {@link #others} whose identity is not that of the first. */
+  private Optional<String> dissenter() {
+    return others.entrySet().stream()
+        .filter(peer -> !peer.getValue().equals(others.get(others.firstKey())))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  /** The identity is on the disk before anything else of its cluster can be. */
+  private void join(int number, State next, Runnable done) {
+    if (state != State.WAITING || saving) {
+      throw new IllegalStateException("A node takes only one identity.");
+    }
+    saving = true;
+    var identity = new SavedIdentity(number, next == State.BORROWED, number == offered);
+    save(
+        identity,
+        () -> {
+          saving = false;
+          saved = identity;
+          state = next;
+          others.values().removeAll(Set.of(number));
+          LOG.info(
+              "{}: It now belongs to the cluster with the identity {}.",
+              name(host.self()),
+              Integer.toHexString(number));
+          done.run();
+        });
+  }
+
+  private void confirm() {
+    state = State.CONFIRMED;
+    if (saved.borrowed()) {
+      saved = new SavedIdentity(number(), false, saved.founding());
+      save(saved, () -> {});
+    }
+  }
+
+  private void endFounding() {
+    permit = Permit.NOT_ASKED;
+    saved = new SavedIdentity(number(), saved.borrowed(), false);
+    worker.submit(
+        () -> {
+          SavedIdentity.endFounding(host.disk());
+          return null;
+        },
+        unused -> {});
+  }
+
+  private void save(SavedIdentity identity, Runnable done) {
+    worker.submit(
+        () -> {
+          identity.write(host.disk());
+          return null;
+        },
+        unused -> done.run());
+  }
+
+  private boolean hasQuestion() {
+    return !isConfirmed() || permit == Permit.ASKED;
+  }
+
+  private void ask(int node) {
+    if (hasQuestion()
+        && node != host.self()
+        && !askedLately.get(node)
+        && askedLately.cardinality() < ASKS_PER_PERIOD) {
+      askedLately.set(node);
+      send(node, false, question);
+    }
+  }
+
+  private void send(int to, boolean isAnswer, int asked) {
+    network.send(
+        to,
+        MessageTopic.IDENTITY
+            .message()
+            .bool(isAnswer)
+            .int32(asked)
+            .varint(state.ordinal())
+            .bool(saved.founding()));
+  }
+
+  private boolean needsNoIdentity(int peer, byte[] message) {
+    return peer == host.self()
+        || message[0] == MessageTopic.IDENTITY.code()
+        || message[0] == MessageTopic.FOUNDING.code();
+  }
+
+  private static String describeConflict(String one, String other) {
+    return "The data folders of %s and of %s are from two clusters with the same id, so they ignore each other. Stop the node whose folder is from the cluster that was given up, move that folder away, and start it empty."
+        .formatted(one, other);
+  }
+
+  private String name(int node) {
+    return host.layout().cluster().name(node);
+  }
+
+  private final class Outgoing implements Network {
+    @Override
+    public void send(int to, byte[] message, int payloadBytes) {
+      if (state != State.WAITING || needsNoIdentity(to, message)) {
+        host.network().send(to, MessageTrailer.append(message, number()), payloadBytes);
+      }
+    }
+
+    @Override
+    public long backlogBytes(int to) {
+      return host.network().backlogBytes(to);
+    }
+
+    @Override
+    public long detourMicros(int to) {
+      return host.network().detourMicros(to);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.tidemark.node;
+
+/**
+ * What came of an operator's word to found a cluster. Only {@link Kind#FOUNDED} changes anything.
+ *
+ * @param detail in words for the operator
+ */
+public record FoundOutcome(Kind kind, String detail) {
+  public enum Kind {
+    FOUNDED,
+    ALREADY_FOUNDED,
+    WRONG_CODE,
+    /** A node did not answer, or another attempt is under way. The code is still good. */
+    TRY_AGAIN
+  }
+
+  static FoundOutcome alreadyFounded(String node) {
+    return new FoundOutcome(
+        Kind.ALREADY_FOUNDED,
+        "%s belongs to a cluster that is founded already. Empty nodes join it by themselves. Nothing was changed."
+            .formatted(node));
+  }
+}
