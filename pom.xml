@@ -15,6 +15,7 @@
     <module>engine</module>
     <module>simulator</module>
     <module>server</module>
+    <module>files</module>
     <module>cli</module>
     <module>bench</module>
     <module>connect</module>

@@ -173,8 +173,13 @@ def broken_inputs_and_outputs(v):
     for header, whole in (("id,key,kind,amount,device", "k,authorization,1200,till"), ("id,key,kind,amount", "k,authorization,1200")):
         for ending in (whole[:whole.index("1200") + 2], whole[:-1], whole[:whole.index(",1200")] + "\n", whole.replace("1200", '"1200') + "\n"):
             sound, cut = f"sound{next(v.ids)}", f"cut{next(v.ids)}"
-            rows.write_text(f"{header}\n{sound},{whole}\n{cut},{ending}")
-            yield exits(f"a row that ends with {ending!r}", done := cluster.command("send", rows, "--json"), 3)
+            text = f"{header}\n{sound},{whole}\n{cut},{ending}"
+            if ending.endswith("\n"):
+                rows.write_text(text)
+                yield exits(f"a file that ends with {ending!r}", cluster.command("send", rows), 3)
+                yield same("its sound row", v.get("keys", "k", "events", sound).status, 404)
+            done = subprocess.run([ROOT / "tidemark", "send", "--json", "--dir", cluster.folder], input=text, capture_output=True, text=True, timeout=2 * PATIENCE)
+            yield exits(f"a pipe that ends with {ending!r}", done, 3)
             yield same("its receipts", sorted(json.loads(line).get("code", "saved") for line in done.stdout.splitlines()), ["malformed", "saved"])
             yield same("what was saved", [v.get("keys", "k", "events", name).status for name in (sound, cut)], [200, 404])
     copies = v.save([v.event(id="a"), v.signal(id="s")])

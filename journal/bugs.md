@@ -439,6 +439,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [second-loss-of-whole-lane-looks-rolled-back](bugs/second-loss-of-whole-lane-looks-rolled-back.md): A lane that was forced before and then loses all its holders is taken for rolled back (open)
 - [send-holds-back-last-csv-row](bugs/send-holds-back-last-csv-row.md): `send` kept a piped CSV row back until the next began
 - [send-saves-cut-off-row](bugs/send-saves-cut-off-row.md): `send` saved a CSV row that was cut off
+- [send-saves-rows-that-never-count](bugs/send-saves-rows-that-never-count.md): `send` called rows saved that could never count, and saved part of a file in the wrong unit
 - [set-aside-entries-not-taken-back](bugs/set-aside-entries-not-taken-back.md): Sound entries stayed in set-aside journals once a lane had skipped past them
 - [set-aside-entries-outvoted](bugs/set-aside-entries-outvoted.md): Two holders outvoted the only one that had a saved event
 - [set-aside-entries-return-after-loss](bugs/set-aside-entries-return-after-loss.md): Entries whose loss was accepted came back from an old `*.damaged` file

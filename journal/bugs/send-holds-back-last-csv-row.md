@@ -9,6 +9,6 @@
 **Fix.** `CsvRows` reads a line, and more while a quote is open, and gives the parser that alone. A row that is not valid CSV is
 now `malformed` by its line number, and no longer stops the rest.
 
-**Test.** `EventLinesTest.aRowIsTakenBeforeAnyMoreInputIsAwaited`.
+**Test.** `EventReaderTest.aRowOfAPipeIsTakenBeforeAnyMoreIsAwaited`.
 
 **Cost.** A new parser for each row, not measured.

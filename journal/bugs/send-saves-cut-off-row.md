@@ -9,6 +9,6 @@
 **Fix.** A row with too few is `malformed` too, and so is one whose quote is never closed. A cut inside the last cell
 looks like a file without a final newline, so a last row without one is `malformed` as well.
 
-**Test.** `EventLinesTest.aRowThatWasCutOffIsMalformed` and `aLastRowWithoutALineEndMayHaveBeenCutInItsLastCell`.
+**Test.** `EventReaderTest.eachFaultyRowIsNamedByItsLine` and `aLastRowOfAPipeWithoutALineEndMayHaveBeenCutInItsLastCell`. The rule for the last row [now holds only for pipes](../reading-files.md).
 
 **Cost.** A row may no longer leave out its empty last cells, and the last row needs a newline, which RFC 4180 does not ask for.

@@ -567,7 +567,7 @@ components:
 
     Event:
       type: object
-      description: It needs `sent` or its own stamp. With neither it is `malformed`, since a resend could count twice.
+      description: It needs `sent` or its own stamp. With neither it is `malformed`, since a resend could count twice. A member that is null is absent.
       required: [id, key, kind]
       anyOf: [{required: [sent]}, {required: [earliest, latest]}]
       additionalProperties: false
@@ -576,11 +576,11 @@ components:
         id: {$ref: "#/components/schemas/Name"}
         key: {$ref: "#/components/schemas/Name"}
         kind: {type: string, description: "`authorization` or `signal`, unless the settings rename them."}
-        amount: {type: integer, format: int64, exclusiveMinimum: -100000000000, exclusiveMaximum: 100000000000, description: "An authorization has one, and a signal none."}
-        device: {$ref: "#/components/schemas/Name"}
-        sent: {$ref: "#/components/schemas/Time", description: "The time of the first attempt, the same on every resend. It must be within a horizon of the present."}
-        earliest: {$ref: "#/components/schemas/Time"}
-        latest: {$ref: "#/components/schemas/Time"}
+        amount: {type: [integer, "null"], format: int64, exclusiveMinimum: -100000000000, exclusiveMaximum: 100000000000, description: "An authorization has one, and a signal none."}
+        device: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
+        sent: {oneOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}], description: "The time of the first attempt, the same on every resend. It must be within a horizon of the present."}
+        earliest: {oneOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]}
+        latest: {oneOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]}
 
     Receipt:
       type: object

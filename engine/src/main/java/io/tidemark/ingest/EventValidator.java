@@ -12,6 +12,7 @@ import io.tidemark.wire.LittleEndian;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +87,7 @@ final class EventValidator {
             text(settings.maxUncertaintyMicros()));
       }
       if (now.earliest() - earliest > horizon) {
-        return tooOld("earliest", now.earliest() - earliest);
+        return tooOld("earliest", earliest, now.earliest() - earliest);
       }
       if (earliest > now.latest()) {
         return refuse(
@@ -99,7 +100,7 @@ final class EventValidator {
       // All saved copies then lie within two horizons of each other, so only one of them counts.
       long age = Math.max(now.earliest(), earliest) - event.sent();
       if (age > horizon) {
-        return tooOld("sent", age);
+        return tooOld("sent", event.sent(), age);
       }
       if (event.sent() - earliest > horizon) {
         return refuse(
@@ -121,7 +122,16 @@ final class EventValidator {
         frontier);
   }
 
-  private Receipt.Refused tooOld(String field, long ageMicros) {
+  private Receipt.Refused tooOld(String field, long timeMicros, long ageMicros) {
+    Optional<String> unit = Micros.mistakenUnit(timeMicros);
+    if (unit.isPresent()) {
+      return refuse(
+          Refusal.PAST_HORIZON,
+          "'%s' is %d, which looks like %s. Give microseconds since the Unix epoch.",
+          field,
+          timeMicros,
+          unit.get());
+    }
     return refuse(
         Refusal.PAST_HORIZON,
         "'%s' is %s ago; the horizon is %s. It is too late to count this event.",

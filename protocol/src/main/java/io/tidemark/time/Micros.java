@@ -3,6 +3,7 @@ package io.tidemark.time;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -30,6 +31,18 @@ public final class Micros {
   /** Whether a number from a socket or a disk leaves room to add or subtract another time. */
   public static boolean isTime(long value) {
     return value >= 2 * BEGINNING && value <= 2 * NEVER;
+  }
+
+  /**
+   * "seconds" or "milliseconds" if, in that unit, the number is a time from 2001 to 2096. As
+   * microseconds, it is one in early 1970.
+   */
+  public static Optional<String> mistakenUnit(long time) {
+    if (time >= 1_000_000_000L && time < 4_000_000_000L) {
+      return Optional.of("seconds");
+    }
+    boolean isMillis = time >= 1_000_000_000_000L && time < 4_000_000_000_000L;
+    return isMillis ? Optional.of("milliseconds") : Optional.empty();
   }
 
   /** Reads a duration such as {@code 10ms}, {@code 1.5s} or {@code 0}. */

@@ -4,6 +4,8 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.result.Result;
+import io.tidemark.sort.ExternalSorter;
+import io.tidemark.sort.SortKey;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;

@@ -1,6 +1,8 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.event.Event;
+import io.tidemark.sort.ExternalSorter;
+import io.tidemark.sort.SortKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

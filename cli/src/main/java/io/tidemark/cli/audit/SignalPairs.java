@@ -1,6 +1,7 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.sort.SpillFile;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,28 +1,31 @@
 package io.tidemark.cli.use;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
+import io.tidemark.input.EventReader;
+import io.tidemark.input.EventReader.Mode;
+import io.tidemark.input.InputMapping;
+import io.tidemark.input.InputRow;
+import io.tidemark.server.http.call.NameValidator;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.sort.ScratchFolder;
 import io.tidemark.time.Micros;
-import java.io.BufferedReader;
+import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,19 +36,27 @@ import picocli.CommandLine.Parameters;
     name = "send",
     description = {
       "Sends events, and resends them to other nodes until each is saved or refused.",
-      "The input is JSON objects, one to a line, or CSV with a header. The fields are id, key,"
-          + " kind and amount (in cents), and if you like device, sent, earliest and latest.",
-      "Any other is an error, unless --ignore names it.",
+      "The input is CSV with a header, JSON objects or a JSON array. The columns are id, key, kind"
+          + " and amount (in cents), and if you like device, sent, earliest and latest. Any other"
+          + " is an error, unless an option names it.",
+      "A file is checked first. If a row is malformed, or rows share an id and differ, nothing is"
+          + " sent. From a pipe, each row is sent or refused as it comes.",
       "An event with neither sent nor earliest gets the present as its sent. So to send any of the"
           + " input again, give --sent, or else it may count twice."
     },
     footer = {
       "%nExamples:",
       "  tidemark send --dir /tmp/six examples/events.csv",
+      "  tidemark send --dir /tmp/six --column key=Shop --value kind=authorization --scale 2 sales.csv",
       "  echo '{\"id\":\"s1\",\"key\":\"m42\",\"kind\":\"signal\"}' | tidemark send --dir /tmp/six",
       "%nExits with 0 if all were saved; 3 if not; " + ExitCodes.USUAL
     })
 public final class SendCommand implements Callable<Integer> {
+  private interface Rows {
+    /** Null after the last. */
+    @Nullable InputRow next() throws IOException;
+  }
+
   private static final int MAX_UNREPORTED = 100_000;
 
   @Mixin private ClusterOptions options;
@@ -53,11 +64,7 @@ public final class SendCommand implements Callable<Integer> {
   @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
   private Path file = Path.of("-");
 
-  @Option(
-      names = "--ignore",
-      paramLabel = "COLUMN",
-      description = "Leaves out this column or member. Repeat it for several.")
-  private Set<String> ignored = Set.of();
+  @Mixin private InputOptions input;
 
   @Option(
       names = "--sent",
@@ -75,50 +82,145 @@ public final class SendCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    // Receipts are reported by another thread, so that they show while a pipe is silent.
-    ExecutorService reporter = Executors.newSingleThreadExecutor();
-    try (BufferedReader in = openInput();
+    InputMapping mapping = input.mapping();
+    InputFile source = input.file(file);
+    try (InputStream in = source.open();
         TidemarkClient client = connect()) {
       var report = new SendReport(options, client.layout().settings());
-      Consumer<EventLines.Line> send =
-          line -> {
-            CompletableFuture<Receipt> receipt = send(client, line);
-            room.acquireUninterruptibly();
-            reporter.submit(() -> report(report, line, receipt));
-          };
-      boolean allSaved;
-      try {
-        new EventLines(client.layout().settings(), ignored, send).read(in);
-      } finally {
-        room.acquireUninterruptibly(MAX_UNREPORTED);
-        allSaved = report.finish(firstSent);
-      }
+      boolean allSaved =
+          source.isPipe()
+              ? sendPipe(in, mapping, client, report)
+              : sendFile(in, mapping, client, report);
       return allSaved ? ExitCodes.OK : ExitCodes.NO;
     } catch (TidemarkException e) {
       throw new SetupException(String.valueOf(e.getMessage()), e);
-    } finally {
-      reporter.shutdown();
     }
   }
 
-  private Void report(SendReport report, EventLines.Line line, CompletableFuture<Receipt> receipt)
+  private boolean sendFile(
+      InputStream in, InputMapping mapping, TidemarkClient client, SendReport report)
       throws IOException {
+    Rows rows = read(in, mapping, client.layout().settings(), Set.of(Mode.REFUSE_UNKNOWN_COLUMNS));
+    try (ScratchFolder scratch = input.newScratchFolder();
+        CheckedFile checked = new CheckedFile(scratch.path())) {
+      var progress = new ProgressLogger(options.err());
+      long count = 0;
+      for (InputRow row; (row = rows.next()) != null; progress.tick(++count, "rows checked")) {
+        if (row instanceof InputRow.Sound sound) {
+          checked.add(sound);
+        } else {
+          report.addMalformed((InputRow.Faulty) row);
+        }
+      }
+      long repeats = checked.findConflicts(report::addMalformed);
+      return report.finishCheck(count, repeats) && sendAll(checked::next, client, report);
+    }
+  }
+
+  private boolean sendPipe(
+      InputStream in, InputMapping mapping, TidemarkClient client, SendReport report)
+      throws IOException {
+    Settings settings = client.layout().settings();
+    Rows rows = read(in, mapping, settings, Set.of(Mode.REFUSE_UNKNOWN_COLUMNS, Mode.LIVE));
+    var recent = new RecentIds(2 * settings.horizonMicros());
+    Rows withoutConflicts =
+        () -> {
+          InputRow row = rows.next();
+          if (row instanceof InputRow.Sound sound
+              && !recent.admit(sound.event(), System.nanoTime() / 1000)) {
+            String fault = "An earlier row has the id '%s' too, and differs from this one. %s";
+            return new InputRow.Faulty(
+                row.line(), row.id(), fault.formatted(row.id(), RecentIds.REMEDY));
+          }
+          return row;
+        };
+    return sendAll(withoutConflicts, client, report);
+  }
+
+  private static Rows read(InputStream in, InputMapping mapping, Settings settings, Set<Mode> modes)
+      throws IOException {
+    EventReader reader;
+    try {
+      reader = new EventReader(in, mapping, settings, List.of(), modes);
+    } catch (IllegalArgumentException e) {
+      throw new SetupException(e.getMessage() + "\nNothing was sent.", e);
+    }
+    boolean live = modes.contains(Mode.LIVE);
+    return () -> {
+      InputRow row = reader.next();
+      if (!(row instanceof InputRow.Sound sound)) {
+        return row;
+      }
+      // A pipe's times are left to the node, whose receipt has the contract's code for each fault.
+      Optional<String> fault =
+          nameFault(sound.event())
+              .or(() -> live ? Optional.empty() : timeFault(sound.event(), settings));
+      return fault.isEmpty() ? row : new InputRow.Faulty(row.line(), row.id(), fault.get());
+    };
+  }
+
+  /** A cluster takes fewer names than a file can hold. */
+  private static Optional<String> nameFault(Event event) {
+    return Optional.ofNullable(NameValidator.fault("id", event.id()))
+        .or(() -> Optional.ofNullable(NameValidator.fault("key", event.key())))
+        .or(
+            () ->
+                Optional.ofNullable(event.device())
+                    .map(name -> NameValidator.fault("device", name)));
+  }
+
+  /** What every node would refuse, whatever its clock says. */
+  private static Optional<String> timeFault(Event event, Settings settings) {
+    Stamp stamp = event.stamp();
+    if (stamp != null && stamp.uncertainty() > settings.maxUncertaintyMicros()) {
+      return Optional.of(
+          "The stamp is %s wide; the cluster's max_uncertainty is %s."
+              .formatted(
+                  Micros.format(stamp.uncertainty()),
+                  Micros.format(settings.maxUncertaintyMicros())));
+    }
+    return Optional.ofNullable(event.sent())
+        .flatMap(Micros::mistakenUnit)
+        .or(() -> Optional.ofNullable(stamp).map(Stamp::midpoint).flatMap(Micros::mistakenUnit))
+        .map(unit -> "Its time looks like " + unit + ". Give microseconds, or ISO 8601.");
+  }
+
+  /** Returns whether all were saved. */
+  private boolean sendAll(Rows rows, TidemarkClient client, SendReport report) throws IOException {
+    // Receipts are reported by another thread, so that they show while a pipe is silent.
+    ExecutorService reporter = Executors.newSingleThreadExecutor();
+    boolean allSaved;
+    try {
+      for (InputRow next; (next = rows.next()) != null; ) {
+        InputRow row = next;
+        CompletableFuture<Receipt> receipt = send(client, row);
+        room.acquireUninterruptibly();
+        reporter.execute(() -> report(report, row, receipt));
+      }
+    } finally {
+      room.acquireUninterruptibly(MAX_UNREPORTED);
+      reporter.shutdown();
+      allSaved = report.finish(firstSent);
+    }
+    return allSaved;
+  }
+
+  private void report(SendReport report, InputRow row, CompletableFuture<Receipt> receipt) {
     try {
       report.add(
-          line,
+          row,
           receipt.exceptionally(e -> new Receipt.Unknown(String.valueOf(e.getMessage()))).join());
-      return null;
     } finally {
       room.release();
     }
   }
 
-  private CompletableFuture<Receipt> send(TidemarkClient client, EventLines.Line line) {
-    Event event = line.event();
-    if (event == null) {
+  private CompletableFuture<Receipt> send(TidemarkClient client, InputRow row) {
+    if (row instanceof InputRow.Faulty faulty) {
       return CompletableFuture.completedFuture(
-          new Receipt.Refused(Refusal.MALFORMED, requireNonNull(line.fault())));
+          new Receipt.Refused(Refusal.MALFORMED, faulty.fault()));
     }
+    Event event = ((InputRow.Sound) row).event();
     if (event.sent() != null || event.stamp() != null) {
       return client.send(event);
     }
@@ -134,14 +236,5 @@ public final class SendCommand implements Callable<Integer> {
     } catch (IOException e) {
       throw new SetupException(String.valueOf(e.getMessage()), e);
     }
-  }
-
-  private BufferedReader openInput() throws IOException {
-    boolean piped = file.toString().equals("-");
-    if (!piped && (!Files.isReadable(file) || Files.isDirectory(file))) {
-      throw options.misspelt("Can't read the file " + file + ".");
-    }
-    InputStream in = piped ? System.in : Files.newInputStream(file);
-    return new BufferedReader(new InputStreamReader(in, StandardCharsets.UTF_8));
   }
 }

@@ -1,15 +1,17 @@
 package io.tidemark.cli.use;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
+import io.tidemark.input.InputRow;
 import io.tidemark.server.http.ingest.ReceiptJson;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ final class SendReport {
   private long saved;
   private @Nullable String lastKey;
   private long lastWindow;
+  private long longestDelayMicros;
 
   SendReport(ClusterOptions options, Settings settings) {
     this.options = options;
@@ -33,21 +36,53 @@ final class SendReport {
     this.progress = new ProgressLogger(options.err());
   }
 
-  void add(EventLines.Line line, Receipt receipt) throws IOException {
+  void addMalformed(InputRow.Faulty row) {
+    add(row, new Receipt.Refused(Refusal.MALFORMED, row.fault()));
+  }
+
+  /** Ends the check of a file, whose bad rows have been added. Returns whether it may be sent. */
+  boolean finishCheck(long rows, long repeats) {
+    if (lines > 0) {
+      options
+          .err()
+          .printf(
+              "Nothing was sent, because %s of %s rows can't be. Mend them, and send the file again.%n",
+              TextFormats.count(lines), TextFormats.count(rows));
+    } else if (rows == 0) {
+      options.err().println("The file is empty: it has no events. Did its export fail?");
+    } else if (repeats > 0) {
+      options
+          .err()
+          .printf(
+              "%s of %s rows repeat an earlier one, so %s events will count.%n",
+              TextFormats.count(repeats),
+              TextFormats.count(rows),
+              TextFormats.count(rows - repeats));
+    }
+    return lines == 0 && rows > 0;
+  }
+
+  void add(InputRow row, Receipt receipt) {
     lines++;
     if (receipt instanceof Receipt.Saved done) {
       saved++;
-      lastKey = requireNonNull(line.event()).key();
+      Event event = ((InputRow.Sound) row).event();
+      if (event.stamp() == null && event.sent() != null) {
+        longestDelayMicros = Math.max(longestDelayMicros, done.stamp().earliest() - event.sent());
+      }
+      lastKey = event.key();
       lastWindow = done.stamp().window(settings.windowMicros());
     } else if (receipt instanceof Receipt.Refused refused) {
-      explain(line, refused.refusal().code(), refused.detail());
+      explain(row, refused.refusal().code(), refused.detail());
     } else {
-      explain(line, "unknown", ((Receipt.Unknown) receipt).detail());
+      explain(row, "unknown", ((Receipt.Unknown) receipt).detail());
     }
     if (options.json) {
       var text = new StringWriter();
       try (JsonGenerator json = NodeHttp.JSON.createGenerator(text)) {
-        ReceiptJson.write(json, line.id(), receipt, settings);
+        ReceiptJson.write(json, row.id(), receipt, settings);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
       options.out().println(text);
     }
@@ -64,6 +99,13 @@ final class SendReport {
     PrintWriter out = options.json ? options.err() : options.out();
     out.printf("Saved %s of %s events.%n", TextFormats.count(saved), TextFormats.count(lines));
     notSaved.forEach((code, count) -> out.printf("  %9s  %s%n", TextFormats.count(count), code));
+    if (longestDelayMicros > Math.max(Micros.SECOND, settings.windowMicros())) {
+      options
+          .err()
+          .printf(
+              "Events were filed when they arrived, up to %s after their 'sent'. --time files them at their own time.%n",
+              TextFormats.millis(longestDelayMicros));
+    }
     if (firstSent != Micros.NEVER) {
       out.printf("To send this input again and count nothing twice, add --sent %s%n", firstSent);
     }
@@ -75,10 +117,10 @@ final class SendReport {
     return saved == lines;
   }
 
-  private void explain(EventLines.Line line, String code, String detail) {
+  private void explain(InputRow row, String code, String detail) {
     notSaved.merge(code, 1L, Long::sum);
     if (!options.json && lines - saved <= MAX_EXPLAINED) {
-      options.err().printf("Line %s: %s: %s%n", line.number(), code, detail);
+      options.err().printf("Line %s: %s: %s%n", row.line(), code, detail);
     } else if (!options.json && lines - saved == MAX_EXPLAINED + 1) {
       options.err().println("There are more. With --json, every receipt is printed.");
     }

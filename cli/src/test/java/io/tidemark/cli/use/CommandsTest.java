@@ -23,9 +23,12 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @OnCluster
 class CommandsTest {
@@ -84,23 +87,96 @@ class CommandsTest {
   }
 
   @Test
-  void sendNamesBadLinesAndSavesTheRest(@TempDir Path folder) throws IOException {
+  void sendNamesThePipesBadLinesAndSavesTheRest(@TempDir Path folder) throws Exception {
     String lines =
         """
         {"id": "s1", "key": "lines", "kind": "signal"}
 
         {"id": "s2", "key":
         {"id": "s3", "key": "lines", "kind": "signal", "sent": 5}
+        {"id": "s1", "key": "lines", "kind": "signal", "device": "another"}
         """;
-    String file = Files.writeString(folder.resolve("events"), lines).toString();
 
-    Run send = run("send", file);
+    Run send = run("send", pipe(folder.resolve("first"), lines));
 
     assertThat(send.exit()).isEqualTo(3);
-    assertThat(send.err()).contains("Line 3: malformed", "Line 4: past-horizon");
-    assertThat(run("send", file, "--json").out().lines())
+    assertThat(send.err())
+        .contains("Line 3: malformed", "Line 4: past-horizon", "Line 5: malformed: An earlier row");
+    assertThat(run("send", pipe(folder.resolve("second"), lines), "--json").out().lines())
         .map(line -> HttpTestClient.parse(line).get("status").asText())
-        .containsExactly("saved", "refused", "refused");
+        .containsExactly("saved", "refused", "refused", "refused");
+  }
+
+  private static String pipe(Path path, String text) throws Exception {
+    assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
+    new Thread(new FutureTask<>(() -> Files.writeString(path, text))).start();
+    return path.toString();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "first,unsent,authorization,900,|on line 2 too, with another amount",
+        "second,unsent,authorization,9.5,|--scale 2",
+        "second,unsent,authorization,900,1799000000|looks like seconds",
+        "second,Bäckerei,authorization,900,|only printable ASCII",
+        "second,unsent,authorization|cut off"
+      })
+  void sendSavesNothingOfAFileWithABadRow(String row, String cause, @TempDir Path folder)
+      throws IOException {
+    String csv = "id,key,kind,amount,sent\nfirst,unsent,authorization,30,\n" + row + "\n";
+
+    Run send = run("send", Files.writeString(folder.resolve("rows.csv"), csv).toString());
+
+    assertThat(send.exit()).isEqualTo(3);
+    assertThat(send.err()).contains("Line 3: malformed", cause, "Nothing was sent");
+    assertThat(SharedClusters.node(0).get("/v1/keys/unsent/events/first").status())
+        .isNotEqualTo(200);
+  }
+
+  @Test
+  void sendSaysHowManyRowsRepeatAndFailsOnAnEmptyFile(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("rows.csv");
+
+    Run repeats =
+        run(
+            "send",
+            Files.writeString(file, "id,key,kind\n" + "s,twice,signal\n".repeat(3)).toString());
+    Run empty = run("send", Files.writeString(file, "").toString());
+
+    assertThat(repeats.exit()).isZero();
+    assertThat(repeats.err()).contains("2 of 3 rows repeat");
+    assertThat(empty.exit()).isEqualTo(3);
+    assertThat(empty.err()).contains("no events");
+  }
+
+  @Test
+  void sendTakesAnExportAsItsOptionsDescribeIt(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("may.csv"), "Shop;Total\nexport;30\nexport;7,5");
+
+    Run send =
+        run(
+            "send",
+            file.toString(),
+            "--column=key=Shop",
+            "--column=amount=Total",
+            "--scale=2",
+            "--value=kind=authorization",
+            "--id-prefix=may-");
+
+    assertThat(send.out()).contains("Saved 2 of 2");
+    assertThat(run("get", "export", "--event=may-1", "--wait=100s").out()).contains("30.00");
+    assertThat(run("get", "export", "--event=may-2", "--wait=100s").out()).contains("7.50");
+  }
+
+  @Test
+  void sendSaysThatABacklogWasFiledWhenItArrived(@TempDir Path folder) throws IOException {
+    String csv = "id,key,kind,sent\ns,backlog,signal," + (SharedClusters.now() - 3 * Micros.SECOND);
+
+    Run send = run("send", Files.writeString(folder.resolve("rows.csv"), csv).toString());
+
+    assertThat(send.err()).contains("filed when they arrived", "--time");
   }
 
   @Test

@@ -65,6 +65,26 @@ class IngestTest {
   }
 
   @Test
+  void anOptionalMemberThatIsNullIsAbsent() {
+    String nulls = ",\"amount\":null,\"device\":null,\"earliest\":null,\"latest\":null}";
+
+    assertThat(node.post("/v1/events", "[" + signal.replace("}", nulls) + "]").status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void aTimeInAnotherUnitIsRefusedByThatUnitsName() {
+    String seconds = signal.replace("" + sent, "" + sent / 1_000_000);
+    String millis = signal.replace("" + sent, "" + sent / 1_000);
+
+    JsonNode receipts = node.post("/v1/events", "[" + seconds + "," + millis + "]").json();
+
+    assertThat(receipts.get(0).get("detail").asText())
+        .contains("looks like seconds", "microseconds");
+    assertThat(receipts.get(1).get("detail").asText()).contains("looks like milliseconds");
+  }
+
+  @Test
   void anEventWithNoTimeIsRefusedAndToldWhatToAdd() {
     String timeless = "{\"id\":\"timeless\",\"key\":\"ingest\",\"kind\":\"signal\"}";
 

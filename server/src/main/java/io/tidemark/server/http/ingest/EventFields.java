@@ -1,22 +1,19 @@
 package io.tidemark.server.http.ingest;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.Kind;
+import io.tidemark.event.EventDraft;
 import io.tidemark.server.http.call.NameValidator;
-import io.tidemark.time.Stamp;
 import java.io.IOException;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One element of a batch, as it was written. A member that is unknown, or comes twice, is a fault.
+ * One that is null is absent.
  */
-public final class EventFields {
+final class EventFields {
   private static final int MAX_NUMBER_LENGTH = String.valueOf(Long.MIN_VALUE).length();
 
   private final Settings settings;
@@ -38,13 +35,7 @@ public final class EventFields {
   }
 
   /** Reads the value that the parser is at, to its end, whatever it is. */
-  public static EventFields read(JsonParser in, Settings settings) throws IOException {
-    return read(in, settings, Set.of());
-  }
-
-  /** The same, but passes over the members that the user has asked to ignore. */
-  public static EventFields read(JsonParser in, Settings settings, Set<String> ignored)
-      throws IOException {
+  static EventFields read(JsonParser in, Settings settings) throws IOException {
     EventFields fields = new EventFields(settings);
     if (in.currentToken() != JsonToken.START_OBJECT) {
       fields.fault = "An event must be a JSON object with 'id', 'key' and 'kind'.";
@@ -53,53 +44,28 @@ public final class EventFields {
     }
     for (String field; (field = in.nextFieldName()) != null; in.skipChildren()) {
       in.nextToken();
-      if (!ignored.contains(field)) {
-        fields.readField(in, field);
-      }
+      fields.readField(in, field);
     }
     return fields;
   }
 
   /** Null if it has none that is a string. */
-  public @Nullable String id() {
+  @Nullable String id() {
     return id;
   }
 
   /** Why this is no event, or null. The engine judges amounts and times. */
-  public @Nullable String fault() {
-    if (fault != null) {
-      return fault;
-    } else if (id == null || key == null || kind == null) {
-      return "'%s' is missing.".formatted(id == null ? "id" : key == null ? "key" : "kind");
-    } else if (!isSignal() && !kind.equals(settings.authorizationKind())) {
-      return "'kind' must be '%s' or '%s'."
-          .formatted(settings.authorizationKind(), settings.signalKind());
-    } else if (isSignal() && amount != null) {
-      return "An event of kind '" + kind + "' has no 'amount'. Leave it out.";
-    } else if (!isSignal() && amount == null) {
-      return "'amount' is missing. Give it in whole cents.";
-    } else if ((earliest == null) != (latest == null)) {
-      return "Give both 'earliest' and 'latest', or neither.";
-    } else if (earliest != null && latest != null && latest < earliest) {
-      return "'latest' (%d) is before 'earliest' (%d).".formatted(latest, earliest);
-    }
-    return null;
+  @Nullable String fault() {
+    return fault != null ? fault : draft().fault(settings);
   }
 
   /** Only for fields without a {@link #fault}. */
-  public Event toEvent() {
-    return new Event(
-        requireNonNull(id),
-        requireNonNull(key),
-        isSignal() ? Kind.SIGNAL : Kind.AUTHORIZATION,
-        isSignal() ? 0 : requireNonNull(amount),
-        device,
-        sent,
-        earliest == null ? null : new Stamp(earliest, requireNonNull(latest)));
+  Event toEvent() {
+    return draft().toEvent(settings);
   }
 
-  private boolean isSignal() {
-    return settings.signalKind().equals(kind);
+  private EventDraft draft() {
+    return new EventDraft(id, key, kind, amount, device, sent, earliest, latest);
   }
 
   private void readField(JsonParser in, String field) throws IOException {
@@ -113,6 +79,9 @@ public final class EventFields {
       note("'" + field + "' is given more than once.");
     }
     seen |= 1 << index;
+    if (in.currentToken() == JsonToken.VALUE_NULL) {
+      return;
+    }
     switch (field) {
       case "id" -> id = name(in, field);
       case "key" -> key = name(in, field);

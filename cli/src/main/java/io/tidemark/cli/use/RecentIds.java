@@ -1,0 +1,68 @@
+package io.tidemark.cli.use;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidemark.event.Event;
+import io.tidemark.time.Stamp;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Objects;
+
+/**
+ * Finds the events of a pipe that have a recent one's key, kind and id, but differ from it. A pipe
+ * may never end, so it remembers hashes, and only for one to three periods.
+ */
+final class RecentIds {
+  static final String REMEDY =
+      "Only one of them would count. Give each event an id of its own, or number the rows with"
+          + " --id-prefix TEXT --ignore id.";
+
+  private static final long CONTENT_BITS = 0xFFFF_FFFFL;
+
+  private final long periodMicros;
+  private long periodEndMicros = Long.MIN_VALUE;
+
+  /** From 64 bits of an identity's hash to 32 more of them, and 32 of the content's. */
+  private Long2LongOpenHashMap present = new Long2LongOpenHashMap();
+
+  private Long2LongOpenHashMap previous = new Long2LongOpenHashMap();
+
+  RecentIds(long periodMicros) {
+    this.periodMicros = periodMicros;
+  }
+
+  /** Remembers the event and returns true, unless it conflicts with one that is remembered. */
+  boolean admit(Event event, long nowMicros) {
+    if (nowMicros >= periodEndMicros) {
+      previous = nowMicros - periodMicros < periodEndMicros ? present : new Long2LongOpenHashMap();
+      present = new Long2LongOpenHashMap();
+      periodEndMicros = nowMicros + periodMicros;
+    }
+    HashValue128 identity =
+        Hashing.murmur3_128()
+            .hashStream()
+            .putString(event.key())
+            .putString(event.id())
+            .putInt(event.kind().ordinal())
+            .get();
+    long key = identity.getLeastSignificantBits();
+    long value = (identity.getMostSignificantBits() & ~CONTENT_BITS) | contentHash(event);
+    long differing = value ^ present.getOrDefault(key, previous.getOrDefault(key, value));
+    if (differing != 0 && (differing & ~CONTENT_BITS) == 0) {
+      return false;
+    }
+    present.put(key, value);
+    return true;
+  }
+
+  private static long contentHash(Event event) {
+    Stamp stamp = Objects.requireNonNullElse(event.stamp(), new Stamp(0, 0));
+    return CONTENT_BITS
+        & Hashing.murmur3_128()
+            .hashStream()
+            .putLong(event.amount())
+            .putString(Objects.requireNonNullElse(event.device(), ""))
+            .putLong(stamp.earliest())
+            .putLong(stamp.latest())
+            .getAsLong();
+  }
+}

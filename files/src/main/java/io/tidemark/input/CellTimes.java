@@ -1,0 +1,107 @@
+package io.tidemark.input;
+
+import io.tidemark.time.Micros;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+
+/**
+ * Reads a time as microseconds or as ISO 8601. It only finds the numbers, and java.time judges
+ * them. That library's own parser costs more than all the rest of a row: see
+ * journal/reading-files.md.
+ */
+final class CellTimes {
+  private static final int MAX_DIGITS = 18;
+  private static final long DAY_SECONDS = 86_400;
+
+  private final String text;
+  private int at;
+
+  private CellTimes(String text) {
+    this.text = text;
+  }
+
+  static long micros(String column, String text) throws BadCell {
+    try {
+      if (text.length() > 4 && text.charAt(4) == '-') {
+        return new CellTimes(text).iso();
+      }
+      int end = text.endsWith(".0") ? text.length() - 2 : text.length();
+      long micros = Long.parseLong(text, 0, end, 10);
+      if (end > MAX_DIGITS) {
+        throw new BadCell(column, text, "That looks like nanoseconds. Give microseconds.");
+      }
+      return micros;
+    } catch (NumberFormatException | DateTimeException e) {
+      throw new BadCell(
+          column,
+          text,
+          "Give a time in ISO 8601, such as 2027-01-04T13:40:00Z, or whole microseconds since 1970.");
+    }
+  }
+
+  private long iso() {
+    long seconds = LocalDate.of(digits(4), after('-'), after('-')).toEpochDay() * DAY_SECONDS;
+    long micros = 0;
+    if (skip('T') || skip(' ') || skip('t')) {
+      int hour = digits(2);
+      int minute = after(':');
+      boolean hasSeconds = skip(':');
+      seconds += LocalTime.of(hour, minute, hasSeconds ? digits(2) : 0).toSecondOfDay();
+      if (hasSeconds && (skip('.') || skip(','))) {
+        long worth = Micros.SECOND;
+        do {
+          worth /= 10;
+          micros += worth * digits(1);
+        } while (atDigit());
+      }
+      seconds -= offsetSeconds();
+    }
+    expect(at == text.length());
+    return seconds * Micros.SECOND + micros;
+  }
+
+  private int offsetSeconds() {
+    skip(' ');
+    int sign = skip('+') ? 1 : skip('-') ? -1 : 0;
+    if (sign != 0) {
+      int hours = digits(2);
+      int minutes = skip(':') || atDigit() ? digits(2) : 0;
+      return ZoneOffset.ofHoursMinutes(sign * hours, sign * minutes).getTotalSeconds();
+    } else if (!skip('Z') && !skip('z') && text.startsWith("UTC", at)) {
+      at += "UTC".length();
+    }
+    return 0;
+  }
+
+  private int after(char separator) {
+    expect(skip(separator));
+    return digits(2);
+  }
+
+  private int digits(int count) {
+    int number = 0;
+    for (int i = 0; i < count; i++) {
+      expect(atDigit());
+      number = 10 * number + text.charAt(at++) - '0';
+    }
+    return number;
+  }
+
+  private boolean atDigit() {
+    return at < text.length() && text.charAt(at) >= '0' && text.charAt(at) <= '9';
+  }
+
+  private boolean skip(char expected) {
+    boolean found = at < text.length() && text.charAt(at) == expected;
+    at += found ? 1 : 0;
+    return found;
+  }
+
+  private static void expect(boolean holds) {
+    if (!holds) {
+      throw new DateTimeException("Not ISO 8601.");
+    }
+  }
+}

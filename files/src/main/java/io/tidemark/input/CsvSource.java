@@ -1,0 +1,144 @@
+package io.tidemark.input;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.Collections;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/** The rows below a CSV header. */
+final class CsvSource implements RawRow.Source {
+  private static final char NO_BREAK_SPACE = 0xA0;
+
+  private final LineReader in;
+  private final boolean live;
+  private final ColumnMap columns;
+  private final CsvHeader header;
+  private final int[] cellByColumn;
+  private final RowBuilder builder = new RowBuilder();
+  private Iterator<RawRow> rows;
+
+  /** How many lines came before the present parser's first. */
+  private long linesBefore;
+
+  CsvSource(LineReader in, boolean live, ColumnMap columns, boolean unknownIsFault)
+      throws IOException {
+    this.in = in;
+    this.live = live;
+    this.columns = columns;
+    header = CsvHeader.read(in, columns);
+    cellByColumn = header.cells(columns, unknownIsFault);
+    rows = parse(live ? in : in.rest());
+  }
+
+  @Override
+  public @Nullable RawRow next() throws IOException {
+    try {
+      return rows.hasNext() ? rows.next() : null;
+    } catch (CsvParseException e) {
+      // The parser wraps whatever else is thrown while it runs.
+      if (e.getCause() != null && !(e.getCause() instanceof CsvParseException)) {
+        throw e;
+      }
+      long line = builder.line();
+      String fault =
+          "The row is not valid CSV: a quote is never closed, text follows a closing quote, or a"
+              + " cell has over a million characters.";
+      if (live) {
+        in.skipRestOfLine();
+      }
+      rows = live ? parse(in) : Collections.emptyIterator();
+      return new RawRow(line, columns.newCells(), live ? fault : fault + " The rest was not read.");
+    }
+  }
+
+  private Iterator<RawRow> parse(Reader text) {
+    linesBefore = in.linesRead();
+    return CsvReader.builder()
+        .fieldSeparator(header.separator())
+        .allowUnclosedQuote(false)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .maxBufferSize(LineReader.MAX_LINE_LENGTH)
+        .build(builder, text)
+        .iterator();
+  }
+
+  /** Makes strings only of the cells that are read. */
+  private final class RowBuilder extends AbstractBaseCsvCallbackHandler<RawRow> {
+    private @Nullable String[] cells = {};
+    private @Nullable String fault;
+    private boolean blank;
+
+    long line() {
+      return linesBefore + getStartingLineNumber();
+    }
+
+    @Override
+    protected void handleBegin(long startingLineNumber) {
+      cells = columns.newCells();
+      fault = null;
+      blank = true;
+    }
+
+    @Override
+    protected void handleField(int column, char[] text, int offset, int length, boolean quoted) {
+      int from = offset;
+      int to = offset + length;
+      while (!quoted && from < to && isSpace(text[from])) {
+        from++;
+      }
+      while (!quoted && from < to && isSpace(text[to - 1])) {
+        to--;
+      }
+      if (from == to) {
+        return;
+      }
+      blank = false;
+      int cell = column < cellByColumn.length ? cellByColumn[column] : ColumnMap.IGNORED;
+      if (cell == ColumnMap.UNKNOWN) {
+        fault = "Cell %s has a value, but the header has no name for it.".formatted(column + 1);
+      } else if (cell >= 0 && !quoted && text[from] == '"') {
+        fault = "Cell %s has a space before its quote. Take the space out.".formatted(column + 1);
+      } else if (cell >= 0) {
+        cells[cell] = new String(text, from, to - from);
+      }
+    }
+
+    @Override
+    protected @Nullable RawRow buildRecord() {
+      if (blank || repeatsHeader()) {
+        return null;
+      } else if (getFieldCount() != cellByColumn.length) {
+        String wording =
+            getFieldCount() > cellByColumn.length
+                ? "The row has %s cells, and the header only %s. Quote cells that hold a separator."
+                : "The row has only %s cells, and the header %s. Was it cut off? Give every cell,"
+                    + " even if empty.";
+        fault = wording.formatted(getFieldCount(), cellByColumn.length);
+      } else if (live && in.hasEnded()) {
+        fault = "The row has no line end, so it may have been cut off. End it with a newline.";
+      }
+      return new RawRow(line(), cells, fault);
+    }
+
+    /** As in files that were joined with cat. */
+    private boolean repeatsHeader() {
+      for (int column = 0; column < cellByColumn.length; column++) {
+        int cell = cellByColumn[column];
+        if (cell >= 0 && !header.names().get(column).equals(cells[cell])) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  private static boolean isSpace(char c) {
+    return c == ' ' || c == '\t' || c == NO_BREAK_SPACE;
+  }
+}

@@ -1,0 +1,85 @@
+package io.tidemark.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Field;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads events from UTF-8 text, as docs/files.md describes. Text that starts like JSON is JSON, and
+ * any other is CSV.
+ *
+ * <p>A fault of one row is returned. A fault of the whole input, such as a missing column, is an
+ * {@link IllegalArgumentException} that says what to do.
+ */
+public final class EventReader {
+  public enum Mode {
+    /**
+     * The input is still being written. Each row is returned as soon as its line ends, reading goes
+     * on after broken syntax, and a CSV row without a line end is taken to be cut off.
+     */
+    LIVE,
+
+    /** A column that no member reads is a fault, unless the user has left it out. */
+    REFUSE_UNKNOWN_COLUMNS
+  }
+
+  private final ColumnMap columns;
+  private final RowConverter converter;
+  private final RawRow.Source source;
+  private final boolean live;
+  private long rows;
+
+  /** Reads as far as the end of the header, if there is one. The caller closes the stream. */
+  public EventReader(
+      InputStream bytes,
+      InputMapping mapping,
+      Settings settings,
+      List<Field> fields,
+      Set<Mode> modes)
+      throws IOException {
+    columns = new ColumnMap(mapping, fields);
+    converter = new RowConverter(columns, mapping, settings, fields);
+    live = modes.contains(Mode.LIVE);
+    boolean unknownIsFault = modes.contains(Mode.REFUSE_UNKNOWN_COLUMNS);
+    LineReader in = new LineReader(new InputStreamReader(bytes, UTF_8));
+    source =
+        switch (in.peekPastSpace()) {
+          case -1 -> () -> null;
+          case '{' -> new JsonSource(in, live, columns, unknownIsFault);
+          case '[' -> new JsonSource(in, false, columns, unknownIsFault);
+          default -> new CsvSource(in, live, columns, unknownIsFault);
+        };
+  }
+
+  /** Null at the end. Unless the input is live, broken syntax is its last row. */
+  public @Nullable InputRow next() throws IOException {
+    RawRow row = source.next();
+    // JSON has no header, so only its end shows that an option has named a member in vain.
+    if (row == null && !live && rows > 0 && !columns.lackingNamed().isEmpty()) {
+      throw new IllegalArgumentException(String.join("\n", columns.lackingNamed()));
+    }
+    return row == null ? null : converter.convert(row, ++rows);
+  }
+
+  /** Whether all of the input's columns are known before its rows have been read. */
+  public boolean hasHeader() {
+    return source instanceof CsvSource;
+  }
+
+  /** Whether the input so far, or an option, gives this member or field. */
+  public boolean has(String member) {
+    return columns.has(member);
+  }
+
+  /** The first columns that no member reads, and that the user has not left out. */
+  public List<String> unknownColumns() {
+    return columns.unknown();
+  }
+}

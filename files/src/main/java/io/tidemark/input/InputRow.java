@@ -1,0 +1,22 @@
+package io.tidemark.input;
+
+import io.tidemark.event.Event;
+import org.jspecify.annotations.Nullable;
+
+/** What one row of CSV, or one JSON object, turned out to be. */
+public sealed interface InputRow {
+  /** The line on which it starts, counted from 1. */
+  long line();
+
+  @Nullable String id();
+
+  /** {@code fields} has a String, a Long or null for each added field. */
+  record Sound(long line, Event event, @Nullable Object[] fields) implements InputRow {
+    @Override
+    public String id() {
+      return event.id();
+    }
+  }
+
+  record Faulty(long line, @Nullable String id, String fault) implements InputRow {}
+}

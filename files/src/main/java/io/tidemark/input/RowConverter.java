@@ -1,0 +1,143 @@
+package io.tidemark.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventDraft;
+import io.tidemark.event.Field;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a row's text into an event, alike for CSV and JSON. */
+final class RowConverter {
+  private static final int ID = Event.MEMBERS.indexOf("id");
+  private static final int KEY = Event.MEMBERS.indexOf("key");
+  private static final int KIND = Event.MEMBERS.indexOf("kind");
+  private static final int AMOUNT = Event.MEMBERS.indexOf("amount");
+  private static final int DEVICE = Event.MEMBERS.indexOf("device");
+  private static final int SENT = Event.MEMBERS.indexOf("sent");
+  private static final int EARLIEST = Event.MEMBERS.indexOf("earliest");
+  private static final int LATEST = Event.MEMBERS.indexOf("latest");
+
+  /** What the decoder puts in place of bytes that are not UTF-8. */
+  private static final char REPLACEMENT = 0xFFFD;
+
+  private final ColumnMap columns;
+  private final InputMapping mapping;
+  private final Settings settings;
+  private final List<Field> fields;
+
+  RowConverter(ColumnMap columns, InputMapping mapping, Settings settings, List<Field> fields) {
+    this.columns = columns;
+    this.mapping = mapping;
+    this.settings = settings;
+    this.fields = fields;
+  }
+
+  /** {@code number} counts the rows from 1. */
+  InputRow convert(RawRow row, long number) {
+    if (row.fault() != null) {
+      return new InputRow.Faulty(row.line(), id(row, number), row.fault());
+    }
+    try {
+      EventDraft draft = draft(row, number);
+      String fault = draft.fault(settings);
+      return fault != null
+          ? new InputRow.Faulty(row.line(), draft.id(), fault)
+          : new InputRow.Sound(row.line(), draft.toEvent(settings), fieldValues(row));
+    } catch (BadCell e) {
+      return new InputRow.Faulty(row.line(), id(row, number), String.valueOf(e.getMessage()));
+    }
+  }
+
+  private EventDraft draft(RawRow row, long number) throws BadCell {
+    Long earliest = time("earliest", cell(EARLIEST, row));
+    Long latest = time("latest", cell(LATEST, row));
+    String timeHeader = mapping.timeHeader();
+    if (timeHeader != null) {
+      String text = cell(ColumnMap.TIME, row);
+      if (text == null) {
+        throw new BadCell(timeHeader, "", "With --time, every row needs a time there.");
+      } else if (earliest != null || latest != null) {
+        throw new BadCell(
+            timeHeader,
+            text,
+            "The row has a stamp too. Leave out --time, or add --ignore earliest --ignore latest.");
+      }
+      long micros = CellTimes.micros(timeHeader, text);
+      earliest = micros - mapping.uncertaintyMicros() / 2;
+      latest = micros + mapping.uncertaintyMicros() / 2;
+    }
+    String amount = cell(AMOUNT, row);
+    return new EventDraft(
+        text("id", id(row, number)),
+        text("key", cell(KEY, row)),
+        kind(cell(KIND, row)),
+        amount == null ? null : CellNumbers.amount(amount, mapping.scale()),
+        text("device", cell(DEVICE, row)),
+        time("sent", cell(SENT, row)),
+        earliest,
+        latest);
+  }
+
+  private @Nullable Object[] fieldValues(RawRow row) throws BadCell {
+    @Nullable Object[] values = new Object[fields.size()];
+    for (int i = 0; i < values.length; i++) {
+      Field field = fields.get(i);
+      String text = columns.text(ColumnMap.FIRST_FIELD + i, row);
+      if (field.type() == Field.Type.STRING) {
+        values[i] = text(field.name(), text);
+      } else if (text != null && !text.isEmpty()) {
+        values[i] = CellNumbers.integer(field.name(), text);
+      }
+    }
+    return values;
+  }
+
+  private @Nullable String id(RawRow row, long number) {
+    return mapping.idPrefix() == null ? cell(ID, row) : mapping.idPrefix() + number;
+  }
+
+  private @Nullable String kind(@Nullable String text) {
+    if (text == null
+        || text.equals(settings.authorizationKind())
+        || text.equals(settings.signalKind())) {
+      return text;
+    } else if (text.equalsIgnoreCase(settings.authorizationKind())) {
+      return settings.authorizationKind();
+    }
+    return text.equalsIgnoreCase(settings.signalKind()) ? settings.signalKind() : text;
+  }
+
+  private @Nullable String cell(int member, RawRow row) {
+    String text = columns.text(member, row);
+    return text == null || text.isEmpty() ? null : text;
+  }
+
+  private static @Nullable Long time(String column, @Nullable String text) throws BadCell {
+    return text == null ? null : CellTimes.micros(column, text);
+  }
+
+  private static @Nullable String text(String column, @Nullable String text) throws BadCell {
+    if (text == null) {
+      return null;
+    }
+    boolean ascii = true;
+    for (int i = 0; i < text.length(); i++) {
+      ascii &= (char) (text.charAt(i) - 1) < 0x7F;
+    }
+    if (!ascii && text.codePoints().anyMatch(RowConverter::isBroken)) {
+      throw new BadCell(column, text, "That is not UTF-8 text. Save the input as UTF-8.");
+    } else if ((ascii ? text.length() : text.getBytes(UTF_8).length) > Field.MAX_TEXT_BYTES) {
+      throw new BadCell(column, text, "It may have at most " + Field.MAX_TEXT_BYTES + " bytes.");
+    }
+    return text;
+  }
+
+  private static boolean isBroken(int codePoint) {
+    return codePoint == 0
+        || codePoint == REPLACEMENT
+        || Character.getType(codePoint) == Character.SURROGATE;
+  }
+}
