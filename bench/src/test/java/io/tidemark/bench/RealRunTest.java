@@ -46,6 +46,11 @@ class RealRunTest {
     assertThat(report.get("disk_bytes_per_event").asDouble())
         .as("six copies of over 16 bytes")
         .isGreaterThan(6 * 16);
+    if (!Files.getFileStore(dir).type().equals("tmpfs") && Files.exists(Path.of("/proc/self/io"))) {
+      assertThat(report.get("written_bytes_per_event").asDouble())
+          .as("three synced copies of over 16 bytes")
+          .isGreaterThan(3 * 16);
+    }
     assertThat(dir.toFile().list()).containsExactly("workload.json");
   }
 

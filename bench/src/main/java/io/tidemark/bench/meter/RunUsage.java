@@ -6,13 +6,15 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * What the nodes and the generator used in the measured period. CPU and memory are 0 if not known.
+ * What the nodes and the generator used in the measured period. CPU, writes and memory are 0 if not
+ * known.
  *
  * @param stageMs the longest that any node reported for each stage on the way to a final
  * @param rssMbByMinute of the largest node process, from the start of the run
  */
 public record RunUsage(
     double cpuSeconds,
+    double writtenBytes,
     double peakRssMb,
     double messages,
     double gossipBytes,
@@ -30,6 +32,7 @@ public record RunUsage(
     other.stageMs.forEach((stage, ms) -> stages.merge(stage, ms, Math::max));
     return new RunUsage(
         cpuSeconds + other.cpuSeconds,
+        writtenBytes + other.writtenBytes,
         Math.max(peakRssMb, other.peakRssMb),
         messages + other.messages,
         gossipBytes + other.gossipBytes,
@@ -48,6 +51,7 @@ public record RunUsage(
   RunUsage withUnknownRates() {
     double unknown = Double.NaN;
     return new RunUsage(
+        unknown,
         unknown,
         peakRssMb,
         unknown,

@@ -8,6 +8,7 @@ import io.tidemark.bench.record.FailureKind;
 import io.tidemark.bench.record.FailureLog;
 import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.host.Counter;
+import io.tidemark.server.runtime.ProcessReading;
 import io.tidemark.time.Micros;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -146,7 +147,11 @@ public final class UsageMeter {
         });
     if (pids == null && values.containsKey("process_cpu_seconds_total")) {
       double rss = values.getOrDefault("process_resident_memory_bytes", 0.0);
-      footprint.read(node, values.get("process_cpu_seconds_total"), rss, rss, minute());
+      double written = values.getOrDefault("process_io_storage_written_bytes_total", 0.0);
+      footprint.read(
+          node,
+          new ProcessReading(values.get("process_cpu_seconds_total"), written, rss, rss),
+          minute());
     }
   }
 
@@ -158,7 +163,7 @@ public final class UsageMeter {
   }
 
   private synchronized void zero() {
-    footprint.zeroCpu();
+    footprint.zeroCounts();
     generatorCpu.zero();
     stageMs.clear();
     List.of(
@@ -173,6 +178,7 @@ public final class UsageMeter {
   private synchronized RunUsage snapshot() {
     return new RunUsage(
         footprint.cpuSeconds(),
+        footprint.writtenBytes(),
         footprint.peakRssMb(),
         total(Counter.MESSAGES_SENT),
         total(Counter.GOSSIP_BYTES_SENT),

@@ -33,7 +33,7 @@ import org.HdrHistogram.Histogram;
  * gzipped.
  */
 final class PartFile {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .registerModule(new Jdk8Module())

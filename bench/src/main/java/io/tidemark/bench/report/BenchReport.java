@@ -152,13 +152,14 @@ public final class BenchReport {
   }
 
   /**
-   * The network's bytes are those of the measured period, and the disks' those of the whole run.
+   * Bytes sent and written are those of the measured period, and bytes at rest of the whole run.
    */
   private void bytesPerEvent(RunResult outcome) {
     RunUsage usage = outcome.usage();
     double sent = usage.gossipBytes() + usage.payloadBytes();
     out.put("network_bytes_per_event", round(sent / tally.saved, 1));
     out.put("cross_region_bytes_per_event", round(usage.crossRegionBytes() / tally.saved, 1));
+    out.put("written_bytes_per_event", round(known(usage.writtenBytes()) / tally.saved, 1));
     out.put(
         "disk_bytes_per_event",
         round(outcome.diskBytes() / outcome.findings().counts().events(), 1));

@@ -3,17 +3,12 @@ package io.tidemark.server.http.operate;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidemark.server.runtime.ProcessReading;
 import io.tidemark.wire.Build;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.ToDoubleFunction;
 
 /** Prometheus's usual metrics of a process. Nodes that share one each report all of it. */
 final class ProcessMetrics {
-  private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s*(\\d+) kB");
-
   private ProcessMetrics() {}
 
   static void register(PrometheusRegistry registry) {
@@ -26,26 +21,21 @@ final class ProcessMetrics {
     CounterWithCallback.builder()
         .name("process_cpu_seconds_total")
         .help("User and system CPU time of this node's process.")
-        .callback(
-            value ->
-                ProcessHandle.current()
-                    .info()
-                    .totalCpuDuration()
-                    .ifPresent(time -> value.call(time.toNanos() / 1e9)))
+        .callback(value -> value.call(read(ProcessReading::cpuSeconds)))
+        .register(registry);
+    CounterWithCallback.builder()
+        .name("process_io_storage_written_bytes_total")
+        .help("What this node's process has written to disks; 0 where the system does not say.")
+        .callback(value -> value.call(read(ProcessReading::writtenBytes)))
         .register(registry);
     GaugeWithCallback.builder()
         .name("process_resident_memory_bytes")
         .help("Resident memory of this node's process; 0 where the system does not say.")
-        .callback(value -> value.call(residentBytes()))
+        .callback(value -> value.call(read(ProcessReading::residentBytes)))
         .register(registry);
   }
 
-  private static double residentBytes() {
-    try {
-      Matcher resident = RESIDENT.matcher(Files.readString(Path.of("/proc/self/status")));
-      return resident.find() ? Long.parseLong(resident.group(1)) * 1024.0 : 0;
-    } catch (IOException notLinux) {
-      return 0;
-    }
+  private static double read(ToDoubleFunction<ProcessReading> figure) {
+    return figure.applyAsDouble(ProcessReading.of(ProcessHandle.current().pid()).orElseThrow());
   }
 }
