@@ -82,6 +82,8 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [static-analysis.md](static-analysis.md) | What does the build check besides tests, what did that find, and what do the tests cover? |
 | [client-on-netty.md](client-on-netty.md) | Should the Java client have its own selector loop, or use Netty? |
 | [reading-files.md](reading-files.md) | What does `send` do with a bad file, which numbers does it refuse, and which library reads CSV? |
+| [quick-ci.md](quick-ci.md) | How do all tests run side by side, and how are planted bugs found again after a change? |
+| [releases.md](releases.md) | What is in a release, and how does the client live beside another Netty? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? It also lists the files in `bugs/` |
 | [what-the-fixes-cost.md](what-the-fixes-cost.md) | What did the fixes since b356b388 cost in speed, formats and availability? |
 | [promise-check.md](promise-check.md) | How did each promise fare after those fixes? |
