@@ -53,10 +53,12 @@ final class RecoveryCheck {
 
   private final BitSet haveSaved = new BitSet();
 
-  /** By partition: the windows that some owner has given, and the lost ones that some has not. */
+  /**
+   * By partition: the windows that some owner calls final, and those that some calls incomplete.
+   */
   private final Map<Integer, Ranges> given = new TreeMap<>();
 
-  private final Map<Integer, Ranges> withheld = new TreeMap<>();
+  private final Map<Integer, Ranges> incomplete = new TreeMap<>();
 
   RecoveryCheck(SimulatedCluster nodes) {
     this.nodes = nodes;
@@ -85,11 +87,11 @@ final class RecoveryCheck {
     await("every node to say that it is whole", () -> problems(this::missing));
     long end = world.nowMicros();
     awaitAll("to give all its finals", everyNode(), (node, done) -> readAll(node, end, done));
-    withheld.forEach(
+    incomplete.forEach(
         (partition, lost) ->
             Promise.RECOVERY.require(
                 lost.without(given.getOrDefault(partition, Ranges.NONE)).equals(lost),
-                "only some owners of partition %d give the windows %s",
+                "only some owners of partition %d call the windows %s incomplete",
                 partition,
                 lost));
     await(
@@ -230,18 +232,14 @@ final class RecoveryCheck {
     nodes.querySender(owner).ask(owner, query, Micros.SECOND, readOn);
   }
 
-  /** A window whose loss was accepted must not be computed, so it may be one that no owner has. */
   private long nextWindow(Query.Finals query, Answer answer) {
     long from = query.fromMicros();
     if (answer instanceof Answer.Removed removed) {
       return removed.oldestWindow();
     } else if (answer instanceof Answer.Blocks blocks && blocks.nextMicros() > from) {
-      given.merge(query.partition(), Ranges.of(from, blocks.nextMicros()), Ranges::with);
+      (blocks.incomplete() == null ? given : incomplete)
+          .merge(query.partition(), Ranges.of(from, blocks.nextMicros()), Ranges::with);
       return blocks.nextMicros();
-    } else if (answer instanceof Answer.Lost lost) {
-      nodes.requireAccepted(lost);
-      withheld.merge(query.partition(), Ranges.of(from, lost.untilMicros()), Ranges::with);
-      return lost.untilMicros();
     }
     return from;
   }
@@ -267,16 +265,16 @@ final class RecoveryCheck {
     return Stream.concat(spread, newest.stream())
         .map(event -> oracle.counted(Oracle.Identity.of(event)).get(0))
         .distinct()
-        .filter(event -> !needsLostWindow(event))
+        .filter(event -> !needsIncompleteWindow(event))
         .toList();
   }
 
   /** An answer has the event's window, and for an authorization the counts of its pairs. */
-  private boolean needsLostWindow(Event event) {
+  private boolean needsIncompleteWindow(Event event) {
     Settings settings = world.layout().settings();
     Stamp stamp = event.savedStamp();
     long pairsFrom = stamp.earliest() - settings.withinMicros() - settings.maxUncertaintyMicros();
-    Ranges lost = withheld.getOrDefault(world.layout().partitionOf(event.key()), Ranges.NONE);
+    Ranges lost = incomplete.getOrDefault(world.layout().partitionOf(event.key()), Ranges.NONE);
     Ranges needed =
         event.kind() == Kind.SIGNAL
             ? lost.within(

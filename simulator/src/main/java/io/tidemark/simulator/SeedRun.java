@@ -131,6 +131,9 @@ final class SeedRun {
       world.runFor(draws.between(0, 2 * Micros.SECOND));
       new FaultSchedule(world, nemesis, draws.split())
           .occasionally(scenario.faults(), scenario.durationMicros());
+      if (scenario.sequence() == FaultSequence.DISASTERS) {
+        addRoamingSubscriber();
+      }
       nemesis.run(scenario.sequence());
     } else {
       addRoamingSubscriber();
@@ -183,9 +186,11 @@ final class SeedRun {
   }
 
   private void addRoamingSubscriber() {
+    Interest drawn = queryClient.interest();
+    // Every other one ends at incomplete windows, and goes on after them.
+    Interest interest = subscribers.size() % 2 == 0 ? drawn.withIncomplete() : drawn;
     SimulatedSubscriber subscriber =
-        new SimulatedSubscriber(
-            nodes, queryClient.interest(), world.nowMicros() - Micros.SECOND, anyReads());
+        new SimulatedSubscriber(nodes, interest, world.nowMicros() - Micros.SECOND, anyReads());
     subscribers.add(subscriber);
     long stay = draws.between(Micros.SECOND, 5 * Micros.SECOND);
     world.loop().every(stay, () -> subscriber.moveTo(anyReads()));

@@ -5,15 +5,19 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
+import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.query.Answer;
+import io.tidemark.query.Interest;
 import io.tidemark.query.Query;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Pair;
 import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
+import io.tidemark.result.Status;
 import io.tidemark.result.Totals;
 import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.testkit.world.World;
@@ -21,6 +25,7 @@ import io.tidemark.time.Micros;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -42,12 +47,13 @@ public final class AnswerChecker {
   private final Map<Long, List<Pair>> pairsByDigest = new HashMap<>();
   private final Map<Integer, NavigableMap<Long, List<String>>> keysByWindow = new HashMap<>();
   private final Map<List<Object>, Long> checksums = new HashMap<>();
-  private final Map<Integer, Ranges> calledLost = new HashMap<>();
+  private final LossChecker losses;
   private final FinalsLedger ledger;
   private Oracle oracle;
   private long heardAtMicros;
 
-  public AnswerChecker(World world, ReplicationChecker replication) {
+  AnswerChecker(World world, ReplicationChecker replication, LossChecker losses) {
+    this.losses = losses;
     this.world = world;
     this.layout = world.layout();
     this.replication = replication;
@@ -61,7 +67,7 @@ public final class AnswerChecker {
     }
     ledger.heard(query, answer);
     note(List.of(query, "from node", owner), () -> judge(query, answer));
-    if (answer instanceof Answer.NotFound denial) {
+    if (answer instanceof Answer.NotFound denial && !denial.mayBeLost()) {
       note(
           List.of(query, "from node", owner),
           () -> judgeDenial((Query.FindEvent) query, denial, askedAtMicros));
@@ -85,9 +91,11 @@ public final class AnswerChecker {
     note(event, () -> require(isRight, answer, "a final, unless its window has been removed"));
   }
 
-  /** All that a subscriber was given of one partition's windows in a range. */
-  public void followed(Query.Finals query, List<ResultBlock> blocks, long endMicros) {
-    note(query, () -> requireComplete(Promise.GAPLESS_SUBSCRIPTIONS, query, blocks, endMicros));
+  /** All the finals that a subscriber was given of these windows of one partition. */
+  public void followed(int partition, Interest interest, Ranges windows, List<ResultBlock> blocks) {
+    Query.Finals query =
+        new Query.Finals(partition, Micros.BEGINNING, interest.stage(), interest.keys());
+    note(query, () -> requireComplete(Promise.GAPLESS_SUBSCRIPTIONS, query, blocks, windows));
   }
 
   public int size() {
@@ -125,21 +133,51 @@ public final class AnswerChecker {
     heard.add(new Heard(world.nowMicros(), what, check));
   }
 
-  /** Answers are judged in the order in which they were heard. */
   private void judgeLoss(Query query, Answer answer) {
     if (answer instanceof Answer.Lost lost) {
-      require(replication.allowances().isLossAccepted(), lost, "nothing lost");
-      calledLost.merge(
-          query.partition(), Ranges.of(lost.fromMicros(), lost.untilMicros()), Ranges::with);
-    } else if (query instanceof Query.Finals finals
-        && finals.stage() == Stage.FINAL
-        && answer instanceof Answer.Blocks blocks
-        && blocks.nextMicros() > finals.fromMicros()) {
-      Ranges lost = calledLost.getOrDefault(query.partition(), Ranges.NONE);
-      require(
-          lost.within(finals.fromMicros(), blocks.nextMicros()).isEmpty(),
-          answer,
-          "none of the windows that were called lost for good, " + lost);
+      losses.requireMayBeIncomplete(lost.fromMicros(), lost.untilMicros());
+    } else if (answer instanceof Answer.NotFound denial && denial.mayBeLost()) {
+      Promise.INCOMPLETE_ONLY_WHERE_LOST.require(
+          replication.allowances().isLossAccepted(), "%s, though no loss was accepted", denial);
+    } else if (answer instanceof Answer.WithStatus one && one.status() == Status.INCOMPLETE) {
+      requireMayBeIncomplete(
+          answer instanceof Answer.Found found
+              ? oracle.filedIn(found.event())
+              : ((Query.OfWindow) query).window());
+    }
+  }
+
+  private void requireMayBeIncomplete(long window) {
+    losses.requireMayBeIncomplete(window, window + 1);
+  }
+
+  /** A copy that counts among all that were ever saved also counts among any fewer. */
+  private List<Event> mustHave(String key, long window) {
+    return losses.keptAt(heardAtMicros, counted(key, window));
+  }
+
+  private List<Event> counted(String key, long window) {
+    return oracle.counted(key).stream().filter(event -> oracle.filedIn(event) == window).toList();
+  }
+
+  private void judgeIncomplete(Query.Finals query, Answer.Blocks answer, IncompleteSpan span) {
+    losses.requireMayBeIncomplete(span.fromMicros(), span.untilMicros());
+    Set<String> got = new HashSet<>();
+    for (ResultBlock block : answer.blocks()) {
+      require(block.stage().compareTo(query.stage()) < 0, block, "no final within " + span);
+      block.toList().forEach(result -> got.add(result.window() + " " + result.key()));
+    }
+    for (var window :
+        keysOf(query.partition()).subMap(query.fromMicros(), answer.nextMicros()).entrySet()) {
+      for (String key : window.getValue()) {
+        Promise.SURVIVING_EVENTS_KEPT.require(
+            got.contains(window.getKey() + " " + key)
+                || !isWanted(query, key)
+                || mustHave(key, window.getKey()).isEmpty(),
+            "key %s is left out of window %d",
+            key,
+            window.getKey());
+      }
     }
   }
 
@@ -157,7 +195,10 @@ public final class AnswerChecker {
       judgeNaming((Query.FindEvent) query, found);
     } else if (answer instanceof Answer.Events events) {
       judgeList((Query.Events) query, events);
-    } else if (answer instanceof Answer.Digest digest) {
+    } else if (answer instanceof Answer.Digest digest
+        && !replication.allowances().isLossAccepted()) {
+      // A loss takes windows out of the digests. The owners still compare theirs.
+
       List<Object> range = List.of(query, digest.untilMicros());
       long first = checksums.computeIfAbsent(range, unused -> digest.checksum());
       require(digest.checksum() == first, digest, "the checksum " + first);
@@ -178,8 +219,14 @@ public final class AnswerChecker {
   }
 
   private void judgeCoverage(Query query, Answer.Blocks answer) {
-    if (query instanceof Query.Finals finals) {
-      requireComplete(Promise.RIGHT_ANSWERS, finals, answer.blocks(), answer.nextMicros());
+    if (query instanceof Query.Finals finals && answer.incomplete() != null) {
+      judgeIncomplete(finals, answer, answer.incomplete());
+    } else if (query instanceof Query.Finals finals) {
+      requireComplete(
+          Promise.RIGHT_ANSWERS,
+          finals,
+          answer.blocks(),
+          Ranges.of(finals.fromMicros(), Math.max(finals.fromMicros(), answer.nextMicros())));
     } else if (query instanceof Query.Window window) {
       require(answer.blocks().size() == 1, answer, "one block");
       Stage stage = answer.blocks().get(0).stage();
@@ -188,30 +235,30 @@ public final class AnswerChecker {
             Promise.RIGHT_ANSWERS,
             new Query.Finals(window.partition(), window.window(), stage, KeyFilter.ALL),
             answer.blocks(),
-            window.window() + layout.settings().windowMicros());
+            Ranges.of(window.window(), window.window() + layout.settings().windowMicros()));
       }
     }
   }
 
   /** Requires one result, at the stage asked for, for each key and window that has any. */
   private void requireComplete(
-      Promise promise, Query.Finals query, List<ResultBlock> blocks, long endMicros) {
-    if (endMicros > query.fromMicros()) {
-      requireClosed(endMicros);
-    }
+      Promise promise, Query.Finals query, List<ResultBlock> blocks, Ranges windows) {
+    windows.list().forEach(range -> requireClosed(range.until()));
     List<String> got = new ArrayList<>();
     for (ResultBlock block : blocks) {
       require(block.stage().compareTo(query.stage()) >= 0, block, query.stage());
       block.toList().stream().map(r -> r.window() + " " + r.key()).sorted().forEach(got::add);
     }
     List<String> expected = new ArrayList<>();
-    keysOf(query.partition())
-        .subMap(query.fromMicros(), Math.max(query.fromMicros(), endMicros))
-        .forEach(
-            (window, keys) ->
-                keys.stream()
-                    .filter(key -> isWanted(query, key))
-                    .forEach(key -> expected.add(window + " " + key)));
+    for (Range range : windows.list()) {
+      keysOf(query.partition())
+          .subMap(range.from(), range.until())
+          .forEach(
+              (window, keys) ->
+                  keys.stream()
+                      .filter(key -> isWanted(query, key))
+                      .forEach(key -> expected.add(window + " " + key)));
+    }
     promise.require(got.equals(expected), "got results for %s instead of %s", got, expected);
   }
 
@@ -220,10 +267,18 @@ public final class AnswerChecker {
   }
 
   private void judge(Result result, boolean hasPairs) {
+    if (result.settled() != result.stage()) {
+      requireMayBeIncomplete(result.window());
+    }
     if (result.stage() == Stage.PROVISIONAL) {
       int filed = oracle.copiesFiled(result.key(), result.window());
       long seen = result.totals().count() + result.totals().signals();
       require(seen <= filed, result, "at most " + filed + " events");
+      if (result.totalsStatus() == Status.INCOMPLETE) {
+        List<Event> kept = mustHave(result.key(), result.window());
+        Promise.SURVIVING_EVENTS_KEPT.require(
+            seen >= kept.size(), "%s lacks some of %s", result, kept);
+      }
       return;
     }
     requireClosed(result.window() + layout.settings().windowMicros());
@@ -281,11 +336,13 @@ public final class AnswerChecker {
     if (list.isFinal()) {
       requireClosed(query.window() + layout.settings().windowMicros());
       List<Event> expected =
-          oracle.counted(query.key()).stream()
-              .filter(event -> oracle.filedIn(event) == query.window())
-              .limit(query.limit())
-              .toList();
+          counted(query.key(), query.window()).stream().limit(query.limit()).toList();
       require(list.events().equals(expected), list, expected);
+    } else if (list.status() == Status.INCOMPLETE && list.events().size() < query.limit()) {
+      for (Event kept : mustHave(query.key(), query.window())) {
+        Promise.SURVIVING_EVENTS_KEPT.require(
+            list.events().contains(kept), "%s is not in %s", kept, list);
+      }
     }
   }
 

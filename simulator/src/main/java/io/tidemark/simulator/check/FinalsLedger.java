@@ -47,7 +47,9 @@ final class FinalsLedger {
     if (answer instanceof Answer.Blocks blocks) {
       Set<Cell> cells = new HashSet<>();
       blocks.blocks().forEach(block -> block.toList().forEach(one -> cells.add(note(one))));
-      if (query instanceof Query.Finals finals && blocks.nextMicros() > finals.fromMicros()) {
+      if (query instanceof Query.Finals finals
+          && blocks.incomplete() == null
+          && blocks.nextMicros() > finals.fromMicros()) {
         listings.add(new Listing(finals, blocks.nextMicros(), cells));
       }
     } else if (answer instanceof Answer.OneResult one) {

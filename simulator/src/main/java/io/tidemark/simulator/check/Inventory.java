@@ -102,7 +102,7 @@ public final class Inventory {
     }
     long first = nodes.world().layout().settings().windowOf(World.EPOCH_MICROS - 2 * Micros.SECOND);
     PartitionSet computed = process.owner().partitions();
-    computed.stream().forEach(partition -> readFinals(partition, first));
+    computed.stream().forEach(partition -> readFinals(partition, first, true));
     lists.stream().filter(list -> computed.contains(list.partition())).forEach(this::readEvents);
   }
 
@@ -123,13 +123,16 @@ public final class Inventory {
         });
   }
 
-  private void readFinals(int partition, long fromMicros) {
+  private void readFinals(int partition, long fromMicros, boolean allFinal) {
     ask(
         new Query.Finals(partition, fromMicros, Stage.FINAL, KeyFilter.ALL),
         answer -> {
           if (answer instanceof Answer.Blocks blocks && blocks.nextMicros() > fromMicros) {
-            finalUntil.put(partition, blocks.nextMicros());
-            readFinals(partition, blocks.nextMicros());
+            boolean stillFinal = allFinal && blocks.incomplete() == null;
+            if (stillFinal) {
+              finalUntil.put(partition, blocks.nextMicros());
+            }
+            readFinals(partition, blocks.nextMicros(), stillFinal);
           }
         });
   }

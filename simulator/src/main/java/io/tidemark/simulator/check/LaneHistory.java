@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 
 /** One lane's committed entries, as the first holder to commit each of them had it. */
 final class LaneHistory {
-  final LossBounds lossBounds = new LossBounds();
 
   /** Takes over from this history once entries may have been lost. */
   final RewrittenHistory rewritten = new RewrittenHistory();

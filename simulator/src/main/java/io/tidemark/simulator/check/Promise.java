@@ -31,6 +31,10 @@ public enum Promise {
   FINALS_NEVER_DIFFER,
   /** Every answer is the one that the logs give. A final is what it would be had none been lost. */
   RIGHT_ANSWERS,
+  /** A window is incomplete only after an accepted loss, and only if it may lack events. */
+  INCOMPLETE_ONLY_WHERE_LOST,
+  /** An incomplete window has every event that a survivor had, or that was saved afterwards. */
+  SURVIVING_EVENTS_KEPT,
   /** A look-up never denies an event that was saved before it was made, even a removed one. */
   NO_FALSE_DENIALS,
   /** A subscriber misses no final and gets none twice. */

@@ -313,27 +313,6 @@ public final class ReplicationChecker {
         IntList.of(holders));
   }
 
-  /** The most that the lanes which were forced may have given up. */
-  Ranges mayBeLost() {
-    Ranges windows = Ranges.NONE;
-    for (int number = 0; number < histories.size(); number++) {
-      int lane = number;
-      LaneHistory history = histories.get(lane);
-      windows =
-          windows.with(
-              history.lossBounds.windows(
-                  history.copies().values().stream()
-                      .mapToInt(copy -> copy.loss().count())
-                      .max()
-                      .orElse(0),
-                  node -> world.layout().isMember(node) && !allowances.wasDamaged(node, lane),
-                  world.layout().settings(),
-                  world.nowMicros(),
-                  clockErrorMicros()));
-    }
-    return windows;
-  }
-
   public List<Event> events(int lane) {
     return histories.get(lane).events();
   }
@@ -499,7 +478,7 @@ public final class ReplicationChecker {
       Promise.FORCED_ONLY_ON_REQUEST.require(
           lane.loss().count() == 0 || allowances.isLossAccepted(), "lane %d was forced", lane.id());
       noteHolders();
-      history.lossBounds.note(host.self(), lane, world.nowMicros());
+
       int committedBefore = history.lastCommitted();
       noteCommitted(lane);
       while (allowances.mayHaveLostEntries()

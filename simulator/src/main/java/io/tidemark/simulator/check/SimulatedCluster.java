@@ -8,7 +8,6 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipts;
-import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
@@ -16,8 +15,6 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.LostWindows;
-import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.node.GracefulShutdown;
 import io.tidemark.node.Node;
@@ -73,6 +70,7 @@ public final class SimulatedCluster {
   private final ReplicationChecker replication;
   private final ReceiptChecker receipts;
   private final AnswerChecker answers;
+  private final LossChecker losses;
   private final Map<Integer, Node> nodes = new HashMap<>();
 
   private final List<Host> processes = new ArrayList<>();
@@ -83,7 +81,8 @@ public final class SimulatedCluster {
     this.world = world;
     replication = new ReplicationChecker(world, allowances);
     receipts = new ReceiptChecker(world, replication, allowances);
-    answers = new AnswerChecker(world, replication);
+    losses = new LossChecker(world, replication);
+    answers = new AnswerChecker(world, replication, losses);
 
     clockWatch = new ClockTrustMonitor(world, allowances);
     world.onHalt(this::requireCause);
@@ -123,6 +122,10 @@ public final class SimulatedCluster {
 
   public ReceiptChecker receipts() {
     return receipts;
+  }
+
+  public LossChecker losses() {
+    return losses;
   }
 
   public AnswerChecker answers() {
@@ -375,34 +378,6 @@ public final class SimulatedCluster {
       }
     }
     return faults;
-  }
-
-  /** Only windows that a forced lane has given up, and had to, may be called lost. */
-  public void requireAccepted(Answer.Lost lost) {
-    Ranges accepted = lostWindows().within(replication.mayBeLost());
-    Promise.RECOVERY.require(
-        Ranges.of(lost.fromMicros(), lost.untilMicros()).without(accepted).isEmpty(),
-        "%s, but the lanes have given up %s, and at most %s had to be",
-        lost,
-        lostWindows(),
-        replication.mayBeLost());
-  }
-
-  private Ranges lostWindows() {
-    List<MissingEntries> lost =
-        IntStream.range(0, world.layout().cluster().size())
-            .filter(lane -> allowances.isLossAccepted())
-            .boxed()
-            .flatMap(this::runningCopies)
-            .flatMap(copy -> copy.lost().stream())
-            .toList();
-    long marginMicros = world.layout().settings().recomputeMicros();
-    return lost.stream()
-        .filter(older -> !older.isTail())
-        .map(
-            older ->
-                Ranges.of(older.fromMicros() - marginMicros, older.untilMicros() + marginMicros))
-        .reduce(LostWindows.of(lost).mostWithheld(world.layout().settings()), Ranges::with);
   }
 
   /** A former holder that has missed a forced change keeps its files (docs/history.md). */

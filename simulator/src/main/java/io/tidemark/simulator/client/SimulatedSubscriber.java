@@ -1,11 +1,12 @@
 package io.tidemark.simulator.client;
 
+import io.tidemark.history.Ranges;
 import io.tidemark.query.Answer;
 import io.tidemark.query.HedgedReads;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
-import io.tidemark.query.Query;
 import io.tidemark.query.Subscription;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.check.SimulatedCluster;
@@ -27,6 +28,7 @@ public final class SimulatedSubscriber implements Subscription.Listener {
   private final World world;
   private final Interest interest;
   private final Map<Integer, List<ResultBlock>> finals = new HashMap<>();
+  private final Map<Integer, Ranges> incomplete = new HashMap<>();
   private final NavigableMap<Long, Long> completeAt = new TreeMap<>();
   private final Map<Long, Delivery> lastDeliveries = new HashMap<>();
   private Subscription subscription;
@@ -68,14 +70,42 @@ public final class SimulatedSubscriber implements Subscription.Listener {
     subscription.cancel();
     Position position = subscription.position();
     for (int partition = 0; partition < world.layout().partitions(); partition++) {
+      Ranges passed = Ranges.of(fromMicros, Math.max(fromMicros, position.next(partition)));
+      Ranges excused = incomplete.getOrDefault(partition, Ranges.NONE);
       nodes
           .answers()
           .followed(
-              new Query.Finals(partition, fromMicros, interest.stage(), interest.keys()),
-              finals.getOrDefault(partition, List.of()),
-              position.next(partition));
+              partition,
+              interest,
+              passed.without(excused),
+              finals.getOrDefault(partition, List.of()).stream()
+                  .filter(block -> !excused.contains(block.window()))
+                  .toList());
     }
     finals.clear();
+  }
+
+  @Override
+  public void onIncompleteWindows(int partition, IncompleteSpan windows) {
+    incomplete.merge(
+        partition, Ranges.of(windows.fromMicros(), windows.untilMicros()), Ranges::with);
+  }
+
+  @Override
+  public void onIncomplete(ResultBlock block, int owner) {
+    List<ResultBlock> delivered =
+        finals.computeIfAbsent(block.partition(), partition -> new ArrayList<>());
+    Promise.GAPLESS_SUBSCRIPTIONS.require(
+        incomplete.getOrDefault(block.partition(), Ranges.NONE).contains(block.window())
+            && isAfterAllDelivered(block),
+        "%s came unannounced, twice or out of order",
+        block);
+    delivered.add(block);
+  }
+
+  private boolean isAfterAllDelivered(ResultBlock block) {
+    List<ResultBlock> before = finals.getOrDefault(block.partition(), List.of());
+    return before.isEmpty() || before.get(before.size() - 1).window() < block.window();
   }
 
   @Override
@@ -86,11 +116,8 @@ public final class SimulatedSubscriber implements Subscription.Listener {
 
   @Override
   public void onProvisional(ResultBlock block, int owner) {
-    List<ResultBlock> delivered = finals.getOrDefault(block.partition(), List.of());
     Promise.GAPLESS_SUBSCRIPTIONS.require(
-        delivered.isEmpty() || delivered.get(delivered.size() - 1).window() < block.window(),
-        "%s came after its final",
-        block);
+        isAfterAllDelivered(block), "%s came after its final", block);
   }
 
   @Override
@@ -98,13 +125,13 @@ public final class SimulatedSubscriber implements Subscription.Listener {
     completeAt.putIfAbsent(window, world.nowMicros());
   }
 
-  /** One that has fallen behind {@code keep}, or comes to lost windows, goes on after them. */
+  /** One that has fallen behind {@code keep}, or ends at incomplete windows, goes on after them. */
   @Override
   public void onEnd(Answer why) {
     if (why instanceof Answer.Removed removed) {
       goOnFrom(removed.oldestWindow());
     } else if (why instanceof Answer.Lost lost) {
-      nodes.requireAccepted(lost);
+
       Promise.GAPLESS_SUBSCRIPTIONS.require(
           lost.fromMicros() == completeBeforeMicros(), "%s came before earlier finals", lost);
       goOnFrom(lost.untilMicros());

@@ -1,5 +1,7 @@
 package io.tidemark.simulator.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.MessageTopic;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.simulator.check.Inventory;
@@ -110,23 +112,22 @@ final class Disasters {
       world.runFor(draws.roughly(100 * Micros.MILLI, 2 * Micros.SECOND));
     }
     Inventory.takeAll(nodes, 20 * Micros.MILLI);
-    Map<Integer, Runnable> down = strike(harms);
+    Map<Integer, Runnable> starts = strike(harms);
     lags.forEach(Cancellable::cancel);
     resender.resendNewest();
 
-    // Running nodes need most regions to check their clocks, and every lane needs its voters.
-    long late = harms.values().stream().filter(Disasters::staysDown).count();
-    long running = members().size() - late;
-    boolean needsAll = running < world.layout().settings().replicas() || running <= late;
-    for (int node : draws.shuffled(List.copyOf(down.keySet()))) {
-      if (needsAll || !staysDown(harms.get(node))) {
+    List<Runnable> lateStarts = new ArrayList<>();
+    for (var start : draws.shuffled(List.copyOf(starts.entrySet()))) {
+      if (staysDown(requireNonNull(harms.get(start.getKey())))) {
+        lateStarts.add(start.getValue());
+      } else {
         world.runFor(draws.roughly(Micros.MILLI, 500 * Micros.MILLI));
-        down.remove(node).run();
+        start.getValue().run();
       }
     }
     world.runFor(draws.roughly(300 * Micros.MILLI, 4 * Micros.SECOND));
     giveTheWord(harms.keySet(), DiskLoss.Declaration.ACCEPT_LOSS);
-    down.values().forEach(Runnable::run);
+    lateStarts.forEach(Runnable::run);
     lane.awaitWhole();
     Inventory.takeAll(nodes, Micros.SECOND);
   }
@@ -159,6 +160,12 @@ final class Disasters {
     List<Harm> kinds = possible.subList(0, draws.pick(1, 1, 2, possible.size()));
     Map<Integer, Harm> harms = new TreeMap<>();
     victims.forEach(node -> harms.put(node, draws.pick(kinds)));
+    // Running nodes need most regions to check their clocks, and every lane needs its voters.
+    long down = harms.values().stream().filter(Disasters::staysDown).count();
+    long running = members().size() - down;
+    if (running < world.layout().settings().replicas() || running <= down) {
+      harms.replaceAll((node, harm) -> staysDown(harm) ? Harm.EMPTIED : harm);
+    }
     return harms;
   }
 
@@ -178,7 +185,7 @@ final class Disasters {
   /** Returns what starts each node again. */
   private Map<Integer, Runnable> strike(Map<Integer, Harm> harms) {
     LOG.info("Disaster: {}. The voters are {}", harms, lane.voters());
-    nodes.allowances().entriesMayBeLost();
+    nodes.losses().strike();
     Map<Integer, Runnable> starts = new TreeMap<>();
     List<SimulatedDisk> common = anyBackup();
     boolean ofOneMoment = !draws.oneIn(3);
@@ -204,12 +211,15 @@ final class Disasters {
   }
 
   private void giveTheWord(Set<Integer> named, DiskLoss.Declaration word) {
+    List<Inventory> survivors = new ArrayList<>(Inventory.takeAll(nodes, 300 * Micros.MILLI));
     GoneCommand first = new GoneCommand(nodes, named, word);
     long calmAtMicros = world.nowMicros();
     for (int i = draws.pick(0, 0, 1, 2, 4); i > 0; i--) {
       world.runFor(draws.roughly(30 * Micros.MILLI, 2 * Micros.SECOND));
       long lastingMicros = draws.roughly(10 * Micros.MILLI, 3 * Micros.SECOND);
-      nemesis.strike(draws.pick(DURING_THE_COMMAND), draws.pick(members()), lastingMicros);
+      int node = draws.pick(members());
+      nemesis.strike(draws.pick(DURING_THE_COMMAND), node, lastingMicros);
+      survivors.removeIf(one -> one.node() == node);
       calmAtMicros = Math.max(calmAtMicros, world.nowMicros() + lastingMicros);
     }
     GoneCommand last = first;
@@ -224,6 +234,7 @@ final class Disasters {
     world.runFor(Math.max(0, calmAtMicros - world.nowMicros()));
     last.awaitFinals();
     first.cancel();
+    nodes.losses().accepted(survivors, List.of());
   }
 
   private List<Integer> members() {

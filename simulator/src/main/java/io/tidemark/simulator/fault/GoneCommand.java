@@ -85,7 +85,11 @@ public final class GoneCommand implements Cancellable {
             if (named.contains(node)) {
               back.add(node);
             }
-            if (!ended) {
+            if (!ended && word == DiskLoss.Declaration.GONE) {
+              // With no survey, which would refuse a node that is cut off: a true word must be safe
+              // there too.
+              service.declareGone(named, false);
+            } else if (!ended) {
               service.considerGone(named, word, telling, loss -> {});
             }
           });

@@ -1,6 +1,8 @@
 package io.tidemark.simulator.fault;
 
-import io.tidemark.simulator.check.Promise;
+import io.tidemark.event.Event;
+import io.tidemark.node.DiskLoss.Declaration;
+import io.tidemark.simulator.check.Inventory;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -11,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,9 +26,8 @@ import org.slf4j.LoggerFactory;
  */
 final class GoneDisks {
   private static final Logger LOG = LoggerFactory.getLogger(GoneDisks.class);
-  private static final long TELL_AGAIN_MICROS = 500 * Micros.MILLI;
+
   private static final long BACKUP_PERIOD_MICROS = 700 * Micros.MILLI;
-  private static final long RESUME_LIMIT_MICROS = 30 * Micros.SECOND;
 
   private final SimulatedCluster nodes;
   private final World world;
@@ -66,10 +66,10 @@ final class GoneDisks {
         LOG.info("The power of all nodes is cut");
         power.stop(SimulatedMachine::crash, world.layout().members()).run();
       }
-      tellForAWhile(false);
+      tellForAWhile(Declaration.GONE);
       endOtherFaults.run();
       lane.bringAllBack();
-      tellUntilFinalsResume(false);
+      new GoneCommand(nodes, gone, Declaration.GONE).awaitFinals();
     }
     finish(backingUp);
   }
@@ -91,8 +91,10 @@ final class GoneDisks {
         }
         loseAnother(lane.pickPresent(notGone(oldVoters)));
       }
-      tellForAWhile(false);
-      tellForAWhile(true);
+      tellForAWhile(Declaration.GONE);
+      List<Event> committed = nodes.replication().events();
+      List<Inventory> survivors = Inventory.takeAll(nodes, 300 * Micros.MILLI);
+      tellForAWhile(Declaration.ACCEPT_LOSS);
       lane.bringAllBack();
       // Running nodes need most regions to check their clocks, and a forced lane needs its voters.
       int left = world.layout().members().length - gone.size();
@@ -100,7 +102,8 @@ final class GoneDisks {
         startEmpty();
         world.runFor(2 * Micros.SECOND);
       }
-      tellUntilFinalsResume(true);
+      new GoneCommand(nodes, gone, Declaration.ACCEPT_LOSS).awaitFinals();
+      nodes.losses().accepted(survivors, committed);
     }
     finish(backingUp);
   }
@@ -157,58 +160,11 @@ final class GoneDisks {
     emptyStarts.add(start);
   }
 
-  private void tellForAWhile(boolean acceptLoss) {
+  private void tellForAWhile(Declaration word) {
     world.runFor(draws.roughly(10 * Micros.MILLI, 2 * Micros.SECOND));
-    Cancellable telling = keepTelling(acceptLoss);
+    Cancellable telling = new GoneCommand(nodes, gone, word);
     world.runFor(draws.between(Micros.SECOND, 3 * Micros.SECOND));
     telling.cancel();
-  }
-
-  private void tellUntilFinalsResume(boolean acceptLoss) {
-    long since = world.nowMicros();
-    Cancellable telling = keepTelling(acceptLoss);
-    lane.await(() -> nodesWithFinalsBefore(since).isEmpty(), RESUME_LIMIT_MICROS);
-    telling.cancel();
-    Promise.RECOVERY.require(
-        nodesWithFinalsBefore(since).isEmpty(),
-        "waited 30 s for finals to resume without the disks of %s: %s",
-        gone,
-        nodesWithFinalsBefore(since));
-  }
-
-  private List<String> nodesWithFinalsBefore(long timeMicros) {
-    return notGone(IntStream.of(world.layout().members()).boxed().toList()).stream()
-        .filter(node -> !world.machine(node).isUp() || nodes.status(node).frontier() < timeMicros)
-        .map(node -> node + ": " + nodes.notReady(node))
-        .toList();
-  }
-
-  /** A call that has waited at a paused node is dropped once the operator has stopped telling. */
-  private Cancellable keepTelling(boolean acceptLoss) {
-    LOG.info("An operator declares {} gone, and accepts a loss: {}", gone, acceptLoss);
-    if (acceptLoss) {
-      nodes.allowances().acceptLoss();
-    }
-    Set<Integer> named = Set.copyOf(gone);
-    boolean[] stopped = {false};
-    Runnable tell =
-        () -> {
-          for (int node : world.layout().members()) {
-            nodes.call(
-                node,
-                service -> {
-                  if (!stopped[0]) {
-                    service.declareGone(named, acceptLoss);
-                  }
-                });
-          }
-        };
-    tell.run();
-    Cancellable again = world.loop().every(TELL_AGAIN_MICROS, tell);
-    return () -> {
-      stopped[0] = true;
-      again.cancel();
-    };
   }
 
   private void startEmpty() {

@@ -1,0 +1,115 @@
+package io.tidemark.simulator.check;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.history.Ranges;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The most that each accepted loss may cost. That follows from what the survivors showed before the
+ * operator's word, and not from what the cluster says that it has lost.
+ */
+public final class LossChecker {
+  /** Lanes go on from a time that no lost frontier can have reached, so a little ahead. */
+  private static final long AHEAD_MICROS = 2 * Micros.SECOND;
+
+  private final World world;
+  private final ReplicationChecker replication;
+  private Ranges mayBeIncomplete = Ranges.NONE;
+
+  /** By when finals flowed again: the copies that had survived. */
+  private final NavigableMap<Long, Set<Event>> survived = new TreeMap<>();
+
+  private final NavigableSet<Long> struckAt = new TreeSet<>();
+
+  LossChecker(World world, ReplicationChecker replication) {
+    this.world = world;
+    this.replication = replication;
+  }
+
+  /** Disks are lost now, with whatever an earlier loss had left on them. */
+  public void strike() {
+    replication.allowances().entriesMayBeLost();
+    struckAt.add(world.nowMicros());
+  }
+
+  /**
+   * An operator has accepted the loss, and finals flow again.
+   *
+   * @param survivors what nodes showed before the word, if no fault has stopped them since
+   * @param alsoSurvived further copies that are known to be on some disk
+   */
+  public void accepted(List<Inventory> survivors, Collection<Event> alsoSurvived) {
+    Settings settings = world.layout().settings();
+    long neighboursMicros = 2 * settings.maxUncertaintyMicros() + settings.withinMicros();
+    mayBeIncomplete =
+        mayBeIncomplete.with(
+            Math.max(
+                Micros.BEGINNING,
+                settings.windowOf(provenUntilMicros(survivors) - neighboursMicros)),
+            world.nowMicros() + AHEAD_MICROS + settings.recomputeMicros());
+    Set<Event> events = new HashSet<>(alsoSurvived);
+    survivors.forEach(one -> events.addAll(one.events()));
+    survived.put(world.nowMicros(), events);
+  }
+
+  /** No earlier event is lost, since every lane or every partition is whole up to this time. */
+  private long provenUntilMicros(List<Inventory> survivors) {
+    Layout layout = world.layout();
+    IntStream lanes =
+        IntStream.range(0, layout.cluster().size())
+            .filter(lane -> layout.countedFrom(lane) != Micros.NEVER);
+    return Math.max(
+        leastOfTheBest(lanes, survivors, Inventory::loggedUntilMicros),
+        leastOfTheBest(
+            IntStream.range(0, layout.partitions()), survivors, Inventory::finalUntilMicros));
+  }
+
+  private static long leastOfTheBest(
+      IntStream parts,
+      List<Inventory> survivors,
+      ToLongBiFunction<Inventory, Integer> untilMicros) {
+    return parts
+        .mapToLong(
+            part ->
+                survivors.stream()
+                    .mapToLong(one -> untilMicros.applyAsLong(one, part))
+                    .reduce(Micros.BEGINNING, Math::max))
+        .min()
+        .orElseThrow();
+  }
+
+  /** For the end of a run, when all losses are known. */
+  void requireMayBeIncomplete(long fromMicros, long untilMicros) {
+    Ranges called = Ranges.of(fromMicros, untilMicros);
+    Promise.INCOMPLETE_ONLY_WHERE_LOST.require(
+        called.without(mayBeIncomplete).isEmpty(),
+        "the windows %s are incomplete, but at most %s had to be",
+        called,
+        mayBeIncomplete);
+  }
+
+  /** Those of these copies that an incomplete answer of that moment must still have. */
+  List<Event> keptAt(long timeMicros, List<Event> copies) {
+    Map.Entry<Long, Set<Event>> last = survived.floorEntry(timeMicros);
+    if (last == null || !struckAt.subSet(last.getKey(), true, timeMicros, true).isEmpty()) {
+      return List.of();
+    }
+    return copies.stream()
+        .filter(copy -> last.getValue().contains(copy) || replication.savedAt(copy) > last.getKey())
+        .toList();
+  }
+}
