@@ -458,6 +458,35 @@ paths:
                   accepted_jump: {type: integer, format: int64, description: "Microseconds ahead, or 0 if this node sees no jump."}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/adopt:
+    post:
+      operationId: adoptFolder
+      x-right: administer
+      summary: Say that this node's data folder, which it has found to be a copy, was only moved.
+      description: >
+        If the folder is in fact an older backup, finals may silently lack the events since.
+        It gives 409 unless the node's `folder` is `copy` and the code is right.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [code]
+              properties:
+                code: {type: string, description: "The `adopt_code` in this node's status. It works once."}
+      responses:
+        "200":
+          description: The node has saved that its folder is current.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [adopted]
+                properties:
+                  adopted: {type: string, description: The node's name.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/faults/clock:
     post:
       operationId: breakClock
@@ -662,6 +691,12 @@ components:
         found_code: {type: [string, "null"], description: "What `/v1/found` needs. Null unless the node waits for a cluster to be founded."}
         whole: {type: boolean, description: "It is ready, has all the history that it should hold, and has learnt since it started who holds every running lane."}
         missing: {type: array, items: {type: string}, description: The history that it still lacks.}
+        folder:
+          enum: [current, copy, old-copy, catching-up]
+          description: >
+            Whether its data folder is the one that it last wrote. With `copy` or `old-copy`, one of its lanes waits for
+            other holders or for an operator. Only a `copy` can be adopted.
+        adopt_code: {type: [string, "null"], description: "What `POST /v1/adopt` needs. Null unless `folder` is `copy`."}
         history_scrub:
           description: How far the reading of all history files has come, for `lanes` and for `archives`.
           type: object

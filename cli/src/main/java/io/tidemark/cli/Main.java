@@ -8,6 +8,7 @@ import io.tidemark.cli.operate.InitCommand;
 import io.tidemark.cli.operate.NodeCommand;
 import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.UpCommand;
+import io.tidemark.cli.use.AdoptCommand;
 import io.tidemark.cli.use.ClockCommand;
 import io.tidemark.cli.use.FoundCommand;
 import io.tidemark.cli.use.GetCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
       DownCommand.class,
       FaultCommand.class,
       MembersCommand.class,
+      AdoptCommand.class,
       AuditCommand.class,
       SendCommand.class,
       TailCommand.class,

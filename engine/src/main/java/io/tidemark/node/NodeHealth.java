@@ -100,6 +100,8 @@ final class NodeHealth {
     return new NodeStatus(
         name(host.self()),
         copies(),
+        lanes.folder().state(),
+        lanes.folder().code().orElse(null),
         feeds.map(Feeds::frontier).orElse(Frontier.UNKNOWN).micros(),
         feeds.stream()
             .flatMapToInt(open -> IntStream.of(open.heldBackBy()))
@@ -182,6 +184,7 @@ final class NodeHealth {
     }
     List<String> reasons = new ArrayList<>();
     doubtAboutFolder().ifPresent(reasons::add);
+    lanes.folder().describe().ifPresent(reasons::add);
     changes.disagreement().ifPresent(reasons::add);
     Receipt.Refused blocker = ingest.blocker();
     if (blocker != null) {
@@ -203,11 +206,11 @@ final class NodeHealth {
         reasons.add(
             name(lane.id())
                 + "'s lane has gone back, and lacks entries that it had committed. Name its holders whose disks were restored: see 'tidemark members remove --help'.");
-      } else if (lane.stranded()) {
+      } else if (lane.stranded() && !store.folder().finding().countsAsLost()) {
         reasons.add(
             name(lane.id())
                 + "'s lane has lost most of its disks. See 'tidemark members remove --help'.");
-      } else if (!lane.caughtUp()) {
+      } else if (!lane.stranded() && !lane.caughtUp()) {
         reasons.add(
             "Its copy of "
                 + name(lane.id())
@@ -285,7 +288,8 @@ final class NodeHealth {
    */
   private boolean hasItsData() {
     Layout layout = host.layout();
-    return lanes.all().stream()
+    return !store.folder().finding().countsAsLost()
+        && lanes.all().stream()
             .noneMatch(lane -> lane.stranded() || (store.hasSetAsideData() && !lane.caughtUp()))
         && IntStream.of(layout.lanesHeldBy(host.self()))
             .allMatch(lane -> layout.countedFrom(lane) == Micros.NEVER || hasThePast(lane));

@@ -7,6 +7,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.query.QuerySender;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -66,6 +67,13 @@ public interface NodeService {
   QuerySender querySender(String token);
 
   NodeStatus status();
+
+  /**
+   * Takes the operator's word that this node's data folder was only moved.
+   *
+   * @param done is given the reason if that is refused, and else nothing once it is durable
+   */
+  void adopt(String code, Consumer<Optional<String>> done);
 
   /**
    * Surveys the nodes to see what the loss of some disks would cost, and then acts on the

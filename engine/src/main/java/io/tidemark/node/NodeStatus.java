@@ -3,6 +3,7 @@ package io.tidemark.node;
 import io.tidemark.history.ScrubProgress;
 import io.tidemark.ingest.Holds;
 import io.tidemark.lane.UnavailableEntries;
+import io.tidemark.lane.fenced.CopiedFolder;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.time.Stamp;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node knows of itself and of the cluster.
  *
+ * @param adoptCode null unless an operator can adopt its folder
  * @param frontier the cluster's, as known here; {@code Micros.BEGINNING} if not yet
  * @param clock what the node's own clock claims, trusted or not; null if it knows no bound
  * @param narrowed the part of that which it stamps with; null if its clock is not trusted
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public record NodeStatus(
     String node,
     ReplicaStatus copies,
+    CopiedFolder.State folder,
+    @Nullable String adoptCode,
     long frontier,
     List<String> heldBackBy,
     @Nullable Stamp clock,

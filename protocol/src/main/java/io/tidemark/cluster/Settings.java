@@ -19,6 +19,8 @@ import java.util.Set;
  * @param awayAfterMicros how long a node is silent before others take over its lanes and partitions
  * @param copyBytesPerSecond how fast a node fetches old history that it lacks
  * @param copyDelayMicros how long a node stands in for an absent one before it copies its history
+ * @param markDir a folder on another device than the data, in which each node notes how far it has
+ *     synced; empty for none
  */
 public record Settings(
     long windowMicros,
@@ -37,7 +39,8 @@ public record Settings(
     long awayAfterMicros,
     long copyBytesPerSecond,
     long copyDelayMicros,
-    ClockFaults clockFaults) {
+    ClockFaults clockFaults,
+    String markDir) {
 
   /**
    * One event has a result in each window that its stamp touches, and the heap keeps a little of
@@ -79,7 +82,12 @@ public record Settings(
           5 * Micros.SECOND,
           32 << 20,
           300 * Micros.SECOND,
-          ClockFaults.AUTO);
+          ClockFaults.AUTO,
+          // mark_dir is off. With it, a node notices that its disk was reverted to a block
+          // snapshot,
+          // at no further sync. It is off because only the operator knows a second device. Set it
+          // wherever data disks have snapshots. See journal/copied-folders.md.
+          "");
 
   /** These change only timing and space, so they may differ between nodes and between starts. */
   private static final Set<String> FREE =
@@ -91,7 +99,8 @@ public record Settings(
           "away_after",
           "copy_mb_per_s",
           "copy_delay",
-          "clock_faults");
+          "clock_faults",
+          "mark_dir");
 
   public Settings {
     require(
@@ -122,6 +131,7 @@ public record Settings(
     require(keepMicros >= 0 && memoryBytes >= 0, "keep and memory_mb can't be negative");
     require(copyBytesPerSecond > 0, "copy_mb_per_s must be at least 1");
     require(copyDelayMicros >= 0, "copy_delay can't be negative");
+    require(markDir.matches("|/\\P{Cntrl}*"), "mark_dir must be an absolute path, or empty");
   }
 
   /** The defaults, changed by {@code values}. Throws a message fit for the user. */
@@ -150,7 +160,8 @@ public record Settings(
         durationMicros(all, "away_after"),
         (long) number(all, "copy_mb_per_s") << 20,
         durationMicros(all, "copy_delay"),
-        new ClockFaults(text(all, "clock_faults")));
+        new ClockFaults(text(all, "clock_faults")),
+        text(all, "mark_dir"));
   }
 
   public Map<String, String> toMap() {
@@ -172,6 +183,7 @@ public record Settings(
     map.put("copy_mb_per_s", String.valueOf(copyBytesPerSecond >> 20));
     map.put("copy_delay", Micros.format(copyDelayMicros));
     map.put("clock_faults", clockFaults.text());
+    map.put("mark_dir", markDir);
     return map;
   }
 

@@ -23,6 +23,7 @@ public enum Format {
   SUSPECT_FILE(Scope.STORED, 8, 8),
   SKIP_FILE(Scope.STORED, 8, 8),
   UNCONFIRMED_FILE(Scope.STORED, 8, 8),
+  SEAL_FILE(Scope.STORED, 1, 1),
 
   /** The hash chain covers an entry's bytes, so a saved entry is never encoded again. */
   LANE_ENTRY(Scope.REPLICATED, 1, 1),

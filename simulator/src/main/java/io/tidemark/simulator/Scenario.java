@@ -191,7 +191,8 @@ record Scenario(
         awayAfterSeconds * Micros.SECOND,
         Settings.DEFAULTS.copyBytesPerSecond(),
         draws.pick(0, 1, 3, 300) * Micros.SECOND,
-        new ClockFaults(draws.pick(List.of("auto", "auto", "auto", "auto", "2", "off"))));
+        new ClockFaults(draws.pick(List.of("auto", "auto", "auto", "auto", "2", "off"))),
+        Settings.DEFAULTS.markDir());
   }
 
   /** Whether the faults come at random, so that nothing is promised about time until they end. */

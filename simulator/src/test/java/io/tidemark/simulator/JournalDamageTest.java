@@ -14,7 +14,6 @@ import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -354,7 +353,7 @@ class JournalDamageTest {
     assertFinalsWait(window, damaged);
   }
 
-  /** The disks are those of an entry that never left its leader, and then rotted there. */
+  /** The bytes are those of an entry that never left its leader, and then rotted there. */
   @Test
   void anEventThatRotsIsNotSilentlyLostToABackupFromTheMomentBeforeIt() throws IOException {
     SimulatedDisk backup = disk(1).snapshot();
@@ -362,19 +361,31 @@ class JournalDamageTest {
     cutPower();
     world.runFor(5 * SECOND);
     disk(0).corrupt(LOG, journal(0).indexOf("paid"));
-    disk(1).rollBackTo(backup);
+    disk(1).restoreFiles(backup);
+
+    assertFinalsWait(window, 0);
+  }
+
+  @Test
+  void finalsWaitIfTheLastWriteAndItsMarkAreLostOnAllThatHadThem() throws IOException {
+    long window = saveInTheLastWrite("paid")[0];
+    cutPower();
+    world.runFor(5 * SECOND);
+    for (int node = 0; node < 2; node++) {
+      disk(node).corrupt(LOG, journal(node).indexOf("paid"));
+      disk(node).lose("lanes/synced");
+    }
     startAll();
     world.runFor(20 * SECOND);
 
-    Long sum = finalSum(window);
-    KnownBug.expectFailure(
-        "rot-and-backup-lose-event",
-        () -> assertThat(sum).as("no final, or the right one").isIn(null, 1_200L));
+    assertThat(finalSum(window)).isNull();
+    assertThat(nodes[0].status().notReady())
+        .anyMatch(why -> why.contains("mark of what was synced"));
   }
 
   /** The disk that is gone may have had the entry, so only an operator can give it up. */
   @Test
-  void aDamagedEntryWaitsForAHolderThatIsGoneUntilItsFileIsTakenAway() throws IOException {
+  void takingAwayTheFileOfADamagedEntryGivesNoFinalWithoutIt() throws IOException {
     long window = saveInTheLastWrite("paid")[0];
     cutPower();
     world.runFor(5 * SECOND);
@@ -399,7 +410,7 @@ class JournalDamageTest {
         disk(0).lose(LOG + ".damaged");
       }
     }
-    assertThat(finalSum(window)).isZero();
+    assertThat(finalSum(window)).isNull();
   }
 
   /** Starts all nodes, twice. The damaged one must say why finals wait, and so must its folder. */

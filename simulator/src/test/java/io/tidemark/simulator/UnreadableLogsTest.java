@@ -142,7 +142,7 @@ class UnreadableLogsTest {
   }
 
   @Test
-  void anOperatorAcceptsTheLossOfTheLogsEndsByTakingAwayWhatWasSetAside() {
+  void takingAwayWhatWasSetAsideAcceptsNoLoss() {
     saveAnEventAndStop(3);
     world.machines().forEach(machine -> inflict(Damage.MIDDLE, machine.disk()));
     world.machines().forEach(SimulatedMachine::start);
@@ -151,9 +151,9 @@ class UnreadableLogsTest {
     world.machines().forEach(machine -> machine.disk().lose(LOG + ".damaged"));
     world.machines().forEach(SimulatedMachine::start);
     world.runFor(10 * SECOND);
-    // Each node has also saved how far it had read, so the lanes still need the operator's word.
     for (Node node : nodes) {
-      assertThat(node.status().notReady()).anyMatch(why -> why.contains("has gone back"));
+      assertThat(node.status().notReady())
+          .anyMatch(why -> why.contains("*.damaged") && why.contains("finals wait"));
       node.declareGone(Set.of(0, 1, 2), true);
     }
     world.runFor(10 * SECOND);

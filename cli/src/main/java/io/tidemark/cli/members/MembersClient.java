@@ -63,6 +63,12 @@ public final class MembersClient {
     http = (tls == null ? builder : builder.sslContext(tls)).build();
   }
 
+  private MembersClient(String url, @Nullable String token, HttpClient http) {
+    urls = new ArrayList<>(List.of(url));
+    this.token = token;
+    this.http = http;
+  }
+
   /** The members, if possible as seen by a node that hears most of them. */
   public MembersResponse list() {
     MembersResponse best = null;
@@ -86,9 +92,16 @@ public final class MembersClient {
 
   /** The cluster's frontier, as the node that is asked knows it; 0 if it knows none. */
   long frontierMicros() {
-    return anyNode(url -> request(url, "/v1/status").timeout(READ_TIMEOUT), true)
-        .path("frontier")
-        .asLong();
+    return status().path("frontier").asLong();
+  }
+
+  /** A client for that node alone. */
+  MembersClient only(String url) {
+    return new MembersClient(url, token, http);
+  }
+
+  JsonNode status() {
+    return anyNode(url -> request(url, "/v1/status").timeout(READ_TIMEOUT), true);
   }
 
   /** Fails by {@link Unavailable} if the first node that answers can't do it now. */

@@ -537,6 +537,9 @@ final class FencedLane implements Lane {
     }
     timeouts.heardReport(from.node, from.node == holders.ownerOf(log.term()));
     reporter.onReport(from.node, report);
+    if (greeting && report.is(HolderReport.BLANK)) {
+      shared.store().noteFirstEnd(id, from.node, report.end().number());
+    }
     if (report.term() == log.term()) {
       log.noteSyncedBy(from.node, report.synced());
     }

@@ -47,6 +47,7 @@ public final class FencedLanes {
   private final BitSet heardSinceWord = new BitSet();
 
   private final FencedLane home;
+  private final CopiedFolder folder;
   private long wordRun;
   private int layoutVersion = -1;
   private boolean replicaDiskFull;
@@ -101,6 +102,7 @@ public final class FencedLanes {
             micros -> unseenWindows.apply(micros),
             () -> archivedBeforeMicros.getAsLong(),
             host.loop().nowMicros());
+    folder = new CopiedFolder(host, store.folder(), byNumber.values());
     home = open(host.self());
     followLayout();
     host.loop().every(Timing.TICK_MICROS, this::tick);
@@ -341,8 +343,13 @@ public final class FencedLanes {
    * Whether this node's disk has never held that lane's whole log. A forced change passes it over.
    */
   public boolean isBlank(int lane) {
-    return store.log(lane).votedFor() == LaneReplica.BLANK
+    return store.log(lane).standing().isBlank()
         || find(lane).filter(open -> open.replica.saved().blank()).isPresent();
+  }
+
+  /** What the lanes make of a data folder that is not known to be current. */
+  public CopiedFolder folder() {
+    return folder;
   }
 
   /** Frees, when it suits, entries whose reach and frontier are both before {@code timeMicros}. */

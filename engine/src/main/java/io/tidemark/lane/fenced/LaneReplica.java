@@ -4,6 +4,7 @@ import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.Standing;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
@@ -13,11 +14,6 @@ import java.util.Optional;
 /** This node's copy of a lane: what it holds, and how much of that is on its disk. */
 @SuppressWarnings("ReferenceEquality") // An unchanged membership is the same object.
 final class LaneReplica {
-  /** Terms have one owner each, so the log's vote is free to record whether the copy is blank. */
-  static final int BLANK = -1;
-
-  private static final int ONCE_WHOLE = 0;
-
   /**
    * The copy at some moment.
    *
@@ -80,7 +76,7 @@ final class LaneReplica {
   }
 
   State state() {
-    return new State(log.term(), log.votedFor() == BLANK, matched, caughtUp, membership);
+    return new State(log.term(), log.standing().isBlank(), matched, caughtUp, membership);
   }
 
   State saved() {
@@ -148,7 +144,7 @@ final class LaneReplica {
   }
 
   void markWhole() {
-    log.vote(log.term(), ONCE_WHOLE);
+    log.setStanding(Standing.CURRENT);
     save();
   }
 

@@ -9,6 +9,7 @@ import io.tidemark.history.Range;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counter;
+import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -68,6 +70,7 @@ public final class Journal {
   private final Map<Integer, LaneLog> logs = new TreeMap<>();
   private final LaneLog.Shared shared;
   private final ChunkRules rules;
+  private final FolderGuard folder;
   private final TailCheck tailCheck;
   private final boolean hasSetAsideData;
   private IntFunction<List<MissingEntries>> lostByLane = lane -> List.of();
@@ -97,10 +100,14 @@ public final class Journal {
                 Chunks.read(history.catalog(SeriesId.lane(lane)), number - 1, number, 0).stream()
                     .findFirst());
     Map<Integer, LaneState> lanes = replay.lanes();
-    List<Map<Integer, SetAsideTail>> tails =
-        replay.recover(host.disk(), host.layout().cluster().replicas() > 1);
+    boolean hasOtherCopies = host.layout().cluster().replicas() > 1;
+    if (!hasOtherCopies) {
+      replay.requireUndamaged();
+    }
+    Seal seal = FolderGuard.judge(host, replay);
+    List<Map<Integer, SetAsideTail>> tails = replay.recover(host.disk(), hasOtherCopies);
     host.counters().add(Counter.ENTRIES_REPAIRED, replay.scan().mended().size());
-    return new Journal(host, history, segmentBytes, replay, lanes, tails);
+    return new Journal(host, history, segmentBytes, replay, seal, lanes, tails);
   }
 
   private Journal(
@@ -108,6 +115,7 @@ public final class Journal {
       History history,
       long segmentBytes,
       JournalReplay replay,
+      Seal seal,
       Map<Integer, LaneState> lanes,
       List<Map<Integer, SetAsideTail>> tails)
       throws IOException {
@@ -119,9 +127,22 @@ public final class Journal {
     maintenance = new ReadBatcher(host.worker("journal-upkeep", host.loop()));
     tornPaths = QuarantinedSegments.tornPaths(host.disk());
     HeldFile clusterFile = HeldFile.open(host.disk(), SavedCluster.PATH);
+    Optional<OuterMark> outerMark = Optional.empty();
+    Optional<Disk> markFolder = host.disk().markFolder();
+    if (markFolder.isPresent()) {
+      // A damaged segment has not been synced by this start, and its own mark says how far it was.
+      SyncedMark synced = replay.damaged() ? SyncedMark.read(host.disk()) : replay.end();
+      outerMark = Optional.of(OuterMark.begin(markFolder.get(), seal.facts().markId(), synced));
+    }
     appender =
         new JournalAppender(
-            host, clusterFile, replay, maintenance, this::afterBatch, this::replaceIfUnsound);
+            host,
+            clusterFile,
+            replay,
+            outerMark,
+            maintenance,
+            this::afterBatch,
+            this::replaceIfUnsound);
     scrubber = new JournalScrubber(host, clusterFile, appender, maintenance);
     shared =
         new LaneLog.Shared(
@@ -135,8 +156,6 @@ public final class Journal {
             QuarantinedSegments.lastCommittedEntries(host.disk()),
             lane -> lostByLane.apply(lane));
     rules = new ChunkRules(host, history, this::log);
-    tailCheck =
-        new TailCheck(host, logs, new GapSalvage(host, history, maintenance, stalls::isStalled));
     shareCache();
     lanes.forEach((lane, state) -> logs.put(lane, newLog(lane, state)));
     history.numbers(SeriesKind.LANE).forEach(this::log);
@@ -145,6 +164,9 @@ public final class Journal {
       log.recover();
     }
     tails.forEach(ofFile -> ofFile.forEach((lane, tail) -> log(lane).resume(tail)));
+    folder = new FolderGuard(host, seal, clusterFile, appender, logs);
+    var salvage = new GapSalvage(host, history, maintenance, stalls::isStalled);
+    tailCheck = new TailCheck(host, logs, salvage, folder);
     scrubber.start();
     history.register(SeriesKind.LANE, rules);
     noteFreeBytes(host.disk().freeBytes());
@@ -243,6 +265,16 @@ public final class Journal {
   /** Takes a message of topic {@code LANE_TAIL}. */
   public void receive(int from, WireReader message) {
     tailCheck.receive(from, message);
+  }
+
+  /** Says whether the data folder is the one that this node last wrote. */
+  public FolderGuard folder() {
+    return folder;
+  }
+
+  /** Takes the end of another holder's log, as the first report of its process gives it. */
+  public void noteFirstEnd(int lane, int node, long last) {
+    tailCheck.tellIfGoneBack(lane, log(lane), node, last);
   }
 
   /** Whether the folder has data that was set aside because it could not be read. */
@@ -367,6 +399,7 @@ public final class Journal {
     shareCache();
     logs.values().forEach(LaneLog::trim);
     tailCheck.ask();
+    folder.review();
     replaceIfUnsound();
     deleteTornIfSettled();
     if (appender.added() == addedAtLastMaintenance) {

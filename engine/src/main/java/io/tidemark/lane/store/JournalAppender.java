@@ -64,6 +64,7 @@ final class JournalAppender {
       Host host,
       HeldFile clusterFile,
       JournalReplay replay,
+      Optional<OuterMark> outerMark,
       Worker maintenance,
       Runnable onBatch,
       Runnable onCheckpointNeeded)
@@ -78,7 +79,8 @@ final class JournalAppender {
     salt = JournalSalt.choose(host, segment);
     end = replay.scan().end();
     writer =
-        new SegmentWriter(clusterFile, replay, host.tuning().get(SizeLimit.JOURNAL_WRITE_BYTES));
+        new SegmentWriter(
+            clusterFile, replay, outerMark, host.tuning().get(SizeLimit.JOURNAL_WRITE_BYTES));
     syncedUpTo = new SyncedMark(segment, end);
     recordsInSegment = replay.scan().records().size();
     if (replay.damaged()) {

@@ -80,8 +80,26 @@ record JournalReplay(
     return lanes;
   }
 
+  /** Where the sound records end. */
+  SyncedMark end() {
+    return new SyncedMark(segment, scan.end());
+  }
+
   String path() {
     return JournalSegment.path(segment);
+  }
+
+  /**
+   * For a cluster of one, which can't fetch what it lacks.
+   *
+   * @throws UnusableFolderException if the journal is damaged
+   */
+  void requireUndamaged() {
+    if (damaged) {
+      throw new UnusableFolderException(
+          "%s is damaged at byte %d, and no other node has a copy. Restore the data folder from a backup."
+              .formatted(path(), scan.end()));
+    }
   }
 
   /**
@@ -94,7 +112,7 @@ record JournalReplay(
   List<Map<Integer, SetAsideTail>> recover(Disk disk, boolean hasOtherCopies) throws IOException {
     List<Map<Integer, SetAsideTail>> tails = new ArrayList<>();
     if (damaged) {
-      setAside(disk, hasOtherCopies);
+      setAside(disk);
     } else if (hasOtherCopies) {
       tails.add(keepTornWrite(disk));
     }
@@ -140,12 +158,7 @@ record JournalReplay(
    * chunks and replication bring up to date. A copy stays in the folder under another name, and its
    * sound entries are taken back.
    */
-  private void setAside(Disk disk, boolean hasOtherCopies) throws IOException {
-    if (!hasOtherCopies) {
-      throw new UnusableFolderException(
-          "%s is damaged at byte %d, and no other node has a copy. Restore the data folder from a backup."
-              .formatted(path(), scan.end()));
-    }
+  private void setAside(Disk disk) throws IOException {
     LOG.warn(
         "{} is damaged at byte {}. A copy is set aside as *{}, and what it lacks is fetched again.",
         path(),
@@ -158,7 +171,7 @@ record JournalReplay(
     }
     if (synced.segment() > segment) {
       // It would make the next checkpoint look damaged, if that were torn.
-      disk.delete(SyncedMark.PATH);
+      SyncedMark.START.replace(disk);
     }
   }
 }

@@ -132,6 +132,10 @@ public final class QuarantinedSegments {
     }
   }
 
+  static List<String> damagedPaths(Disk disk) throws IOException {
+    return paths(disk, SUFFIX);
+  }
+
   static List<String> tornPaths(Disk disk) throws IOException {
     return paths(disk, TORN_SUFFIX);
   }

@@ -94,7 +94,7 @@ public final class SavedLane {
 
   /** Whether this copy has never held the whole log, or has lost the record that it did. */
   public boolean isBlank() {
-    return state.votedFor() < 0;
+    return Standing.ofVote(state.votedFor()).isBlank();
   }
 
   /** Whether the folder has that term at that number, in an entry or in its record of a gap. */

@@ -6,6 +6,7 @@ import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class SegmentWriter {
   private final WireWriter buffer = new WireWriter();
   private final HeldFile clusterFile;
   private final Map<Integer, TermEnd> ends = new TreeMap<>();
+  private final Optional<OuterMark> outerMark;
   private HeldFile held;
   private @Nullable HeldFile markFile;
   private boolean markIsSynced;
@@ -29,7 +31,10 @@ final class SegmentWriter {
   private long meanBatchBytes;
 
   /** Blocks. It goes on where the replay's records end. */
-  SegmentWriter(HeldFile clusterFile, JournalReplay replay, int bufferBytes) throws IOException {
+  SegmentWriter(
+      HeldFile clusterFile, JournalReplay replay, Optional<OuterMark> outerMark, int bufferBytes)
+      throws IOException {
+    this.outerMark = outerMark;
     this.clusterFile = clusterFile;
     segment = replay.segment();
     size = replay.scan().end();
@@ -77,7 +82,12 @@ final class SegmentWriter {
       return false;
     }
     noteEnds(batch);
-    mark(last, batch.stream().anyMatch(JournalRecord::hasEvents));
+    boolean hasEvents = batch.stream().anyMatch(JournalRecord::hasEvents);
+    mark(last, hasEvents && outerMark.isEmpty());
+    if (outerMark.isPresent()) {
+      // The batch waits for this one, since an old one would vouch for an old snapshot.
+      outerMark.get().write(new SyncedMark(last.segment(), last.end()), hasEvents);
+    }
     return true;
   }
 

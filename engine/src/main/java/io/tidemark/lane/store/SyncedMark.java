@@ -15,7 +15,7 @@ import java.util.TreeMap;
  * A place up to which the journal was once synced. It is kept in a file of its own, so that a start
  * or an audit can tell a log that was cut short or overwritten from one that merely lags. It is
  * written after each batch, and synced after a process's first batch and each that has events. A
- * mark that is old, torn or absent only says less.
+ * mark that is old or torn only says less. One that is lost makes the folder count as a lost disk.
  *
  * <pre>
  * crc32c of the next two:int32  segment:int64  offset:int64
@@ -27,25 +27,87 @@ import java.util.TreeMap;
 record SyncedMark(long segment, long offset) {
   static final String PATH = JournalSegment.FOLDER + "/synced";
 
+  static final SyncedMark START = new SyncedMark(1, 0);
+
   private static final int BYTES = 20;
   private static final int MAX_ENDS_BYTES = 1 << 20;
 
   static SyncedMark read(Disk disk) throws IOException {
-    byte[] bytes = new byte[BYTES];
-    Optional<Disk.File> found = disk.openExisting(PATH);
-    if (found.isPresent()) {
-      try (Disk.File file = found.get()) {
-        file.read(0, bytes, 0, file.sizeBytes() < BYTES ? 0 : BYTES);
-      }
+    byte[] bytes = firstLine(disk);
+    // A mark is only torn after a sync, so even a garbled one shows that the log is not empty.
+    return parse(bytes)
+        .orElse(Arrays.equals(bytes, new byte[BYTES]) ? START : new SyncedMark(1, 1));
+  }
+
+  /** Whether it is missing, or has bytes that no mix of two marks, and so no tear, can give. */
+  static boolean isLost(Disk disk) throws IOException {
+    byte[] bytes = firstLine(disk);
+    WireReader in = new WireReader(bytes);
+    in.int32();
+    long segment = in.int64();
+    long offset = in.int64();
+    return Arrays.equals(bytes, new byte[BYTES]) || (segment | offset) >>> Integer.SIZE != 0;
+  }
+
+  /** Gives the file the times of a fresh write. A mark that is lost begins again. */
+  static void rewrite(Disk disk) throws IOException {
+    if (isLost(disk)) {
+      START.replace(disk);
+      return;
     }
+    byte[] bytes = firstLine(disk);
+    try (Disk.File file = disk.open(PATH)) {
+      file.write(0, bytes, 0, BYTES);
+      file.sync();
+    }
+  }
+
+  /** Makes this the folder's mark, with no lane's end. A crash leaves none, and not a torn one. */
+  void replace(Disk disk) throws IOException {
+    String temporary = PATH + ".new";
+    try (Disk.File file = disk.open(temporary)) {
+      writeAt(file, 0);
+      file.sync();
+    }
+    disk.rename(temporary, PATH);
+    rewrite(disk);
+  }
+
+  private static byte[] firstLine(Disk disk) throws IOException {
+    Optional<Disk.File> found = disk.openExisting(PATH);
+    if (found.isEmpty()) {
+      return new byte[BYTES];
+    }
+    try (Disk.File file = found.get()) {
+      return bytesAt(file, 0);
+    }
+  }
+
+  /** What {@link #writeAt} wrote there. Zeros if the file is too short. */
+  static byte[] bytesAt(Disk.File file, long position) throws IOException {
+    byte[] bytes = new byte[BYTES];
+    if (file.sizeBytes() >= position + BYTES) {
+      file.read(position, bytes, 0, BYTES);
+    }
+    return bytes;
+  }
+
+  static Optional<SyncedMark> parse(byte[] bytes) {
     try {
       WireReader in = Checksums.verified(bytes);
-      return new SyncedMark(in.int64(), in.int64());
+      return Optional.of(new SyncedMark(in.int64(), in.int64()));
     } catch (MalformedException e) {
-      // A mark is first written after a sync, so even a garbled one shows that the log is not
-      // empty.
-      return new SyncedMark(1, Arrays.equals(bytes, new byte[BYTES]) ? 0 : 1);
+      return Optional.empty();
     }
+  }
+
+  /** Writes the first line alone. */
+  void writeAt(Disk.File file, long position) throws IOException {
+    file.write(position, encode().toBytes(), 0, BYTES);
+  }
+
+  private WireWriter encode() {
+    return Checksums.prefixed(new WireWriter(BYTES).int64(segment).int64(offset).toBytes());
   }
 
   /** By lane. None if they are torn or damaged. */
@@ -72,11 +134,14 @@ record SyncedMark(long segment, long offset) {
   }
 
   void writeTo(Disk.File file, Map<Integer, TermEnd> ends) throws IOException {
-    byte[] fields = new WireWriter(BYTES).int64(segment).int64(offset).toBytes();
     WireWriter list = new WireWriter().varint(ends.size());
     ends.forEach((lane, end) -> end.writeTo(list.varint(lane)));
-    WireWriter out = Checksums.prefixed(fields).bytes(Checksums.prefixed(list.toBytes()).toBytes());
+    WireWriter out = encode().bytes(Checksums.prefixed(list.toBytes()).toBytes());
     file.write(0, out.array(), 0, out.size());
+  }
+
+  boolean isBeyond(SyncedMark other) {
+    return isBeyond(other.segment, other.offset);
   }
 
   boolean isBeyond(long otherSegment, long otherOffset) {

@@ -27,6 +27,7 @@ import java.util.function.Consumer;
  * SALVAGE   lane  timesForced  after  {@link TermEnd}     for a {@link GapSalvage}
  * SALVAGED  lane  timesForced  after  term  bytes*
  * GAP_END   lane  timesForced  {@link Boundary}           for {@link UnconfirmedEntries}
+ * HAD       lane  timesForced  number                     for the {@link FolderGuard}
  * </pre>
  */
 final class TailCheck {
@@ -40,15 +41,18 @@ final class TailCheck {
     WHOLE,
     SALVAGE,
     SALVAGED,
-    GAP_END
+    GAP_END,
+    HAD
   }
 
   private final Host host;
   private final Map<Integer, LaneLog> logs;
   private final GapSalvage salvage;
+  private final FolderGuard folder;
 
   /** The map is the journal's own, and gains lanes as they come. */
-  TailCheck(Host host, Map<Integer, LaneLog> logs, GapSalvage salvage) {
+  TailCheck(Host host, Map<Integer, LaneLog> logs, GapSalvage salvage, FolderGuard folder) {
+    this.folder = folder;
     this.salvage = salvage;
     this.host = host;
     this.logs = logs;
@@ -93,6 +97,13 @@ final class TailCheck {
     log.otherHolders().forEach(node -> host.network().send(node, message));
   }
 
+  /** Tells a holder whose log ends before an entry that it had synced, so that nobody adopts it. */
+  void tellIfGoneBack(int lane, LaneLog log, int node, long last) {
+    if (last < log.syncedBy(node)) {
+      host.network().send(node, message(Kind.HAD, lane, log).varint(log.syncedBy(node)));
+    }
+  }
+
   void receive(int from, WireReader in) {
     Kind kind = in.oneOf(Kind.values());
     int lane = in.natural();
@@ -113,6 +124,8 @@ final class TailCheck {
       salvage.receive(lane, log, in);
     } else if (kind == Kind.GAP_END) {
       log.confirmBy(Boundary.read(in));
+    } else if (kind == Kind.HAD) {
+      folder.noteOnceSynced(lane, TermEnd.readNumber(in));
     } else if (kind == Kind.FETCH) {
       answerFetch(from, lane, log, TermEnd.readNumber(in));
     } else if (kind == Kind.ENTRY) {
@@ -142,7 +155,7 @@ final class TailCheck {
     Consumer<byte[]> reply =
         entry -> {
           WireWriter out = message(Kind.ENTRY, lane, log).varint(after);
-          out.varint(termBefore + 1).varint(term + 1).bytes(entry).bool(log.votedFor() < 0);
+          out.varint(termBefore + 1).varint(term + 1).bytes(entry).bool(log.standing().isBlank());
           host.network().send(to, out.varint(log.last()));
         };
     if (after < log.last()) {

@@ -105,7 +105,9 @@ final class RunningNode implements NodeContext {
     clientPort = bindAddress(entry.client());
     Tls tls = Tls.of(file.security(), name);
     var counters = new Counters();
-    var disk = new FolderDisk(entry.data(), new DiskErrorLog(name, counters));
+    var disk =
+        new FolderDisk(entry.data(), new DiskErrorLog(name, counters))
+            .withMarkFolder(file.markFolderFor(name));
     folderLock = lock(disk, entry.data());
     borrowIdentity(disk, identity.cluster(), entry.data());
     SharedThreads threads = shared.threads();

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
+import io.tidemark.wire.Checksums;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -145,6 +148,15 @@ public record ClusterFile(
   /** Where a node that the file does not list keeps its data: beside the first founder's. */
   public Path dataFolderFor(String name) {
     return entry(name).map(NodeEntry::data).orElse(node(0).data().resolveSibling(name));
+  }
+
+  /** A node's own folder below {@code mark_dir}, which other nodes and clusters may share. */
+  public Optional<Path> markFolderFor(String name) {
+    byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);
+    String folder =
+        name + "-" + HexFormat.of().toHexDigits(Checksums.of(idBytes, 0, idBytes.length));
+    String markDir = cluster.settings().markDir();
+    return markDir.isEmpty() ? Optional.empty() : Optional.of(Path.of(markDir, folder));
   }
 
   public NodeEntry node(int node) {

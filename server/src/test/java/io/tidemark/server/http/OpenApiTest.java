@@ -23,6 +23,9 @@ class OpenApiTest {
             operation, 200, node.call("HEAD", path, "").header("Content-Type"), List.of(result));
       } else if (operation.id().equals("found")) {
         assertThat(callUntilAvailable(operation, path).problem()).isEqualTo("409 already-founded");
+      } else if (operation.id().equals("adoptFolder")) {
+        // No folder is a copy here. BackupsTest sees the call succeed.
+        assertThat(callUntilAvailable(operation, path).problem()).isEqualTo("409 refused");
       } else {
         String query =
             operation.id().equals("getEvent") ? "?sent=" + SavedEventsFixture.window() : "";
@@ -109,6 +112,7 @@ class OpenApiTest {
       case "removeMembers" -> "{\"dry_run\": true, \"nodes\": [\"london-0\"]}";
       case "found" -> "{\"code\": \"3f9a-07c1\"}";
       case "breakClock" -> "{\"jump_ms\": 0}";
+      case "adoptFolder" -> "{\"code\": \"0000-0000\"}";
       case "cutNodes" -> "{\"nodes\": []}";
       case "slowNode", "passFaultOn" -> "{\"ms\": 0}";
       default -> "";

@@ -28,6 +28,7 @@ import io.tidemark.time.Micros;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -128,6 +129,11 @@ public final class EngineGateway {
 
   public CompletableFuture<FoundOutcome> found(String code) {
     return await((service, done) -> service.found(code, done));
+  }
+
+  /** Gives the reason if that is refused. */
+  public CompletableFuture<Optional<String>> adopt(String code) {
+    return await((service, done) -> service.adopt(code, done));
   }
 
   public CompletableFuture<List<PeerStatus>> survey() {

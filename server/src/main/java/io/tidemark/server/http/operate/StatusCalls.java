@@ -1,5 +1,6 @@
 package io.tidemark.server.http.operate;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.clock.ClockWitnesses;
@@ -19,6 +20,7 @@ import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.read.ResultJson;
 import io.tidemark.server.runtime.NodeContext;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,23 @@ public final class StatusCalls {
         service -> HttpReply.json(Json.object().put("accepted_jump", service.acceptClockJump())));
   }
 
+  public CompletableFuture<HttpReply> adopt(HttpCall call) {
+    JsonNode code = call.object("{\"code\": \"1a2b-3c4d\"}").path("code");
+    if (!code.isTextual()) {
+      throw Problem.malformed("code", "'code' must be the adopt_code in this node's status.");
+    }
+    return engine
+        .adopt(code.asText())
+        .thenApply(
+            refusal -> {
+              String name = engine.name(engine.self());
+              if (refusal.isPresent()) {
+                throw new Problem(409, "refused", name + " is not adopted. " + refusal.get());
+              }
+              return HttpReply.json(Json.object().put("adopted", name));
+            });
+  }
+
   /** All that the web page shows of the nodes. */
   public CompletableFuture<HttpReply> cluster(HttpCall call) {
     return engine
@@ -82,6 +101,8 @@ public final class StatusCalls {
             .put("region", regionOf(node.host().self()))
             .put("ready", status.ready())
             .put("whole", status.whole())
+            .put("folder", status.folder().name().toLowerCase(Locale.ROOT).replace('_', '-'))
+            .put("adopt_code", status.adoptCode())
             .put("state", MembersReport.label(engine.layout().state(engine.self())))
             .put("frontier", knownMicros(status.frontier()))
             .put("now", knownMicros(status.nowMicros()))

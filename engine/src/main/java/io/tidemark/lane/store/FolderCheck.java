@@ -1,0 +1,114 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Disk;
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * Judges whether the data folder of a stopped node is the one that the node last wrote. Its calls
+ * block.
+ *
+ * <pre>
+ * what it sees                                                     finding
+ * a *.damaged file that the seal names is gone                     SET_ASIDE_REMOVED
+ * a sound journal ends before the seal's mark, or mark_dir's       OLD_COPY
+ * the seal is broken, or a program has set the mark's mtime back   COPY
+ * a damaged journal and its own mark end before mark_dir's         COPY
+ * the mark is missing or overwritten, here or in mark_dir          NO_MARK
+ * </pre>
+ */
+public final class FolderCheck {
+  /** A write sets both times of a file, though not on every file system to the same instant. */
+  private static final long SAME_TIME_NANOS = 10_000_000;
+
+  private FolderCheck() {}
+
+  /**
+   * Takes an operator's word that the folder of a stopped node was only moved. The caller must have
+   * locked it.
+   *
+   * @param dryRun whether it only says what would happen
+   * @return why that is refused, if it is. Nothing has changed then
+   */
+  public static Optional<String> adopt(Disk disk, boolean dryRun) throws IOException {
+    if (SavedCluster.readBeforeStart(disk).isEmpty()) {
+      return Optional.of("Its data folder is empty, or does not say whose it is.");
+    }
+    Optional<Seal> found = Seal.read(disk);
+    Seal seal = found.orElse(Seal.NONE);
+    JournalReplay replay = JournalReplay.read(disk, JournalSegment.SecondCopy.NONE);
+    Optional<String> refusal =
+        refusalToAdopt(examine(disk, found, replay).orWorse(seal.facts().finding()));
+    if (refusal.isEmpty() && !dryRun) {
+      FolderFormat.mark(disk);
+      seal.renew(disk, seal.facts().with(FolderFinding.ADOPTED));
+      SyncedMark.rewrite(disk);
+    }
+    return refusal;
+  }
+
+  /**
+   * Takes an operator's word that the folder of a stopped node is a backup, which a block snapshot
+   * does not show. The caller must have locked it.
+   */
+  public static void declareBackup(Disk disk) throws IOException {
+    if (SavedCluster.readBeforeStart(disk).isPresent()) {
+      Seal seal = Seal.read(disk).orElse(Seal.NONE);
+      FolderFormat.mark(disk);
+      seal.renew(disk, seal.facts().with(seal.facts().finding().orWorse(FolderFinding.COPY)));
+    }
+  }
+
+  /** Why no operator can vouch for a folder with that finding, if none can. */
+  public static Optional<String> refusalToAdopt(FolderFinding finding) {
+    if (finding.isAdoptable()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        finding.countsAsLost()
+            ? finding.words() + ". So the folder was not only moved."
+            : "Its data folder is no copy, or the node has caught up or been adopted since.");
+  }
+
+  /**
+   * What is new since the folder was sealed. It changes nothing.
+   *
+   * @param seal as {@link Seal#read} gave it
+   */
+  static FolderFinding examine(Disk disk, Optional<Seal> seal, JournalReplay replay)
+      throws IOException {
+    Seal.Facts facts = seal.orElse(Seal.NONE).facts();
+    if (!QuarantinedSegments.damagedPaths(disk).containsAll(facts.neededFiles())) {
+      return FolderFinding.SET_ASIDE_REMOVED;
+    }
+    Optional<Disk> markFolder = disk.markFolder();
+    Optional<SyncedMark> outer =
+        markFolder.isEmpty() ? Optional.empty() : OuterMark.read(markFolder.get(), facts.markId());
+    boolean endsBeforeOuter = outer.isPresent() && outer.get().isBeyond(replay.end());
+    if (!replay.damaged() && (endsBeforeOuter || facts.synced().isBeyond(replay.end()))) {
+      return FolderFinding.OLD_COPY;
+    }
+    boolean hasRecords = !replay.scan().records().isEmpty();
+    if (seal.isEmpty()
+        || seal.get().isBroken(disk)
+        || (hasRecords && wasBackdated(disk, SyncedMark.PATH))
+        || (endsBeforeOuter && outer.get().isBeyond(SyncedMark.read(disk)))) {
+      return FolderFinding.COPY;
+    }
+    boolean lacksOuter =
+        markFolder.isPresent()
+            && outer.isEmpty()
+            && facts.finding() != FolderFinding.ADOPTED
+            && (facts.hasOuterMark() || OuterMark.hasOtherThan(markFolder.get(), facts.markId()));
+    return hasRecords && (lacksOuter || SyncedMark.isLost(disk))
+        ? FolderFinding.NO_MARK
+        : FolderFinding.NONE;
+  }
+
+  /** This needs no seal, so it also shows most copies of a folder that has never had one. */
+  private static boolean wasBackdated(Disk disk, String path) throws IOException {
+    return disk.times(path)
+        .filter(times -> Math.abs(times.changedNanos() - times.writtenNanos()) > SAME_TIME_NANOS)
+        .isPresent();
+  }
+}

@@ -1,0 +1,223 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
+import io.tidemark.host.Worker;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Acts on what {@link FolderCheck} finds at a start, and keeps the folder's {@link Seal} fresh from
+ * then on. It belongs to the node's loop.
+ *
+ * <p>A finding is saved in the seal before anything else is written, since writing destroys the
+ * evidence. It then makes each lane's log blank, and deletes nothing. It ends when the node has
+ * caught up in all the lanes that it holds, or when an operator adopts the folder.
+ */
+public final class FolderGuard {
+  private static final Logger LOG = LoggerFactory.getLogger(FolderGuard.class);
+
+  private static final long RENEW_PERIOD_MICROS = Timing.GIVE_UP_MICROS;
+
+  private final Host host;
+  private final HeldFile clusterFile;
+  private final JournalAppender appender;
+  private final Map<Integer, LaneLog> logs;
+  private final Worker worker;
+  private final List<String> damagedPaths;
+  private final Map<Integer, Long> lastAtStart = new TreeMap<>();
+  private final List<Runnable> awaitingSeal = new ArrayList<>();
+  private Seal seal;
+  private FolderFinding finding;
+  private long renewedAtMicros;
+  private boolean renewing;
+
+  /** For a start, before it changes the journal. It blocks, and needs room only if it has news. */
+  static Seal judge(Host host, JournalReplay replay) throws IOException {
+    Disk disk = host.disk();
+    Optional<Seal> found = Seal.read(disk);
+    Seal seal = found.orElse(Seal.NONE);
+    Seal.Facts old = seal.facts();
+    FolderFinding news = FolderCheck.examine(disk, found, replay);
+    Optional<Disk> markFolder = disk.markFolder();
+    boolean keepsMark = old.hasOuterMark() && markFolder.isPresent() && !news.countsAsLost();
+    boolean beginsMark = markFolder.isPresent() && !keepsMark;
+    var facts =
+        new Seal.Facts(
+            old.finding().orWorse(news),
+            // Damage may have taken the records of the standings.
+            old.isInJournal() && !news.countsAsLost() && !replay.damaged(),
+            // What a killed process wrote last is not synced yet.
+            news.countsAsLost() || replay.damaged() ? SyncedMark.START : old.synced(),
+            news == FolderFinding.SET_ASIDE_REMOVED ? List.of() : old.neededFiles(),
+            beginsMark ? host.random().nextLong() : old.markId(),
+            keepsMark);
+    if (beginsMark && !news.countsAsLost()) {
+      // After a crash, a mark under the former id would pass for that of another folder.
+      OuterMark.deleteAll(markFolder.get());
+    }
+    try {
+      seal = seal.renew(disk, facts);
+    } catch (DiskUnavailableException e) {
+      if (!facts.equals(old)) {
+        throw e;
+      }
+    }
+    if (news.countsAsLost() || SyncedMark.isLost(disk)) {
+      SyncedMark.rewrite(disk);
+    }
+    return seal;
+  }
+
+  /**
+   * Blocks.
+   *
+   * @param seal what {@link #judge} gave
+   * @param appender has begun the {@link OuterMark}, if there is one
+   * @param logs the journal's own map, which gains lanes as they come
+   */
+  FolderGuard(
+      Host host,
+      Seal seal,
+      HeldFile clusterFile,
+      JournalAppender appender,
+      Map<Integer, LaneLog> logs)
+      throws IOException {
+    this.host = host;
+    this.seal = seal;
+    this.clusterFile = clusterFile;
+    this.appender = appender;
+    this.logs = logs;
+    worker = host.worker("seal", host.loop());
+    damagedPaths = QuarantinedSegments.damagedPaths(host.disk());
+    finding = seal.facts().finding();
+    logs.forEach((lane, log) -> lastAtStart.put(lane, log.last()));
+    renewedAtMicros = host.loop().nowMicros();
+    Seal.Facts old = seal.facts();
+    // A checkpoint is about to leave those files as the only trace of the damage.
+    List<String> needed = appender.needsCheckpoint() ? damagedPaths : old.neededFiles();
+    boolean hasOuterMark = host.disk().markFolder().isPresent();
+    var facts =
+        new Seal.Facts(
+            finding, old.isInJournal(), old.synced(), needed, old.markId(), hasOuterMark);
+    if (!facts.equals(old)) {
+      this.seal = seal.renew(host.disk(), facts);
+    }
+    if (finding == FolderFinding.ADOPTED) {
+      change(Standing.UNPROVEN, Standing.CURRENT);
+    } else if (finding.countsAsLost()) {
+      LOG.warn(
+          "{}: {}. It counts as an emptied disk until it has caught up, and nothing is deleted.",
+          host.layout().cluster().name(host.self()),
+          finding.words());
+      if (!seal.facts().isInJournal()) {
+        change(Standing.UNPROVEN, finding.standing);
+        change(Standing.CURRENT, finding.standing);
+      }
+    }
+  }
+
+  /** Why the node counts as one whose disk was emptied, if it does. */
+  public FolderFinding finding() {
+    return finding;
+  }
+
+  /**
+   * Takes an operator's word that the folder was only moved. Calls back once that is durable.
+   *
+   * @throws IllegalStateException unless the finding is adoptable
+   */
+  public void adopt(Runnable done) {
+    if (!finding.isAdoptable()) {
+      throw new IllegalStateException("A folder can't be adopted with the finding " + finding);
+    }
+    change(Standing.UNPROVEN, Standing.CURRENT);
+    finding = FolderFinding.NONE;
+    awaitingSeal.add(done);
+    review();
+  }
+
+  /** Takes another holder's word that an earlier process of this node had synced that entry. */
+  void noteOnceSynced(int lane, long number) {
+    if (finding.isAdoptable() && number > lastAtStart.getOrDefault(lane, 0L)) {
+      finding = FolderFinding.OLD_COPY;
+      change(Standing.UNPROVEN, Standing.OUTDATED);
+      review();
+    }
+  }
+
+  /** Renews the seal if it is old, or says what is no longer so. Call it often. */
+  void review() {
+    if (finding != FolderFinding.NONE
+        && logs.values().stream()
+            .noneMatch(log -> log.isHeldHere() && log.standing().isDistrusted())) {
+      // A word about some later move must not vouch for the lanes that it no longer holds.
+      change(Standing.UNPROVEN, Standing.OUTDATED);
+      finding = FolderFinding.NONE;
+    }
+    if (renewing) {
+      return;
+    }
+    Seal.Facts saved = seal.facts();
+    boolean isTrue =
+        saved.finding() == finding
+            && saved.isInJournal()
+            && saved.neededFiles().equals(neededFiles());
+    if (isTrue) {
+      List<Runnable> waiting = List.copyOf(awaitingSeal);
+      awaitingSeal.clear();
+      waiting.forEach(Runnable::run);
+    }
+    if (!isTrue || host.loop().nowMicros() - renewedAtMicros >= RENEW_PERIOD_MICROS) {
+      renewing = true;
+      FolderFinding now = finding;
+      List<String> needed = neededFiles();
+      appender.sync(() -> renew(now, needed));
+    }
+  }
+
+  /** The journal has synced all from which those two follow. */
+  private void renew(FolderFinding now, List<String> needed) {
+    Seal last = seal;
+    Seal.Facts old = last.facts();
+    var facts =
+        new Seal.Facts(now, true, appender.syncedUpTo(), needed, old.markId(), old.hasOuterMark());
+    worker.attempt(
+        () -> {
+          clusterFile.requireFolder();
+          return last.renew(host.disk(), facts);
+        },
+        renewed -> {
+          seal = renewed;
+          renewedAtMicros = host.loop().nowMicros();
+          renewing = false;
+          review();
+        },
+        error -> {
+          renewedAtMicros = host.loop().nowMicros();
+          renewing = false;
+        });
+  }
+
+  private List<String> neededFiles() {
+    return !damagedPaths.isEmpty() && logs.values().stream().anyMatch(LaneLog::endsBeforeSetAside)
+        ? damagedPaths
+        : List.of();
+  }
+
+  private void change(Standing from, Standing to) {
+    for (LaneLog log : logs.values()) {
+      if (log.standing() == from && from != to) {
+        log.setStanding(to);
+      }
+    }
+  }
+}

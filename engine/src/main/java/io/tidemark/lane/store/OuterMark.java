@@ -1,0 +1,104 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Disk;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A {@link SyncedMark} in {@code mark_dir}, on another device than the data folder. It does not go
+ * back with a block snapshot of that folder, and so shows one. Its name has a number that the
+ * folder's {@link Seal} knows, because an emptied or restored journal uses its positions again. Its
+ * calls block.
+ *
+ * <p>The file has three marks, of which the furthest counts. Writes that are synced take turns
+ * between the first two, and all others go to the third. So a power cut never tears the last mark
+ * on which a receipt rests.
+ */
+final class OuterMark {
+  private static final String PREFIX = "synced-";
+  private static final int SLOTS = 3;
+  private static final int UNSYNCED_SLOT = 2;
+  private static final long SLOT_BYTES = 512;
+
+  private HeldFile held;
+  private int nextSlot;
+
+  private OuterMark(HeldFile held) {
+    this.held = held;
+  }
+
+  /** Empty if it is missing, or nothing of it can be read. */
+  static Optional<SyncedMark> read(Disk folder, long id) throws IOException {
+    Optional<Disk.File> found = folder.openExisting(path(id));
+    Optional<SyncedMark> furthest = Optional.empty();
+    if (found.isPresent()) {
+      try (Disk.File file = found.get()) {
+        for (int slot = 0; slot < SLOTS; slot++) {
+          Optional<SyncedMark> mark = SyncedMark.parse(SyncedMark.bytesAt(file, slot * SLOT_BYTES));
+          if (mark.isPresent() && furthest.map(mark.get()::isBeyond).orElse(true)) {
+            furthest = mark;
+          }
+        }
+      }
+    }
+    return furthest;
+  }
+
+  /** Whether another data folder of this node has left its mark here. */
+  static boolean hasOtherThan(Disk folder, long id) throws IOException {
+    return !paths(folder).stream().allMatch(path(id)::equals);
+  }
+
+  /** Sets the mark to that place, even if it was further, and deletes those of earlier folders. */
+  static OuterMark begin(Disk folder, long id, SyncedMark mark) throws IOException {
+    OuterMark begun = new OuterMark(fill(folder, path(id), mark));
+    for (String other : paths(folder)) {
+      if (!other.equals(path(id))) {
+        folder.delete(other);
+      }
+    }
+    return begun;
+  }
+
+  static void deleteAll(Disk folder) throws IOException {
+    for (String path : paths(folder)) {
+      folder.delete(path);
+    }
+  }
+
+  /** It may be repeated after a failure. */
+  void write(SyncedMark mark, boolean mustLast) throws IOException {
+    if (held.isDisplaced()) {
+      HeldFile previous = held;
+      held = fill(held.disk(), held.path(), mark);
+      previous.file().close();
+    } else if (mustLast) {
+      mark.writeAt(held.file(), nextSlot * SLOT_BYTES);
+      held.file().sync();
+      nextSlot = 1 - nextSlot;
+    } else {
+      mark.writeAt(held.file(), UNSYNCED_SLOT * SLOT_BYTES);
+    }
+  }
+
+  /** The third slot is first, so that the others are not the only ones while they are written. */
+  private static HeldFile fill(Disk folder, String path, SyncedMark mark) throws IOException {
+    try (Disk.File file = folder.open(path)) {
+      for (int slot = SLOTS - 1; slot >= 0; slot--) {
+        mark.writeAt(file, slot * SLOT_BYTES);
+        file.sync();
+      }
+    }
+    return HeldFile.open(folder, path);
+  }
+
+  private static String path(long id) {
+    return PREFIX + HexFormat.of().toHexDigits(id);
+  }
+
+  private static List<String> paths(Disk folder) throws IOException {
+    return folder.list("").stream().filter(name -> name.startsWith(PREFIX)).toList();
+  }
+}

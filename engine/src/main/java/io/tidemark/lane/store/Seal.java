@@ -1,0 +1,113 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Disk;
+import io.tidemark.host.StateFile;
+import io.tidemark.wire.Format;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Ties a data folder to the place where it was written. The file {@code lanes/seal} holds the ctime
+ * of an empty file, {@code lanes/seal-SERIAL}, and no program that copies files can give them their
+ * old ctime. Each new seal has a new empty file, so even a restore that skips unchanged files must
+ * make the old one again. Its calls block.
+ */
+record Seal(long serial, long changedNanos, Seal.Facts facts) {
+  private static final String STAMP = "seal-";
+  private static final StateFile<Seal> FILE =
+      new StateFile<>(
+          JournalSegment.FOLDER + "/seal", Format.SEAL_FILE, Seal::decode, Seal::encode);
+
+  /** What a folder has before its first seal. */
+  static final Seal NONE =
+      new Seal(0, 0, new Facts(FolderFinding.NONE, true, SyncedMark.START, List.of(), 0, false));
+
+  /**
+   * What the next start needs in order to judge the folder.
+   *
+   * @param finding it stays until the node has caught up in the lanes that it holds
+   * @param isInJournal whether the lanes' saved {@link Standing}s follow the finding already
+   * @param synced the journal had been synced this far
+   * @param neededFiles the {@code *.damaged} files that may show entries which a log still lacks
+   * @param markId names the folder's {@link OuterMark}, or is 0 if it never had one
+   * @param hasOuterMark whether that mark is being kept
+   */
+  record Facts(
+      FolderFinding finding,
+      boolean isInJournal,
+      SyncedMark synced,
+      List<String> neededFiles,
+      long markId,
+      boolean hasOuterMark) {
+    /** With a finding that the next start has to apply to the journal. */
+    Facts with(FolderFinding newer) {
+      return new Facts(newer, false, synced, neededFiles, markId, hasOuterMark);
+    }
+  }
+
+  /** Empty if the folder has had a seal, and that is damaged or missing. */
+  static Optional<Seal> read(Disk disk) throws IOException {
+    Optional<Seal> found = FILE.read(disk);
+    // A crash during the first sealing leaves the first empty file.
+    boolean neverSealed =
+        found.isEmpty()
+            && !disk.exists(FILE.path())
+            && stamps(disk).stream().allMatch(stampPath(1)::equals);
+    return neverSealed ? Optional.of(NONE) : found;
+  }
+
+  boolean isBroken(Disk disk) throws IOException {
+    return serial > 0
+        && disk.times(stampPath(serial)).filter(t -> t.changedNanos() == changedNanos).isEmpty();
+  }
+
+  /**
+   * Writes the seal that follows this one. A crash leaves one of the two, and it may be repeated.
+   */
+  Seal renew(Disk disk, Facts newer) throws IOException {
+    String stamp = stampPath(serial + 1);
+    disk.open(stamp).close();
+    long changed = disk.times(stamp).map(Disk.FileTimes::changedNanos).orElse(0L);
+    Seal next = new Seal(serial + 1, changed, newer);
+    FILE.write(disk, next);
+    for (String other : stamps(disk)) {
+      if (!other.equals(stamp)) {
+        disk.delete(other);
+      }
+    }
+    return next;
+  }
+
+  private static String stampPath(long serial) {
+    return JournalSegment.FOLDER + "/" + STAMP + serial;
+  }
+
+  private static List<String> stamps(Disk disk) throws IOException {
+    return disk.list(JournalSegment.FOLDER).stream()
+        .filter(name -> name.startsWith(STAMP))
+        .map(name -> JournalSegment.FOLDER + "/" + name)
+        .toList();
+  }
+
+  private void encode(WireWriter out) {
+    out.varint(serial).int64(changedNanos).varint(facts.finding.ordinal()).bool(facts.isInJournal);
+    out.int64(facts.synced.segment()).int64(facts.synced.offset());
+    out.list(facts.neededFiles, WireWriter::string).int64(facts.markId).bool(facts.hasOuterMark);
+  }
+
+  private static Seal decode(WireReader in) {
+    return new Seal(
+        in.varint(),
+        in.int64(),
+        new Facts(
+            in.oneOf(FolderFinding.values()),
+            in.bool(),
+            new SyncedMark(in.int64(), in.int64()),
+            in.list(WireReader::string),
+            in.int64(),
+            in.bool()));
+  }
+}

@@ -1,0 +1,243 @@
+package io.tidemark.lane.store;
+
+import static io.tidemark.time.Micros.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What one journal makes of its folder, with no replication above it. */
+class FolderGuardTest {
+  private final World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
+  private final SimulatedMachine machine = world.machine(0);
+  private final SimulatedDisk disk = machine.disk();
+  private @Nullable Journal journal;
+
+  FolderGuardTest() {
+    machine.install(
+        host -> {
+          JournalFixture fixture = JournalFixture.open(host, Journal.SEGMENT_BYTES);
+          journal = fixture.journal();
+          return fixture::receive;
+        });
+  }
+
+  @Test
+  void aCopyKeepsItsEntriesAndStaysBlankAcrossRestartsUntilItHasCaughtUp() {
+    begin();
+    move();
+
+    for (int start = 0; start < 3; start++) {
+      assertStartFinds(FolderFinding.COPY);
+      assertThat(log().last()).isEqualTo(1);
+      world.runFor(11 * SECOND);
+    }
+    log().setStanding(Standing.CURRENT);
+    world.runFor(SECOND);
+    assertStartFinds(FolderFinding.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noPowerCutMakesAFolderACopyOrACopyCurrent(boolean withMarkDir) {
+    for (int change = 1; change <= 30; change++) {
+      machine.crash();
+      disk.wipe();
+      if (withMarkDir) {
+        disk.addMarkDevice().wipe();
+      }
+      begin();
+      cutPowerAt(change);
+      assertStartFinds(FolderFinding.NONE);
+      move();
+      cutPowerAt(change);
+      assertStartFinds(FolderFinding.COPY);
+    }
+  }
+
+  @Test
+  void onlyAMarkOnAnotherDeviceShowsABlockSnapshot() throws IOException {
+    begin();
+    revertOneEntry();
+    assertStartFinds(FolderFinding.NONE);
+
+    disk.addMarkDevice();
+    assertStartFinds(FolderFinding.NONE);
+    revertOneEntry();
+
+    assertThat(FolderCheck.adopt(disk, false)).get().asString().contains("not only moved");
+    assertStartFinds(FolderFinding.OLD_COPY);
+    assertStartFinds(FolderFinding.OLD_COPY);
+  }
+
+  @Test
+  void aPowerCutInAWriteOfTheOuterMarkHidesNoEarlierEntry() {
+    SimulatedDisk device = disk.addMarkDevice();
+    for (int round = 0; round < 40; round++) {
+      begin();
+      SimulatedDisk snapshot = disk.snapshot();
+      saveAnEntry();
+      device.cutPowerAtChange(2);
+      saveAnEntry();
+      assertThat(machine.isUp()).isFalse();
+      disk.rollBackTo(snapshot);
+      assertStartFinds(FolderFinding.OLD_COPY);
+    }
+  }
+
+  /** The snapshot's journal is longer than the one that followed it. */
+  @Test
+  void aSnapshotFromBeforeTheFolderWasEmptiedIsNoticed() {
+    disk.addMarkDevice();
+    begin();
+    saveAnEntry();
+    SimulatedDisk snapshot = disk.snapshot();
+    machine.crash();
+    disk.wipe();
+    begin();
+    machine.crash();
+    disk.rollBackTo(snapshot);
+
+    assertStartFinds(FolderFinding.NO_MARK);
+  }
+
+  @Test
+  void aMarkThatIsMissingOrOverwrittenCountsAsALostDisk() throws IOException {
+    begin();
+    machine.crash();
+    disk.lose(SyncedMark.PATH);
+    assertStartFinds(FolderFinding.NO_MARK);
+    assertStartFinds(FolderFinding.NO_MARK);
+
+    begin();
+    machine.crash();
+    byte[] garbage = new byte[512];
+    Arrays.fill(garbage, (byte) 85);
+    disk.open(SyncedMark.PATH).write(0, garbage, 0, garbage.length);
+    disk.open(SyncedMark.PATH).sync();
+    assertStartFinds(FolderFinding.NO_MARK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoppedCopyIsAdoptedOnceAndItsOwnCopiesAreNot(boolean hasRunAsACopy) throws IOException {
+    disk.addMarkDevice();
+    begin();
+    move();
+    disk.addMarkDevice().wipe();
+    if (hasRunAsACopy) {
+      assertStartFinds(FolderFinding.COPY);
+      world.runFor(SECOND);
+      machine.crash();
+    }
+
+    assertThat(FolderCheck.adopt(disk, false)).isEmpty();
+    assertThat(FolderCheck.adopt(disk, false)).isPresent();
+    SimulatedDisk adopted = disk.snapshot();
+    machine.start();
+    assertThat(log().standing()).isEqualTo(Standing.CURRENT);
+    world.runFor(SECOND);
+    assertStartFinds(FolderFinding.NONE);
+
+    machine.crash();
+    disk.restoreFiles(adopted);
+    disk.addMarkDevice().wipe();
+    assertStartFinds(FolderFinding.COPY);
+  }
+
+  @Test
+  void aFolderThatNeverHadASealIsCurrentUnlessItsMarkWasBackdated() {
+    begin();
+    machine.crash();
+    disk.lose("lanes/seal");
+    SimulatedDisk unsealed = disk.snapshot();
+    assertStartFinds(FolderFinding.NONE);
+
+    machine.crash();
+    disk.restoreFiles(unsealed);
+    assertStartFinds(FolderFinding.COPY);
+  }
+
+  @Test
+  void aCopyStaysBlankIfTheRecordOfThatIsDamaged() {
+    begin();
+    move();
+    machine.start();
+    long end = disk.size(JournalSegment.path(1));
+    world.runFor(SECOND);
+    machine.kill();
+    disk.corrupt(JournalSegment.path(1), end + 10);
+
+    machine.start();
+
+    assertThat(requireNonNull(journal).hasSetAsideData()).isTrue();
+    assertThat(log().standing()).isEqualTo(Standing.UNPROVEN);
+  }
+
+  @Test
+  void anOperatorCanSayThatASnapshotIsABackup() throws IOException {
+    begin();
+    revertOneEntry();
+
+    FolderCheck.declareBackup(disk);
+
+    assertStartFinds(FolderFinding.COPY);
+  }
+
+  /** Starts the node, which then has caught up in lane 0 and saved an entry. */
+  private void begin() {
+    machine.start();
+    log().setStanding(Standing.CURRENT);
+    saveAnEntry();
+    world.runFor(SECOND);
+  }
+
+  private void saveAnEntry() {
+    log().append(0, new LaneEntry(LaneEntry.header(0, 0, 0).raw(new byte[40]).toBytes()));
+    var synced = new AtomicBoolean();
+    requireNonNull(journal).sync(() -> synced.set(true));
+    world.runUntil(synced::get, SECOND);
+  }
+
+  private void move() {
+    machine.crash();
+    disk.restoreFiles(disk.snapshot());
+  }
+
+  private void revertOneEntry() {
+    SimulatedDisk snapshot = disk.snapshot();
+    saveAnEntry();
+    machine.crash();
+    disk.rollBackTo(snapshot);
+  }
+
+  private void cutPowerAt(int change) {
+    machine.crash();
+    disk.cutPowerAtChange(change);
+    machine.start();
+    assertThat(world.runUntil(() -> !machine.isUp(), 60 * SECOND)).isTrue();
+  }
+
+  private void assertStartFinds(FolderFinding finding) {
+    machine.crash();
+    machine.start();
+    assertThat(requireNonNull(journal).folder().finding()).isEqualTo(finding);
+    assertThat(log().standing()).isEqualTo(finding.standing);
+  }
+
+  private LaneLog log() {
+    return requireNonNull(journal).log(0);
+  }
+}

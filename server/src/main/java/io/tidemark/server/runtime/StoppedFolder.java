@@ -1,0 +1,77 @@
+package io.tidemark.server.runtime;
+
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.UnusableFolderException;
+import io.tidemark.lane.store.FolderCheck;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * The data folder of a node that is not running, for a command that leaves an operator's word in
+ * it. Its calls fail by {@link SetupException}.
+ */
+public final class StoppedFolder {
+  private final Path path;
+  private final FolderDisk disk;
+
+  private StoppedFolder(Path path, FolderDisk disk) {
+    this.path = path;
+    this.disk = disk;
+  }
+
+  /** Empty if this machine has no such folder, or a node runs on it. */
+  public static Optional<StoppedFolder> of(ClusterFile file, String name) {
+    Path path = file.dataFolderFor(name);
+    if (!Files.isDirectory(path)) {
+      return Optional.empty();
+    }
+    var disk = new FolderDisk(path).withMarkFolder(file.markFolderFor(name));
+    try (Closeable lock = disk.lock()) {
+      return lock == null ? Optional.empty() : Optional.of(new StoppedFolder(path, disk));
+    } catch (IOException e) {
+      throw new SetupException("Can't use " + path + ": " + e, e);
+    }
+  }
+
+  /** As {@link FolderCheck#adopt}. */
+  public Optional<String> adopt(boolean dryRun) {
+    return whileLocked(() -> FolderCheck.adopt(disk, dryRun));
+  }
+
+  /** As {@link FolderCheck#declareBackup}. */
+  public void declareBackup() {
+    whileLocked(
+        () -> {
+          FolderCheck.declareBackup(disk);
+          return true;
+        });
+  }
+
+  private <T> T whileLocked(DiskCalls.Call<T> call) {
+    try (Closeable lock = disk.lock()) {
+      if (lock == null) {
+        throw new SetupException("A node has just started on " + path + ". Run this again.");
+      }
+      requireOwner();
+      return call.make();
+    } catch (IOException | DiskUnavailableException | UnusableFolderException e) {
+      throw new SetupException("Can't use " + path + ". " + e.getMessage(), e);
+    }
+  }
+
+  /** The node could not read what another user writes, and a chown would break the new seal. */
+  private void requireOwner() throws IOException {
+    Path probe = Files.createTempFile(path, "owner", null);
+    try {
+      var owner = Files.getOwner(path.resolve("lock"));
+      if (!Files.getOwner(probe).equals(owner)) {
+        throw new SetupException("Run this as %s, who owns %s.".formatted(owner.getName(), path));
+      }
+    } finally {
+      Files.delete(probe);
+    }
+  }
+}

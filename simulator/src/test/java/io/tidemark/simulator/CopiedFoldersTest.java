@@ -1,0 +1,208 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.lane.fenced.CopiedFolder.State;
+import io.tidemark.node.NodeStatus;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Stage;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whole nodes whose folders are moved or restored. All times are simulated. */
+@Tag("slow")
+class CopiedFoldersTest {
+  /** The ways of going back that a node can notice by itself. */
+  enum Restore {
+    FILE_COPY,
+    BLOCK_SNAPSHOT_WITH_MARK_DIR
+  }
+
+  private BareCluster cluster;
+  private World world;
+  private Restore way;
+
+  @ParameterizedTest
+  @EnumSource
+  void oneRestoredNodeCatchesUpByItselfAndCannotBeAdopted(Restore how) {
+    boot(4, how);
+    Map<Integer, SimulatedDisk> backups = backUp(0);
+    long window = save(0, "paid");
+    restore(backups);
+
+    assertThat(status(0).notReady()).anyMatch(why -> why.contains("copy"));
+    cluster.awaitWhole();
+    assertThat(status(0).folder()).isEqualTo(State.CURRENT);
+    assertThat(adopt(0, "any")).isPresent();
+    assertThat(finals("paid", window)).containsExactly(1_200L, 1_200L, 1_200L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 6})
+  void aMovedClusterWaitsAcrossRestartsUntilItIsAdopted(int size) {
+    boot(size, Restore.FILE_COPY);
+    long window = save(0, "paid");
+    world.machines().forEach(SimulatedMachine::crash);
+    restore(backUp(world.layout().members()));
+    assertWaitsAcrossRestarts(0, "tidemark adopt");
+    assertThat(adopt(0, "0000-0000")).get().asString().contains("code");
+
+    // Slowly, so that the later nodes have caught up in some of their lanes, or in all.
+    for (int node = 0; node < size; node++) {
+      String code = status(node).adoptCode();
+      if (code != null) {
+        assertThat(adopt(node, code)).isEmpty();
+        assertThat(adopt(node, code)).isPresent();
+        world.machine(node).crash();
+        world.machine(node).start();
+      }
+      world.runFor(4 * SECOND);
+    }
+
+    assertFinalsFlow();
+    assertThat(finals("paid", window)).hasSize(Math.min(size, 3)).containsOnly(1_200L);
+  }
+
+  @Test
+  void twoMovedNodesAreAdoptedThoughTheyHaveCaughtUpInTheLanesThatTheyDoNotShare() {
+    boot(6, Restore.FILE_COPY);
+    long window = save(0, "paid");
+    IntStream.of(0, 1).forEach(node -> world.machine(node).crash());
+    restore(backUp(0, 1));
+    world.runFor(10 * SECOND);
+
+    assertThat(adopt(0, requireNonNull(status(0).adoptCode()))).isEmpty();
+
+    assertFinalsFlow();
+    assertThat(finals("paid", window)).containsExactly(1_200L, 1_200L, 1_200L);
+  }
+
+  @Test
+  void aCopyThatLacksWhatAnotherHolderHasSeenItSyncCannotBeAdopted() {
+    boot(3, Restore.FILE_COPY);
+    Map<Integer, SimulatedDisk> backups = backUp(0, 1);
+    world.runFor(2 * SECOND);
+    restore(backups);
+    String code = requireNonNull(status(0).adoptCode());
+    world.runFor(3 * SECOND);
+
+    assertThat(adopt(0, code)).get().asString().contains("not only moved");
+    assertWaitsAcrossRestarts(0, "old copy");
+    assertThat(status(0).notReady()).noneMatch(why -> why.contains("adopt"));
+  }
+
+  private void boot(int size, Restore how) {
+    way = how;
+    cluster = new BareCluster(IntStream.range(0, size).toArray());
+    world = cluster.world;
+    if (how == Restore.BLOCK_SNAPSHOT_WITH_MARK_DIR) {
+      world.machines().forEach(machine -> machine.disk().addMarkDevice());
+      restartAll();
+      assertFinalsFlow();
+    }
+  }
+
+  private Map<Integer, SimulatedDisk> backUp(int... nodes) {
+    Map<Integer, SimulatedDisk> backups = new TreeMap<>();
+    IntStream.of(nodes).forEach(node -> backups.put(node, disk(node).snapshot()));
+    return backups;
+  }
+
+  /** It pauses, so that no gossip about the newer entries is left on its way. */
+  private void restore(Map<Integer, SimulatedDisk> backups) {
+    backups.keySet().forEach(node -> world.machine(node).crash());
+    world.runFor(3 * SECOND);
+    backups.forEach(
+        (node, backup) -> {
+          switch (way) {
+            case FILE_COPY -> disk(node).restoreFiles(backup);
+            case BLOCK_SNAPSHOT_WITH_MARK_DIR -> disk(node).rollBackTo(backup);
+          }
+        });
+    world.machines().forEach(SimulatedMachine::start);
+  }
+
+  private void restartAll() {
+    world.machines().forEach(SimulatedMachine::crash);
+    world.machines().forEach(SimulatedMachine::start);
+  }
+
+  private void assertWaitsAcrossRestarts(int node, String words) {
+    long since = world.nowMicros();
+    world.runFor(15 * SECOND);
+    restartAll();
+    world.runFor(15 * SECOND);
+    assertThat(cluster.running()).allMatch(any -> status(any).frontier() < since);
+    assertThat(status(node).notReady()).anyMatch(why -> why.contains(words));
+  }
+
+  private void assertFinalsFlow() {
+    cluster.await("flowing finals", cluster::finalsFlow);
+    cluster.awaitWhole();
+    String key = "at-" + world.nowMicros();
+    assertThat(finals(key, save(0, key)))
+        .hasSize(world.layout().cluster().replicas())
+        .containsOnly(1_200L);
+  }
+
+  private Optional<String> adopt(int node, String code) {
+    List<Optional<String>> refusals = new ArrayList<>();
+    cluster.on(node, engine -> engine.adopt(code, refusals::add));
+    assertThat(world.runUntil(() -> !refusals.isEmpty(), 5 * SECOND)).isTrue();
+    return refusals.get(0);
+  }
+
+  /** Saves 1,200 cents under that key and id, and returns their window. */
+  private long save(int node, String key) {
+    EventWriter events = new EventWriter(64);
+    events.add(Event.authorization(key, key, 1_200).withSent(world.nowMicros()));
+    List<Receipt> receipts = new ArrayList<>();
+    cluster.on(node, engine -> engine.submit(events.batch(), all -> receipts.add(all.get(0))));
+    world.runUntil(() -> !receipts.isEmpty(), 10 * SECOND);
+    assertThat(receipts).singleElement().isInstanceOf(Receipt.Saved.class);
+    return ((Receipt.Saved) receipts.get(0)).stamp().window(SECOND);
+  }
+
+  /** The sums that the key's owners call final. */
+  private List<Long> finals(String key, long window) {
+    var query = new Query.KeyResult(world.layout().partitionOf(key), key, window);
+    world.runFor(Math.max(0, window + 3 * SECOND - world.nowMicros()));
+    List<Long> sums = new ArrayList<>();
+    for (int owner : world.layout().owners(query.partition())) {
+      List<Answer> answers = new ArrayList<>();
+      cluster.on(owner, engine -> engine.querySender().ask(owner, query, 0, answers::add));
+      assertThat(world.runUntil(() -> !answers.isEmpty(), 10 * SECOND)).isTrue();
+      if (answers.get(0) instanceof Answer.OneResult one
+          && one.result().stage() != Stage.PROVISIONAL) {
+        sums.add(one.result().totals().sum());
+      }
+    }
+    return sums;
+  }
+
+  private NodeStatus status(int node) {
+    return cluster.node(node).status();
+  }
+
+  private SimulatedDisk disk(int node) {
+    return world.machine(node).disk();
+  }
+}
