@@ -1,5 +1,6 @@
 package io.tidemark.server.runtime;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -78,6 +79,25 @@ class ChronyClockTest {
     assertThat(clock.read().uncertainty())
         .as("after the daemon has gone")
         .isGreaterThan(stamp.uncertainty());
+  }
+
+  @Test
+  void aDaemonThatIsItsOwnReferenceGivesNoBound() throws Exception {
+    assumeTrue(Files.isExecutable(CHRONYD), "chrony is not installed");
+    String port = String.valueOf(freePort());
+    chronyd("alone", "local stratum 10", "port 0", "cmdport " + port);
+    var tracking = new ProcessBuilder("chronyc", "-c", "-h", "127.0.0.1", "-p", port, "tracking");
+    String said = "";
+    for (int tries = 0; tries < 600 && !said.contains("Normal"); tries++) {
+      Thread.sleep(100);
+      said = new String(tracking.start().getInputStream().readAllBytes(), US_ASCII);
+    }
+    assertThat(said).contains("Normal");
+
+    var clock = new ChronyClock("-h", "127.0.0.1", "-p", port);
+    clock.poll();
+
+    assertThat(clock.read()).isNull();
   }
 
   @Test
