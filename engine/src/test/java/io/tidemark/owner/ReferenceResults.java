@@ -41,8 +41,14 @@ final class ReferenceResults {
 
   static List<String> lines(List<Event> events, boolean matchDevice)
       throws IOException, InterruptedException {
+    return run(DRIVER, events, matchDevice);
+  }
+
+  /** Runs a script that may import the reference, and reads the events as records. */
+  static List<String> run(String script, List<Event> events, boolean matchDevice)
+      throws IOException, InterruptedException {
     ProcessBuilder python =
-        new ProcessBuilder("python3", "-B", "-c", DRIVER, matchDevice ? "--match-device" : "");
+        new ProcessBuilder("python3", "-B", "-c", script, matchDevice ? "--match-device" : "");
     python.environment().put("PYTHONPATH", "../reference");
     Process process;
     try {

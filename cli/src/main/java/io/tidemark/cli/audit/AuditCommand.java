@@ -1,9 +1,16 @@
 package io.tidemark.cli.audit;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import io.tidemark.cli.use.TextFormats;
+import io.tidemark.result.IncompleteSpan;
+import io.tidemark.server.http.read.ResultJson;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -100,6 +107,8 @@ public final class AuditCommand implements Callable<Integer> {
     if (json) {
       out.println(
           JsonMapper.builder()
+              .addModule(
+                  new SimpleModule().addSerializer(IncompleteSpan.class, new SpanSerializer()))
               .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
               .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
               .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
@@ -115,6 +124,13 @@ public final class AuditCommand implements Callable<Integer> {
   /** The report as a person reads it, with the verdict last. */
   public static void print(AuditReport report, PrintWriter out) {
     report.notes().forEach(note -> out.println("Note: " + note));
+    report
+        .incomplete()
+        .forEach(
+            span ->
+                out.printf(
+                    "Incomplete, after an accepted loss, and not compared: %s.%n",
+                    TextFormats.incompleteSpan(span)));
     for (Finding.Kind kind : Finding.Kind.values()) {
       report.findings().stream()
           .filter(finding -> finding.kind() == kind)
@@ -124,12 +140,13 @@ public final class AuditCommand implements Callable<Integer> {
     out.printf(
         "Replayed %,d saved copies of %,d events into %,d results.%n",
         report.copies(), report.events(), report.results());
+    String whole = report.incomplete().isEmpty() ? "whole" : "whole, but for the accepted loss";
     if (report.ok() && report.finalsCompared() == 0) {
-      out.println("The logs are whole. There were no finals to compare.");
+      out.println("The logs are " + whole + ". There were no finals to compare.");
     } else if (report.ok()) {
       out.printf(
-          "All %,d stored finals match to the cent, and the logs are whole.%n",
-          report.finalsCompared());
+          "All %,d stored finals match to the cent, and the logs are %s.%n",
+          report.finalsCompared(), whole);
     } else {
       out.printf(
           "FAILED. Stored finals compared: %,d. Differences: %,d. Damage: %,d.%n",
@@ -178,6 +195,15 @@ public final class AuditCommand implements Callable<Integer> {
   private static void require(boolean holds, String remedy) {
     if (!holds) {
       throw new SetupException(remedy);
+    }
+  }
+
+  /** Spells a span as a node's status does. */
+  private static final class SpanSerializer extends JsonSerializer<IncompleteSpan> {
+    @Override
+    public void serialize(IncompleteSpan span, JsonGenerator out, SerializerProvider provider)
+        throws IOException {
+      out.writeTree(ResultJson.of(span));
     }
   }
 }

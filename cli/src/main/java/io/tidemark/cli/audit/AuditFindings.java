@@ -1,5 +1,6 @@
 package io.tidemark.cli.audit;
 
+import io.tidemark.result.IncompleteSpan;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -67,7 +68,12 @@ final class AuditFindings {
     notes.add(note);
   }
 
-  synchronized AuditReport report(long copies, long events, long results, long finalsCompared) {
+  synchronized AuditReport report(
+      long copies,
+      long events,
+      long results,
+      long finalsCompared,
+      List<IncompleteSpan> incomplete) {
     List<Finding> kept = new ArrayList<>();
     long allDamage = damageCount;
     for (AuditFindings folder : byFolder.values()) {
@@ -85,6 +91,7 @@ final class AuditFindings {
         differenceCount,
         allDamage,
         kept,
-        List.copyOf(notes));
+        List.copyOf(notes),
+        incomplete);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.cli.audit;
 
+import io.tidemark.result.IncompleteSpan;
 import java.util.List;
 
 /**
@@ -10,6 +11,7 @@ import java.util.List;
  * @param finalsCompared stored finals that were held against them, on all nodes together
  * @param findings the first hundred each of the {@code differences} and the {@code damage}
  * @param notes what was left unchecked, and why
+ * @param incomplete the windows that accepted losses have left incomplete. They were not compared
  */
 public record AuditReport(
     boolean ok,
@@ -20,4 +22,5 @@ public record AuditReport(
     long differences,
     long damage,
     List<Finding> findings,
-    List<String> notes) {}
+    List<String> notes,
+    List<IncompleteSpan> incomplete) {}

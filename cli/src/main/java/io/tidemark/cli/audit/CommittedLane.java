@@ -203,11 +203,17 @@ public final class CommittedLane {
   /** Goes on with the next entry that is present. */
   private void reportAbsent(long absentAfter, Ranges present) {
     number = Math.min(last, Math.max(absentAfter + 1, present.firstFrom(absentAfter)));
-    findings.damage(
-        name,
-        "no data folder has "
-            + MissingEntries.describe(new Range(absentAfter, number))
-            + " of its lane");
+    Ranges absent = Ranges.of(absentAfter, number);
+    Ranges accepted = MissingEntries.ranges(folders.lostEntries(lane));
+    for (Range range : absent.within(accepted).list()) {
+      findings.note(
+          "An operator has accepted the loss of %s of lane %s."
+              .formatted(MissingEntries.describe(range), name));
+    }
+    for (Range range : absent.without(accepted).list()) {
+      findings.damage(
+          name, "no data folder has " + MissingEntries.describe(range) + " of its lane");
+    }
   }
 
   String place() {

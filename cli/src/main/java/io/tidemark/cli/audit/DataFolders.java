@@ -8,17 +8,16 @@ import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.history.Catalog;
-import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Disk;
 import io.tidemark.host.UnusableFolderException;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.QuarantinedSegments;
 import io.tidemark.lane.store.SavedCluster;
+import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.LostHistory;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.server.runtime.FolderDisk;
@@ -30,6 +29,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,7 +59,7 @@ public final class DataFolders {
   private @Nullable Map<Integer, List<Integer>> nodesByLane;
   private final Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside = new TreeMap<>();
   private final Map<Integer, List<QuarantinedSegments.SyncedEntry>> setAsideEnds = new TreeMap<>();
-  private LostWindows lostWindows = LostWindows.NONE;
+  private final Set<LostHistory.Item> losses = new LinkedHashSet<>();
   private @Nullable Map<Integer, SeenEntries> seenEntries;
   private @Nullable Layout layout;
   private String clusterId = "";
@@ -237,15 +237,22 @@ public final class DataFolders {
           .map(SavedChanges::layout)
           .filter(saved -> saved.version() > layout().version())
           .ifPresent(newer -> layout = newer);
-      List<MissingEntries> lost =
-          LostHistory.savedOn(disks.apply(folder)).stream().map(LostHistory.Item::entries).toList();
-      lostWindows = lostWindows.with(LostWindows.of(lost));
+      losses.addAll(LostHistory.savedOn(disks.apply(folder)));
     }
   }
 
-  /** The windows that may have been final with events that a forced lane has gone on without. */
-  Ranges lostWindows() {
-    return lostWindows.mostWithheld(layout().settings());
+  /** The windows that accepted losses have left incomplete. */
+  IncompleteWindows incomplete() {
+    return LostHistory.incompleteWithout(
+        losses.stream().map(LostHistory.Item::entries).toList(), layout().settings());
+  }
+
+  /** The entries of a lane whose loss an operator has accepted. */
+  List<MissingEntries> lostEntries(int lane) {
+    return losses.stream()
+        .filter(loss -> loss.lane() == lane && !loss.entries().isTail())
+        .map(LostHistory.Item::entries)
+        .toList();
   }
 
   /**

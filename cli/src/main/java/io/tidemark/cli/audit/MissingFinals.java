@@ -1,8 +1,6 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.cluster.Settings;
-import io.tidemark.history.Range;
-import io.tidemark.history.Ranges;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -114,41 +112,6 @@ final class MissingFinals {
       return true;
     }
     return isExcused(window, latestLook);
-  }
-
-  /**
-   * A forced lane uses its entry numbers again, so no gap in the logs shows what it has lost. Where
-   * finals are left, they show it as differences. Here are the windows that have none.
-   */
-  void checkLostWindows(WindowSpan span) {
-    Ranges lost =
-        withoutFinals(folders.lostWindows().within(span.fromMicros(), span.toMicros()), owners);
-    for (int look = 0; !lost.isEmpty() && look < NEW_LOOKS; look++) {
-      lookAgain();
-      lost = withoutFinals(lost, latestLook);
-    }
-    for (Range range : lost.list()) {
-      findings.damage(
-          "partition " + partition,
-          "a lane has gone on after an accepted loss, and no data folder has all events or the finals of the windows "
-              + range);
-    }
-  }
-
-  private Ranges withoutFinals(Ranges windows, List<StoredFinals> archives) {
-    Settings settings = folders.layout().settings();
-    Ranges left = windows;
-    for (StoredFinals owner : archives) {
-      left = left.without(owner.windows());
-    }
-    // An owner that has not come so far may have computed the newest, and not stored them yet.
-    long passedByAll =
-        archives.stream().mapToLong(StoredFinals::untilMicros).min().orElse(Micros.NEVER);
-    long dueBefore = Math.max(passedByAll, settings.windowOf(frontier - lagMicros));
-    return new Ranges(
-        left.within(Micros.BEGINNING, dueBefore).list().stream()
-            .filter(range -> !isRemoved(settings.windowOf(range.until() - 1), archives))
-            .toList());
   }
 
   private boolean isRemoved(long window, List<StoredFinals> archives) {

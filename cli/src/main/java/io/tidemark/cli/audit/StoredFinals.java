@@ -1,7 +1,6 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.event.Event;
-import io.tidemark.history.Ranges;
 import io.tidemark.owner.answers.KeyOrder;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.result.Result;
@@ -53,10 +52,6 @@ final class StoredFinals implements Closeable {
 
   long untilMicros() {
     return archive.untilMicros();
-  }
-
-  Ranges windows() {
-    return Ranges.of(archive.fromMicros(), archive.untilMicros()).without(archive.gaps());
   }
 
   /** The first window from {@code timeMicros} on that has results or events, or {@code NEVER}. */

@@ -3,6 +3,7 @@ package io.tidemark.cli.audit;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -22,34 +23,43 @@ class AcceptedLossAuditTest {
   @TempDir Path folder;
 
   @Test
-  void whatWasSavedWhileTheSurvivorWasDownIsMissed() throws IOException {
+  void whatWasSavedWhileTheSurvivorWasDownIsCalledIncomplete() throws IOException {
     BusyCluster cluster = new BusyCluster(3, SETTINGS);
     cluster.idle.addAll(Set.of(0, 1, 2));
     cluster.world.runFor(10 * SECOND);
     cluster.world.machine(2).crash();
     cluster.idle.clear();
+    long savedFromMicros = cluster.world.nowMicros();
     cluster.world.runFor(20 * SECOND);
     lose(cluster, Set.of(0, 1));
 
-    assertThat(cluster.audit(folder).findings())
-        .anyMatch(finding -> finding.toString().contains("after an accepted loss"));
+    assertPassesAndNames(cluster.audit(folder), savedFromMicros);
     var since = new WindowSpan(cluster.world.nowMicros() - 10 * SECOND, Micros.NEVER);
-    assertThat(cluster.prepareAudit(folder).span(since).run().findings()).isEmpty();
+    AuditReport later = cluster.prepareAudit(folder).span(since).run();
+    assertThat(later.findings()).isEmpty();
+    assertThat(later.incomplete()).isEmpty();
   }
 
   @Test
-  void lanesThatBeganAgainAreNotWhole() throws IOException {
+  void soIsAllOfLanesThatBeganAgain() throws IOException {
     BusyCluster cluster = new BusyCluster(4, SETTINGS);
     Set<Integer> owners = setOf(cluster.world.layout().owners(0));
     IntStream.range(0, 4)
         .filter(lane -> !setOf(cluster.world.layout().holders(lane)).equals(owners))
         .forEach(cluster.idle::add);
     assertThat(cluster.idle).hasSizeLessThan(4);
+    long savedFromMicros = cluster.world.nowMicros();
     cluster.world.runFor(20 * SECOND);
     lose(cluster, owners);
 
-    assertThat(cluster.audit(folder).findings())
-        .anyMatch(finding -> finding.toString().contains("after an accepted loss"));
+    assertPassesAndNames(cluster.audit(folder), savedFromMicros);
+  }
+
+  private static void assertPassesAndNames(AuditReport report, long lostFromMicros) {
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.finalsCompared()).isPositive();
+    var lost = new IncompleteSpan(lostFromMicros, lostFromMicros + 20 * SECOND, true);
+    assertThat(report.incomplete()).anyMatch(span -> span.includes(lost));
   }
 
   private static Set<Integer> setOf(int[] nodes) {

@@ -6,6 +6,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.node.Node;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -118,7 +119,7 @@ class TrimmedLogsTest {
     become(afterThreeMinutes);
     new LaneScan(folders.layout(), "lane", lane, findings).run(Micros.NEVER, (at, copies) -> {});
 
-    assertThat(findings.report(0, 0, 0, 0).findings()).isEmpty();
+    assertThat(findings.report(0, 0, 0, 0, List.of()).findings()).isEmpty();
     assertThat(lane.removedReachMicros()).as("so nothing is compared").isGreaterThan(frontier);
   }
 
@@ -132,13 +133,14 @@ class TrimmedLogsTest {
     become(afterThreeMinutes);
     comparison.begin(
         WindowSpan.ALL,
+        Windows.NONE,
         new LaneExtent(Micros.BEGINNING, Micros.NEVER, Micros.NEVER),
         () -> 0,
         folder,
         1 << 20);
 
     assertThat(comparison.finish(true)).isZero();
-    assertThat(findings.report(0, 0, 0, 0).findings()).isEmpty();
+    assertThat(findings.report(0, 0, 0, 0, List.of()).findings()).isEmpty();
   }
 
   /** Puts another moment's files in the place of all that are there. */
