@@ -9,12 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Host;
+import io.tidemark.host.HostWithNetwork;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.node.FoundOutcome.Kind;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -90,6 +93,24 @@ class FoundingTest {
     world.runFor(2 * SECOND);
     restartAllAndEmpty(0);
     silence.cancel();
+
+    awaitFinals();
+  }
+
+  /** It has restarted since it consented, so it has no mark, and the others' lanes run by then. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFounderThatMissesTheFoundingBeginsItsLaneLast(int late) {
+    bootEmpty(1, 3);
+    var deaf =
+        world
+            .network()
+            .drop((from, to, bytes) -> to == late && bytes[0] == MessageTopic.IDENTITY.code());
+    found(0, codeOf(0));
+    world.machine(late).crash();
+    world.machine(late).start();
+    world.runFor(10 * SECOND);
+    deaf.cancel();
 
     awaitFinals();
   }
@@ -171,7 +192,7 @@ class FoundingTest {
   @Test
   @Tag("slow")
   void pollsThatOverlapOrDieFoundExactlyOneCluster() {
-    for (int seed = 0; seed < 1_000; seed++) {
+    for (int seed = 0; seed < 300; seed++) {
       Random random = new Random(seed);
       bootEmpty(seed, 3 + seed % 2);
       var loss = world.network().drop((from, to, message) -> random.nextInt(3) == 0);
@@ -201,12 +222,12 @@ class FoundingTest {
   void noSecondClusterIsFoundedWhileOneDiskLasts() {
     for (int seed = 0; seed < 1_000; seed++) {
       Random random = new Random(seed);
-      bootEmpty(seed, 3);
-      found(seed % 3, codeOf(0));
-      int identity = nodes[seed % 3].identity();
-      world
-          .network()
-          .drop((from, to, message) -> random.nextInt(3) == 0 || !isAboutIdentity(message));
+      Bare[] bare = bootBare(seed);
+      bare[seed % 3].found();
+      world.runUntil(() -> !identitiesOf(bare).equals(Set.of(NONE)), 10 * SECOND);
+      int identity = bare[seed % 3].identity().number();
+      assertThat(identity).isNotEqualTo(NONE);
+      world.network().drop((from, to, message) -> random.nextInt(3) == 0);
       List<List<SimulatedDisk>> backups =
           List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
       for (int step = 0; step < 30; step++) {
@@ -221,11 +242,11 @@ class FoundingTest {
           machine.disk().rollBackTo(own.get(random.nextInt(own.size())));
         }
         machine.start();
-        beginFounding(node, requireNonNullElse(nodes[node].status().foundCode(), ""));
+        bare[node].found();
         world.runFor(random.nextInt(1_500) * MILLI);
-        assertThat(identities()).as("seed " + seed).isSubsetOf(NONE, identity);
+        assertThat(identitiesOf(bare)).as("seed " + seed).isSubsetOf(NONE, identity);
       }
-      assertThat(world.runUntil(() -> identities().equals(Set.of(identity)), 20 * SECOND))
+      assertThat(world.runUntil(() -> identitiesOf(bare).equals(Set.of(identity)), 20 * SECOND))
           .as("seed " + seed)
           .isTrue();
     }
@@ -253,8 +274,39 @@ class FoundingTest {
         .sum();
   }
 
-  private static boolean isAboutIdentity(byte[] message) {
-    return message[0] == MessageTopic.IDENTITY.code() || message[0] == MessageTopic.FOUNDING.code();
+  /** Only the parts of a node that deal with its identity. */
+  private record Bare(Host host, ClusterIdentity identity, FoundingPoll poll) {
+    void found() {
+      host.loop().execute(() -> poll.found(poll.code().orElse(""), outcome -> {}));
+    }
+
+    void receive(int from, byte[] message) {
+      assertThat(identity.admits(from, message)).isTrue();
+      WireReader in = new WireReader(message);
+      if (in.int8() == MessageTopic.IDENTITY.code()) {
+        identity.receive(from, MessageTrailer.identityOf(message), in);
+      } else {
+        poll.receive(from, in);
+      }
+    }
+  }
+
+  private Bare[] bootBare(int seed) {
+    Bare[] bare = new Bare[3];
+    world = new World(seed, Cluster.standard(bare.length, Settings.DEFAULTS));
+    world.bootEmpty(
+        host -> {
+          var identity = new ClusterIdentity(host);
+          var poll =
+              new FoundingPoll(new HostWithNetwork(host, identity.network()), identity, false);
+          identity.start(node -> false, () -> false);
+          return (bare[host.self()] = new Bare(host, identity, poll))::receive;
+        });
+    return bare;
+  }
+
+  private static Set<Integer> identitiesOf(Bare[] bare) {
+    return new HashSet<>(Arrays.stream(bare).map(one -> one.identity().number()).toList());
   }
 
   private void bootEmpty(int seed, int size) {

@@ -37,7 +37,9 @@ public record SavedIdentity(int number, boolean borrowed, boolean founding) {
     int agreed = numberIn(names, AGREED);
     int number = agreed != NONE ? agreed : numberIn(names, BORROWED);
     return new SavedIdentity(
-        number, number != agreed, number != NONE && number == numberIn(names, OFFERED));
+        number,
+        number != agreed,
+        number != NONE && names.contains(OFFERED + Integer.toHexString(number)));
   }
 
   /** It may be repeated, and a crash in the middle leaves the old identity or this one. */
