@@ -286,7 +286,8 @@ final class ClusterIdentity {
     }
   }
 
-  private void endFounding() {
+  /** Gives up the mark of the founding, if this node has it. */
+  void endFounding() {
     permit = Permit.NOT_ASKED;
     saved = new SavedIdentity(number(), saved.borrowed(), false);
     worker.submit(

@@ -97,6 +97,22 @@ class FoundingTest {
     awaitFinals();
   }
 
+  @Test
+  void aFounderThatIsRestoredBeforeItsLaneHasBegunJoinsByItself() {
+    bootEmpty(1, 3);
+    var silence = world.network().drop((from, to, bytes) -> bytes[0] == MessageTopic.LANE.code());
+    found(0, codeOf(0));
+    world.runFor(2 * SECOND);
+    SimulatedDisk backup = world.machine(0).disk().snapshot();
+    world.machine(0).crash();
+    world.runFor(2 * SECOND);
+    world.machine(0).disk().restoreFiles(backup);
+    world.machine(0).start();
+    silence.cancel();
+
+    awaitFinals();
+  }
+
   /** It has restarted since it consented, so it has no mark, and the others' lanes run by then. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
