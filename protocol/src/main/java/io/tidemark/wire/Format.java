@@ -8,8 +8,6 @@ public enum Format {
   /** The data folder as a whole. It rises in each release that adds or changes a stored format. */
   FOLDER(Scope.STORED, 8, 9),
   JOURNAL(Scope.STORED, 2, 2),
-  HISTORY_FILE(Scope.STORED, 1, 1),
-  ADDRESSES(Scope.STORED, 1, 1),
 
   // State files. Those that format 8 had began with its number.
   LAYOUT_FILE(Scope.STORED, 8, 8),
@@ -27,9 +25,11 @@ public enum Format {
 
   /** The hash chain covers an entry's bytes, so a saved entry is never encoded again. */
   LANE_ENTRY(Scope.REPLICATED, 1, 1),
+  HISTORY_FILE(Scope.REPLICATED, 1, 1),
   ARCHIVE_RECORD(Scope.REPLICATED, 1, 1),
 
   EVENTS(Scope.EVERYWHERE, 1, 1),
+  RESULTS(Scope.EVERYWHERE, 1, 1),
   PLACEMENT(Scope.EVERYWHERE, 1, 1),
   KEY_HASH(Scope.EVERYWHERE, 1, 1),
   DIGEST(Scope.EVERYWHERE, 1, 1),
@@ -39,7 +39,6 @@ public enum Format {
   CLIENT_PROTOCOL(Scope.CLIENTS, 2, 2),
 
   PAIR_CURSOR(Scope.USERS, 1, 1),
-  PAGE_CURSOR(Scope.USERS, 1, 1),
   STREAM_ID(Scope.USERS, 1, 1);
 
   /** Who meets a format's bytes, and so which other versions must rise with it. */
