@@ -89,18 +89,30 @@ public record PeerHello(
     if (in.int32() != MAGIC) {
       throw new MalformedException("It is not a Tidemark node of this version.");
     }
+    String clusterId = in.string();
+    String from = in.string();
+    String to = in.string();
+    Map<String, String> terms = readTerms(in);
+    boolean settled = in.bool();
+    boolean duplicateRuns = in.bool();
+    int layoutVersion = in.int32();
+    HostPort peer = address(in);
+    HostPort client = address(in);
+    HostPort yourAddress = address(in);
+    // A greeting grows only at its end, so that any two releases can say why they don't talk.
+    int identity = in.remaining() > 0 ? in.int32() : SavedIdentity.NONE;
     return new PeerHello(
-        in.string(),
-        in.int32(),
-        in.string(),
-        in.string(),
-        readTerms(in),
-        in.bool(),
-        in.bool(),
-        in.int32(),
-        address(in),
-        address(in),
-        address(in));
+        clusterId,
+        identity,
+        from,
+        to,
+        terms,
+        settled,
+        duplicateRuns,
+        layoutVersion,
+        peer,
+        client,
+        yourAddress);
   }
 
   public byte[] encode() {
@@ -108,7 +120,6 @@ public record PeerHello(
         new WireWriter()
             .int32(MAGIC)
             .string(clusterId)
-            .int32(identity)
             .string(from)
             .string(to)
             .varint(terms.size());
@@ -119,6 +130,7 @@ public record PeerHello(
         .string(peer.toString())
         .string(client.toString())
         .string(yourAddress.toString())
+        .int32(identity)
         .toBytes();
   }
 

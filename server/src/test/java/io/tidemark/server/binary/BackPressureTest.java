@@ -186,7 +186,7 @@ class BackPressureTest {
                 args -> querySender,
                 "submit",
                 args -> {
-                  submitted.add((Consumer<Receipts>) args[3]);
+                  submitted.add((Consumer<Receipts>) args[1]);
                   return 0;
                 }));
     Host host =

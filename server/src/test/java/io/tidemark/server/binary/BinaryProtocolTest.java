@@ -47,6 +47,17 @@ class BinaryProtocolTest {
   }
 
   @Test
+  void theClientOf926ea8bfIsToldToUpgradeAndGetsNothingElse() throws Exception {
+    try (RawClient client = new RawClient(cluster)) {
+      client.write(Frame.HELLO, 0, new WireWriter().varint(1).optional(null));
+      assertThat(client.readError(0))
+          .startsWith("UNSUPPORTED_VERSION")
+          .contains("Upgrade the client");
+      assertThat(client.isClosedByNode()).isTrue();
+    }
+  }
+
+  @Test
   void aBadFrameEndsItsConnectionWithAReason() throws Exception {
     try (RawClient client = new RawClient(cluster)) {
       client.write(Frame.HELLO, 0, new WireWriter().varint(99));

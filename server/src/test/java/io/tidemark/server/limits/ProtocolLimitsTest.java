@@ -426,7 +426,7 @@ class ProtocolLimitsTest {
                   if (engineFailure != null) {
                     throw engineFailure;
                   }
-                  submitted.add((Consumer<Receipts>) args[3]);
+                  submitted.add((Consumer<Receipts>) args[1]);
                   return ownReceipts;
                 }));
     Host host =
