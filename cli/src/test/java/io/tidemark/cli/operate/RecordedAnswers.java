@@ -11,12 +11,15 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,6 +30,8 @@ final class RecordedAnswers {
 
   /** Words for people, and which of the equal owners answered. */
   private static final Set<String> FREE_TO_DIFFER = Set.of("detail", "computed_by");
+
+  private static final Pattern LOST_TIME = Pattern.compile("(?:from|until) (\\d[-:.T\\d]+Z)");
 
   private final OperatorCalls calls = new OperatorCalls(null, null);
   private final JsonNode facts;
@@ -75,10 +80,27 @@ final class RecordedAnswers {
     }
   }
 
+  /** Asks for each time that the earlier release named as it gave a lane's events up. */
+  void assertLostTimesAreIncomplete(String node) throws Exception {
+    List<MatchResult> times =
+        LOST_TIME.matcher(facts.path("accept_loss_said").toString()).results().toList();
+    assertThat(times.isEmpty()).isEqualTo(facts.get("lost").isEmpty());
+    for (MatchResult time : times) {
+      long window = Instant.parse(time.group(1)).getEpochSecond() * Micros.SECOND;
+      JsonNode result = calls.get(node + "/v1/windows/" + window + "/keys/bakery?wait=5s");
+      assertThat(result.at("/totals/status").asText()).as("%s", result).isEqualTo("incomplete");
+    }
+  }
+
   private void compareCall(String node, JsonNode old) throws Exception {
     HttpResponse<String> reply = calls.call("GET", node + old.get("get").asText(), "");
-    if (isNearLoss(facts, old.get("window").asLong())
-        && (old.get("status").asInt() > 404 || isIncomplete(reply))) {
+    boolean wasWithheld = old.get("status").asInt() > 404;
+    if (wasWithheld || isIncomplete(reply)) {
+      assertThat(isIncomplete(reply) && isNearLoss(facts, old.get("window").asLong()))
+          .as(
+              "only what a loss touches is incomplete, and nothing is withheld: %s gives %s",
+              old, reply.body())
+          .isTrue();
       return;
     }
     assertThat(reply.statusCode())
@@ -88,7 +110,7 @@ final class RecordedAnswers {
   }
 
   private static boolean isIncomplete(HttpResponse<String> reply) {
-    return reply.body().contains("\"status\":\"incomplete\"")
+    return reply.body().contains(":\"incomplete\"")
         || reply.headers().allValues("Tidemark-Pairs-Status").contains("incomplete");
   }
 

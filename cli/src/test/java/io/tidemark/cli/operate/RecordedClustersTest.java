@@ -67,6 +67,7 @@ class RecordedClustersTest {
       var answers = new RecordedAnswers(recorded);
       for (int node : cluster.nodes()) {
         answers.assertGivenBy(cluster.address(node));
+        answers.assertLostTimesAreIncomplete(cluster.address(node));
         assertThat(cluster.dataFolder(node).resolve("lanes/format-" + Format.FOLDER.version()))
             .as("the mark that shuts older releases out")
             .exists();
@@ -88,9 +89,10 @@ class RecordedClustersTest {
         .filteredOn(result -> !RecordedAnswers.isNearLoss(facts, result.get("window").asLong()))
         .isNotEmpty()
         .isSubsetOf(results);
-    if (facts.get("lost").isEmpty()) {
-      assertThat(report.get("ok").asBoolean()).as("%s", report).isTrue();
-    }
+    assertThat(report.get("ok").asBoolean()).as("%s", report).isTrue();
+    assertThat(report.get("incomplete").isEmpty())
+        .as("%s", report)
+        .isEqualTo(facts.get("lost").isEmpty());
   }
 
   private JsonNode audit() throws IOException {

@@ -1,0 +1,154 @@
+#!/usr/bin/env python3
+"""Follows docs/upgrading.md with real processes of two releases that share no peer version.
+
+Usage: check/upgrade.py CHECKOUT
+
+CHECKOUT is a checkout of the earlier release.
+It takes about three minutes, and exits with 1 at the first broken promise.
+"""
+
+import os
+import signal
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from record_release import SECOND, Cluster, Json, json_lines, now
+
+ROOT = Path(__file__).resolve().parent.parent
+HORIZON_SECONDS = 30
+
+
+def expect(promise: str, is_kept: bool, seen: object = "") -> None:
+    print(f"{'ok    ' if is_kept else 'BROKEN'} {promise}", flush=True)
+    if not is_kept:
+        sys.exit(str(seen))
+
+
+def event(serial: int) -> Json:
+    return {"id": f"a{serial}", "key": "shop", "kind": "authorization", "amount": serial, "sent": now()}
+
+
+def expect_counted(cluster: Cluster, saved: list[Json]) -> None:
+    """Each of `saved` is an event with its receipt."""
+    windows = sorted({one["window"] for one in saved})
+    totals = [cluster.call(f"/v1/windows/{window}/keys/shop?wait=50s")["totals"] for window in windows]
+    wanted = [("final", sum(one["amount"] for one in saved if one["window"] == window)) for window in windows]
+    found = [(one["status"], one["sum"]) for one in totals]
+    expect(f"all {len(saved)} events count once, in the windows of their receipts", found == wanted, (found, wanted))
+
+
+def post(cluster: Cluster, events: list[Json]) -> list[Json]:
+    receipts = cluster.call("/v1/events", method="POST", body=events)
+    return [one | receipt for one, receipt in zip(events, receipts, strict=True)] if isinstance(receipts, list) else []
+
+
+def stop(cluster: Cluster, *names: str) -> None:
+    """SIGTERM, after which a node exits within six seconds."""
+    for name in names:
+        os.kill(cluster.nodes()[name]["pid"], signal.SIGTERM)
+    time.sleep(6.5)
+
+
+def contents(folder: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def expect_refusal(promise: str, cluster: Cluster, name: str, words: str) -> None:
+    folder, log = cluster.folder / "data" / name, cluster.folder / "logs" / f"{name}.log"
+    before = contents(folder)
+    log.write_text("")
+    cluster.run("start", name)
+    deadline = time.monotonic() + 60
+    while "Refusing" not in log.read_text() and time.monotonic() < deadline:
+        time.sleep(0.2)
+    time.sleep(2)
+    expect(promise, words in log.read_text(), log.read_text())
+    expect("and leaves its folder as it was", contents(folder) == before)
+
+
+def short_outage(old: Cluster, new: Cluster) -> None:
+    """A producer of events with their own stamps goes on, and resends what has no receipt."""
+    old.run("up", "--detach", "--nodes=4", f"--set=grace={HORIZON_SECONDS}s")
+
+    def upgrade() -> float:
+        time.sleep(3)
+        start = time.monotonic()
+        stop(old, *old.nodes())
+        new.run("up", "--detach")
+        return time.monotonic() - start
+
+    queue: dict[str, Json] = {}
+    saved: list[Json] = []
+    with ThreadPoolExecutor() as threads:
+        outage = threads.submit(upgrade)
+        while queue or not outage.done():
+            if not outage.done():
+                made = event(len(queue) + len(saved) + 1)
+                queue[made["id"]] = made | {"earliest": made["sent"] - SECOND, "latest": made["sent"] - SECOND}
+            time.sleep(0.02)
+            try:
+                answered = post(new, list(queue.values()))
+            except OSError:
+                continue
+            for one in answered:
+                if one["status"] == "saved":
+                    saved.append(queue.pop(one["id"]) | one)
+                elif one.get("code") in ("past-horizon", "frontier-passed"):
+                    expect("no event is late", False, one)
+    print(f"       The outage took {outage.result():.0f} s.")
+    expect_counted(new, saved)
+
+
+def long_outage(old: Cluster, new: Cluster) -> None:
+    """A producer pauses with no receipt outstanding, and sets `sent` when it first sends an event."""
+    old.run("up", "--detach", "--nodes=4")
+    stop(old, "london-0")
+    expect_refusal("a node that is upgraded alone says why it can't join", new, "london-0", "docs/upgrading.md")
+    old.run("start", "london-0")
+    old.await_whole()
+
+    saved = post(old, [event(serial) for serial in range(1, 101)])
+    stop(old, *old.nodes())
+    queue = [event(serial) for serial in range(101, 1101)]
+    time.sleep(HORIZON_SECONDS + 10)
+    new.run("up", "--detach")
+
+    late = post(new, queue[:1])
+    expect("an event whose `sent` is over a horizon old is refused", late[0].get("code") == "past-horizon", late)
+    saved += post(new, [one | {"sent": now()} for one in queue])
+    expect("the queue is saved", [one["status"] for one in saved] == ["saved"] * 1100, saved[-1])
+    expect_counted(new, saved)
+
+    sent = old.run("send", ROOT / "examples/events.csv", check=False)
+    expect(
+        "the older Java client is told to upgrade", sent.returncode != 0 and "Upgrade the client" in sent.stderr, sent
+    )
+    read = json_lines(old.run("get", "shop", "--event=a1", "--json").stdout)
+    expect("the older `get` still reads, by HTTP", read[0]["amount"] == 1, read)
+    new.run("down")
+    expect_refusal("the older release refuses an upgraded folder", old, "london-0", "The data folder's format is")
+
+
+def main() -> None:
+    if len(sys.argv) != 2:
+        sys.exit(__doc__)
+    stories: list[Callable[[Cluster, Cluster], None]] = [short_outage, long_outage]
+    for story in stories:
+        print(story.__doc__)
+        with tempfile.TemporaryDirectory() as folder:
+            old, new = Cluster(Path(sys.argv[1]).resolve(), Path(folder)), Cluster(ROOT, Path(folder))
+            new.run("up", "--help")  # builds it, which must be no part of the outage
+            try:
+                story(old, new)
+            finally:
+                new.run("down")
+            audit = new.run("audit", check=False)
+            expect("the audit passes", audit.returncode == 0, audit)
+
+
+if __name__ == "__main__":
+    main()
