@@ -10,7 +10,7 @@ public enum Format {
   JOURNAL(Scope.STORED, 2, 2),
 
   // State files. Those that format 8 had began with its number.
-  LAYOUT_FILE(Scope.STORED, 8, 8),
+  LAYOUT_FILE(Scope.STORED, 8, 9),
   LANES_FILE(Scope.STORED, 8, 8),
   GONE_FILE(Scope.STORED, 8, 8),
   LOST_HISTORY_FILE(Scope.STORED, 8, 8),
@@ -30,6 +30,8 @@ public enum Format {
 
   EVENTS(Scope.EVERYWHERE, 1, 1),
   RESULTS(Scope.EVERYWHERE, 1, 1),
+  /** The names of the settings. A build refuses a name that it does not know. */
+  SETTINGS(Scope.EVERYWHERE, 1, 2),
   PLACEMENT(Scope.EVERYWHERE, 1, 1),
   KEY_HASH(Scope.EVERYWHERE, 1, 1),
   DIGEST(Scope.EVERYWHERE, 1, 1),

@@ -61,6 +61,7 @@ final class FormatSamples {
               placement(12, 5),
               placement(48, 3),
               placement(400, 3));
+      case SETTINGS -> List.copyOf(Settings.DEFAULTS.toMap().keySet());
       case DIGEST -> digests();
       case PAIR_CURSOR ->
           List.of(

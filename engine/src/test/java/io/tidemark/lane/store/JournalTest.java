@@ -15,6 +15,8 @@ import io.tidemark.history.Catalog;
 import io.tidemark.history.HistoryReader;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counter;
+import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.SizeLimit;
@@ -25,6 +27,7 @@ import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.wire.Checksums;
+import io.tidemark.wire.Format;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -745,6 +748,27 @@ class JournalTest {
 
     assertThatThrownBy(world.machine(0)::start).cause().hasMessageContaining("format is 1,");
     assertThat(contents()).isEqualTo(before);
+  }
+
+  @Test
+  void aFolderOfFormat8IsNotUsedUntilItsReleaseIsShutOut() throws IOException {
+    fill(10);
+    world.machine(0).kill();
+    disk().lose("lanes/format-");
+    disk().open("lanes/format-8").close();
+    try (Disk.File file = disk().open("lanes/cluster")) {
+      byte[] body = new byte[(int) file.sizeBytes() - Integer.BYTES];
+      file.read(Integer.BYTES, body, 0, body.length);
+      body[0] = 8;
+      file.write(0, Checksums.prefixed(body).array(), 0, Integer.BYTES + body.length);
+    }
+
+    disk().fill(0);
+    assertThatThrownBy(world.machine(0)::start).hasCauseInstanceOf(DiskUnavailableException.class);
+
+    disk().repair();
+    world.machine(0).start();
+    assertThat(disk().paths()).contains("lanes/format-" + Format.FOLDER.version());
   }
 
   /** Their lanes' configurations may be shorter. */
