@@ -47,6 +47,7 @@ LONG = [
     (44, "Misuse, simulate, bench and demo", cli.tools, (1,)),
     (45, "send, get, tail, pairs and status", operations.commands, (3,)),
     (46, "keep removes the past, and says so", operations.keep, (3, ("horizon=2s", "keep=8s"))),
+    (128, "Empty nodes wait for found", operations.founding, (3,)),
     (47, "A lane that has lost two disks waits for the operator", operations.accepted_loss, (3,)),
     (48, "audit of copied folders, and of a span", deployment.copies, (3,)),
     (49, "TLS, and what each token allows", deployment.secure, (3, (), ("--secure",))),

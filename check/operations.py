@@ -1,10 +1,11 @@
 """What the documents and --help promise an operator, beyond the contract's own commands."""
 import json
 import re
+from collections.abc import Iterator
 
 import web
 from contract_cli import exits, last_line, save_everywhere, unchanged
-from visitor import same
+from visitor import Visitor, same
 from web import SECOND, now
 
 
@@ -62,6 +63,27 @@ def keep(v):
     yield from unchanged(v, "on a new disk", save_everywhere(v))
     v.cluster.must("down")
     yield exits("audit", v.cluster.command("audit"), 0)
+
+
+def founding(v: Visitor) -> Iterator[tuple[bool, object]]:
+    cluster, old = v.cluster, save_everywhere(v)[0]
+    yield exits("found of a running cluster", cluster.command("found"), 3)
+    cluster.must("down")
+    for node in cluster.names:
+        cluster.wipe(node)
+    cluster.start(cluster.names)
+    web.eventually(lambda: all(map(cluster.status, cluster.names)))
+    web.sleep_until(now() + 8 * SECOND)
+    for node in cluster.names:
+        status = cluster.status(node)
+        yield status["not_ready"][0].endswith(f"--code {status['found_code']}"), status
+        yield same("saves while it waits", v.send(v.event(), node)["status"] == "saved", False)
+        yield same("an old window", v.get("windows", old["window"], "keys", old["key"], node=node, local="true").status, 503)
+    yield exits("a wrong code", cluster.command("found", "--code", "0000-0000"), 3)
+    yield exits("its code", cluster.command("found", "--code", status["found_code"]), 0)
+    yield exits("that code again", cluster.command("found", "--code", status["found_code"]), 3)
+    yield same("ready once founded", cluster.await_ready(), True)
+    yield from unchanged(v, "in the new cluster", save_everywhere(v))
 
 
 def accepted_loss(v):

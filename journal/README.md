@@ -13,6 +13,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [clock-jumps.md](clock-jumps.md) | What if most clocks jump together, and how is `keep` counted? |
 | [narrowing-clocks.md](narrowing-clocks.md) | How do peers narrow a node's interval, and what does that gain? |
 | [starting-without-a-majority.md](starting-without-a-majority.md) | How does a node check its clock when half of the regions are gone or tied? |
+| [founding.md](founding.md) | How do empty nodes tell a new cluster from one whose disks are missing? |
 | [gossip-shape.md](gossip-shape.md) | How do frontiers reach every owner without n x n messages? |
 | [distance.md](distance.md) | How is the way from a window's end to a subscriber kept short, also when packets are lost? |
 | [frontier-steps.md](frontier-steps.md) | Why do batches end when the frontier passes a step, and not on a timer? |

@@ -1,4 +1,4 @@
-# A backup of an earlier cluster with the same `id` is accepted (partly open)
+# A backup of an earlier cluster with the same `id` was accepted
 
 **How it showed.** All folders of three nodes were emptied, and the cluster started anew with the same file. Later one node was restored from a backup of
 the first cluster. All lanes stopped as "gone back", and `audit` failed. For a window of the first cluster, that node gave the old final and the others gave zeros, where all should give 404.
@@ -7,7 +7,12 @@ the first cluster. All lanes stopped as "gone back", and `audit` failed. For a w
 
 **Cause.** A folder's only identity was the cluster file's `id`. `RollbackCheck` took the foreign entries as evidence, and `ClusterStart` took the earlier start.
 
-**Fix.** The members agree on a random number (`node.Founding`), and every message ends with its sender's. A node drops a message that has another number, before any part of it sees that.
+**Fix.** [Only `found` draws an identity](../founding.md). A node answers no query until a peer has confirmed its own, and the greeting carries it before any change to the members.
+The tests are `EmptiedClusterTest` on real processes, `LostEntriesTest.aBackupOfAnEarlierClusterGivesNoFinalWhileItHearsNobody` and
+`PeerNetworkTest.noChangeOfMembersPassesToANodeWithoutTheSameIdentity`. Two nodes that are both restored from the earlier cluster still confirm each other.
+The rest of this file describes the first fix, as it stood at 926ea8bf.
+
+**First fix.** The members agree on a random number (`node.Founding`), and every message ends with its sender's. A node drops a message that has another number, before any part of it sees that.
 So the foreign node counts as away, and lanes and finals go on. The lane protocol is unchanged, since any message may be lost.
 
 - The first member draws an offer once all members have said that they have none. Each saves only the first offer that it gets, and the number is agreed when all have saved the same.
@@ -18,7 +23,7 @@ So the foreign node counts as away, and lanes and finals go on. The lane protoco
 [The procedure](../../docs/operations.md#starting-a-new-cluster) also gives the cluster a new `id`, with which the backup is refused at its start. `init` always drew one.
 `up` now draws one if it is about to found a cluster on empty folders. `node` can't, since all machines must have the same.
 
-**Still open,** all only with an old `id`. The first was run, and the others follow from the code.
+**What it left open,** all only with an old `id`. The first was run, and the others follow from the code.
 
 - Until it hears a peer, the foreign node gives the old cluster's stored finals. It can't be told from a good node that starts alone, which is [promised to serve those](../../docs/guarantees.md).
 - If the old cluster's members had changed, and the new one was started from the file as it was before, those changes still spread. The transport's greeting carries them before the folder is opened.

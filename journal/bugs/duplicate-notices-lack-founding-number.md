@@ -9,6 +9,6 @@ An old process that woke after its replacement never exited with 78. That broke 
 
 **Fix.** The transport gets them from `Node`, with the number.
 
-**Test.** `FoundingTest.aReplacementTakesTheClustersNumberFromTheNoticesToADuplicate`.
+**Test.** `FoundingTest.theNoticesToADuplicateCarryTheIdentity`.
 
 **Cost.** None.
