@@ -15,6 +15,7 @@
     <module>engine</module>
     <module>simulator</module>
     <module>server</module>
+    <module>views</module>
     <module>files</module>
     <module>cli</module>
     <module>bench</module>
@@ -89,6 +90,11 @@
         <groupId>com.tngtech.archunit</groupId>
         <artifactId>archunit</artifactId>
         <version>1.5.1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.duckdb</groupId>
+        <artifactId>duckdb_jdbc</artifactId>
+        <version>1.5.6.0</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

@@ -7,12 +7,12 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>tidemark-files</artifactId>
-  <description>Work on files that needs no cluster: reading events, and sorting beyond memory.</description>
+  <description>Work on files that needs no cluster: reading events, sorting beyond memory, and replaying views.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-protocol</artifactId>
+      <artifactId>tidemark-views</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -23,6 +23,16 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -14,6 +14,7 @@ import io.tidemark.cli.use.FoundCommand;
 import io.tidemark.cli.use.GetCommand;
 import io.tidemark.cli.use.MembersCommand;
 import io.tidemark.cli.use.PairsCommand;
+import io.tidemark.cli.use.ReplayCommand;
 import io.tidemark.cli.use.SendCommand;
 import io.tidemark.cli.use.StatusCommand;
 import io.tidemark.cli.use.TailCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       MembersCommand.class,
       AdoptCommand.class,
       AuditCommand.class,
+      ReplayCommand.class,
       SendCommand.class,
       TailCommand.class,
       GetCommand.class,

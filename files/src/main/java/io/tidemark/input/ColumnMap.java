@@ -80,7 +80,7 @@ final class ColumnMap {
   }
 
   /** Notes that the input has this column. Returns its cell, or why it has none. */
-  int register(String header) {
+  synchronized int register(String header) {
     Integer cell = cellByHeader.get(fold(header));
     if (cell != null) {
       seen[cell] = true;

@@ -25,13 +25,14 @@ final class CsvSource implements RawRow.Source {
   /** How many lines came before the present parser's first. */
   private long linesBefore;
 
-  CsvSource(LineReader in, boolean live, ColumnMap columns, boolean unknownIsFault)
+  /** {@code in} is somewhere below the header. */
+  CsvSource(LineReader in, boolean live, ColumnMap columns, CsvHeader header, int[] cellByColumn)
       throws IOException {
     this.in = in;
     this.live = live;
     this.columns = columns;
-    header = CsvHeader.read(in, columns);
-    cellByColumn = header.cells(columns, unknownIsFault);
+    this.header = header;
+    this.cellByColumn = cellByColumn;
     rows = parse(live ? in : in.rest());
   }
 

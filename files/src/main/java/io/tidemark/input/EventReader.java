@@ -1,12 +1,9 @@
 package io.tidemark.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Field;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +27,11 @@ public final class EventReader {
     REFUSE_UNKNOWN_COLUMNS
   }
 
+  private interface Syntax {
+    RawRow.Source rowsOf(LineReader in) throws IOException;
+  }
+
+  private final Syntax syntax;
   private final ColumnMap columns;
   private final RowConverter converter;
   private final RawRow.Source source;
@@ -48,24 +50,46 @@ public final class EventReader {
     converter = new RowConverter(columns, mapping, settings, fields);
     live = modes.contains(Mode.LIVE);
     boolean unknownIsFault = modes.contains(Mode.REFUSE_UNKNOWN_COLUMNS);
-    LineReader in = new LineReader(new InputStreamReader(bytes, UTF_8));
-    source =
-        switch (in.peekPastSpace()) {
-          case -1 -> () -> null;
-          case '{' -> new JsonSource(in, live, columns, unknownIsFault);
-          case '[' -> new JsonSource(in, false, columns, unknownIsFault);
-          default -> new CsvSource(in, live, columns, unknownIsFault);
-        };
+    LineReader in = new LineReader(bytes);
+    int first = in.peekPastSpace();
+    if (first == '{' || first == '[' || first < 0) {
+      syntax = text -> new JsonSource(text, live && first == '{', columns, unknownIsFault);
+    } else {
+      CsvHeader header = CsvHeader.read(in, columns);
+      int[] cells = header.cells(columns, unknownIsFault);
+      syntax = text -> new CsvSource(text, live, columns, header, cells);
+    }
+    source = first < 0 ? () -> null : syntax.rowsOf(in);
+  }
+
+  private EventReader(EventReader head, InputStream part, long rowsBefore) throws IOException {
+    columns = head.columns;
+    converter = head.converter;
+    live = head.live;
+    syntax = head.syntax;
+    source = syntax.rowsOf(new LineReader(part));
+    rows = rowsBefore;
+  }
+
+  /**
+   * A reader of a later part of the same input, for another thread. The part begins with a row. Its
+   * lines are counted from 1, and its rows from {@code rowsBefore} + 1.
+   */
+  public EventReader laterPart(InputStream part, long rowsBefore) throws IOException {
+    return new EventReader(this, part, rowsBefore);
   }
 
   /** Null at the end. Unless the input is live, broken syntax is its last row. */
   public @Nullable InputRow next() throws IOException {
     RawRow row = source.next();
-    // JSON has no header, so only its end shows that an option has named a member in vain.
-    if (row == null && !live && rows > 0 && !columns.lackingNamed().isEmpty()) {
+    return row == null ? null : converter.convert(row, ++rows);
+  }
+
+  /** Throws if an option names a column that the input lacks. For JSON, only its end shows that. */
+  public void requireNamedColumns() {
+    if (!columns.lackingNamed().isEmpty()) {
       throw new IllegalArgumentException(String.join("\n", columns.lackingNamed()));
     }
-    return row == null ? null : converter.convert(row, ++rows);
   }
 
   /** Whether all of the input's columns are known before its rows have been read. */

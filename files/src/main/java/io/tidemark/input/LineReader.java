@@ -2,7 +2,10 @@ package io.tidemark.input;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.Reader;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +22,8 @@ final class LineReader extends Reader {
   private long linesRead;
   private int last;
 
-  LineReader(Reader in) {
-    this.in = new BufferedReader(in);
+  LineReader(InputStream bytes) {
+    in = new BufferedReader(new InputStreamReader(bytes, StandardCharsets.UTF_8));
   }
 
   /** Passes over blank lines. Returns the first character after the next one's indent, or -1. */

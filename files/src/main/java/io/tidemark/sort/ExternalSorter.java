@@ -21,6 +21,7 @@ public final class ExternalSorter {
   private final long budgetBytes;
   private final List<SpillFile> spills = new ArrayList<>();
   private SortBuffer held;
+  private long added;
 
   public ExternalSorter(Path scratch, long budgetBytes) {
     this.scratch = scratch;
@@ -43,6 +44,12 @@ public final class ExternalSorter {
       held.clear();
     }
     held.add(bytes, length);
+    added++;
+  }
+
+  /** How many strings were ever added. */
+  public long added() {
+    return added;
   }
 
   /** Takes out everything that was added, in unsigned lexical order. */

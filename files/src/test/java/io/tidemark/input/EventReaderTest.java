@@ -243,5 +243,6 @@ class EventReaderTest {
     for (InputRow row; (row = reader.next()) != null; ) {
       rows.add(row);
     }
+    reader.requireNamedColumns();
   }
 }

@@ -31,6 +31,8 @@ public final class Fuzz {
           new Listed("history", 100, HistoryDecoders::new),
           new Listed("link-messages", 30, LinkMessages::new),
           new Listed("cluster-file", 50, ClusterFiles::new),
+          new Listed("sql", 30, SqlStatements::new),
+          new Listed("event-files", 50, EventFiles::new),
           new Listed("workload", 50, Codecs::workload),
           new Listed("directory", 100, Codecs::directory),
           new Listed("query", 200, Codecs::query),

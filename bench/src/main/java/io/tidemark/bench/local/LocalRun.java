@@ -107,7 +107,7 @@ public final class LocalRun {
     log.printf("Starting %d nodes in %s%n", workload.nodes(), dir);
     long started = WallClock.nowMicros();
 
-    var progress = new ProgressBar(log, workload.nodes(), System.nanoTime());
+    var progress = ProgressBar.ofNodes(log, workload.nodes(), System.nanoTime());
     local = LocalCluster.start(spec);
     local.awaitReady(progress);
     return (WallClock.nowMicros() - started) / 1e6;

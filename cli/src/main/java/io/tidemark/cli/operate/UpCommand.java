@@ -91,7 +91,7 @@ public final class UpCommand implements Callable<Integer> {
     long started = System.nanoTime();
     LocalCluster local = LocalCluster.start(spec());
     try {
-      local.awaitReady(new ProgressBar(err, local.nodes().size(), started));
+      local.awaitReady(ProgressBar.ofNodes(err, local.nodes().size(), started));
     } catch (NotFoundedException e) {
       // The nodes go on running, so that `found` can reach them.
       if (detach) {

@@ -1,5 +1,6 @@
 package io.tidemark.cli.use;
 
+import io.tidemark.input.InputFile;
 import io.tidemark.input.InputMapping;
 import io.tidemark.sort.ScratchFolder;
 import io.tidemark.time.Micros;

@@ -6,21 +6,15 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
-import io.tidemark.input.EventReader;
-import io.tidemark.input.EventReader.Mode;
+import io.tidemark.input.InputFile;
 import io.tidemark.input.InputMapping;
 import io.tidemark.input.InputRow;
-import io.tidemark.server.http.call.NameValidator;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.sort.ScratchFolder;
 import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -100,7 +94,7 @@ public final class SendCommand implements Callable<Integer> {
   private boolean sendFile(
       InputStream in, InputMapping mapping, TidemarkClient client, SendReport report)
       throws IOException {
-    Rows rows = read(in, mapping, client.layout().settings(), Set.of(Mode.REFUSE_UNKNOWN_COLUMNS));
+    var rows = new SendableRows(in, mapping, client.layout().settings(), false);
     try (ScratchFolder scratch = input.newScratchFolder();
         CheckedFile checked = new CheckedFile(scratch.path())) {
       var progress = new ProgressLogger(options.err());
@@ -112,6 +106,9 @@ public final class SendCommand implements Callable<Integer> {
           report.addMalformed((InputRow.Faulty) row);
         }
       }
+      if (count > 0) {
+        rows.requireNamedColumns();
+      }
       long repeats = checked.findConflicts(report::addMalformed);
       return report.finishCheck(count, repeats) && sendAll(checked::next, client, report);
     }
@@ -121,7 +118,7 @@ public final class SendCommand implements Callable<Integer> {
       InputStream in, InputMapping mapping, TidemarkClient client, SendReport report)
       throws IOException {
     Settings settings = client.layout().settings();
-    Rows rows = read(in, mapping, settings, Set.of(Mode.REFUSE_UNKNOWN_COLUMNS, Mode.LIVE));
+    var rows = new SendableRows(in, mapping, settings, true);
     var recent = new RecentIds(2 * settings.horizonMicros());
     Rows withoutConflicts =
         () -> {
@@ -135,54 +132,6 @@ public final class SendCommand implements Callable<Integer> {
           return row;
         };
     return sendAll(withoutConflicts, client, report);
-  }
-
-  private static Rows read(InputStream in, InputMapping mapping, Settings settings, Set<Mode> modes)
-      throws IOException {
-    EventReader reader;
-    try {
-      reader = new EventReader(in, mapping, settings, List.of(), modes);
-    } catch (IllegalArgumentException e) {
-      throw new SetupException(e.getMessage() + "\nNothing was sent.", e);
-    }
-    boolean live = modes.contains(Mode.LIVE);
-    return () -> {
-      InputRow row = reader.next();
-      if (!(row instanceof InputRow.Sound sound)) {
-        return row;
-      }
-      // A pipe's times are left to the node, whose receipt has the contract's code for each fault.
-      Optional<String> fault =
-          nameFault(sound.event())
-              .or(() -> live ? Optional.empty() : timeFault(sound.event(), settings));
-      return fault.isEmpty() ? row : new InputRow.Faulty(row.line(), row.id(), fault.get());
-    };
-  }
-
-  /** A cluster takes fewer names than a file can hold. */
-  private static Optional<String> nameFault(Event event) {
-    return Optional.ofNullable(NameValidator.fault("id", event.id()))
-        .or(() -> Optional.ofNullable(NameValidator.fault("key", event.key())))
-        .or(
-            () ->
-                Optional.ofNullable(event.device())
-                    .map(name -> NameValidator.fault("device", name)));
-  }
-
-  /** What every node would refuse, whatever its clock says. */
-  private static Optional<String> timeFault(Event event, Settings settings) {
-    Stamp stamp = event.stamp();
-    if (stamp != null && stamp.uncertainty() > settings.maxUncertaintyMicros()) {
-      return Optional.of(
-          "The stamp is %s wide; the cluster's max_uncertainty is %s."
-              .formatted(
-                  Micros.format(stamp.uncertainty()),
-                  Micros.format(settings.maxUncertaintyMicros())));
-    }
-    return Optional.ofNullable(event.sent())
-        .flatMap(Micros::mistakenUnit)
-        .or(() -> Optional.ofNullable(stamp).map(Stamp::midpoint).flatMap(Micros::mistakenUnit))
-        .map(unit -> "Its time looks like " + unit + ". Give microseconds, or ISO 8601.");
   }
 
   /** Returns whether all were saved. */

@@ -1,4 +1,4 @@
-package io.tidemark.cli.use;
+package io.tidemark.input;
 
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -7,25 +7,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A file or a pipe that a command reads. The path "-" is standard input, which may be either. */
-record InputFile(Path path) {
-  boolean isReadable() {
+public record InputFile(Path path) {
+  public boolean isReadable() {
     return isStandardInput() || (Files.isReadable(path) && !Files.isDirectory(path));
   }
 
   /** Whether its end may be long in coming. */
-  boolean isPipe() {
+  public boolean isPipe() {
     return !Files.isRegularFile(onDisk());
   }
 
-  InputStream open() throws IOException {
+  public InputStream open() throws IOException {
     return isStandardInput() ? System.in : new FileInputStream(path.toFile());
   }
 
-  Path onDisk() {
+  public Path onDisk() {
     return isStandardInput() ? Path.of("/dev/stdin") : path;
   }
 
-  private boolean isStandardInput() {
+  public boolean isStandardInput() {
     return path.toString().equals("-");
   }
 }

@@ -1,0 +1,89 @@
+package io.tidemark.cli.use;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.input.EventReader;
+import io.tidemark.input.EventReader.Mode;
+import io.tidemark.input.InputMapping;
+import io.tidemark.input.InputRow;
+import io.tidemark.server.http.call.NameValidator;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** An input's rows. Those that no node of this cluster would take are faulty. */
+final class SendableRows {
+  private final EventReader reader;
+  private final Settings settings;
+  private final boolean live;
+
+  SendableRows(InputStream in, InputMapping mapping, Settings settings, boolean live)
+      throws IOException {
+    this.settings = settings;
+    this.live = live;
+    Set<Mode> modes =
+        live ? Set.of(Mode.REFUSE_UNKNOWN_COLUMNS, Mode.LIVE) : Set.of(Mode.REFUSE_UNKNOWN_COLUMNS);
+    try {
+      reader = new EventReader(in, mapping, settings, List.of(), modes);
+    } catch (IllegalArgumentException e) {
+      throw nothingSent(e);
+    }
+  }
+
+  /** Null after the last. */
+  @Nullable InputRow next() throws IOException {
+    InputRow row = reader.next();
+    if (!(row instanceof InputRow.Sound sound)) {
+      return row;
+    }
+    // A pipe's times are left to the node, whose receipt has the contract's code for each fault.
+    Optional<String> fault =
+        nameFault(sound.event()).or(() -> live ? Optional.empty() : timeFault(sound.event()));
+    return fault.isEmpty() ? row : new InputRow.Faulty(row.line(), row.id(), fault.get());
+  }
+
+  /** For a file that has been read to its end. */
+  void requireNamedColumns() {
+    try {
+      reader.requireNamedColumns();
+    } catch (IllegalArgumentException e) {
+      throw nothingSent(e);
+    }
+  }
+
+  private static SetupException nothingSent(IllegalArgumentException cause) {
+    return new SetupException(cause.getMessage() + "\nNothing was sent.", cause);
+  }
+
+  /** A cluster takes fewer names than a file can hold. */
+  private static Optional<String> nameFault(Event event) {
+    return Optional.ofNullable(NameValidator.fault("id", event.id()))
+        .or(() -> Optional.ofNullable(NameValidator.fault("key", event.key())))
+        .or(
+            () ->
+                Optional.ofNullable(event.device())
+                    .map(name -> NameValidator.fault("device", name)));
+  }
+
+  /** What every node would refuse, whatever its clock says. */
+  private Optional<String> timeFault(Event event) {
+    Stamp stamp = event.stamp();
+    if (stamp != null && stamp.uncertainty() > settings.maxUncertaintyMicros()) {
+      return Optional.of(
+          "The stamp is %s wide; the cluster's max_uncertainty is %s."
+              .formatted(
+                  Micros.format(stamp.uncertainty()),
+                  Micros.format(settings.maxUncertaintyMicros())));
+    }
+    return Optional.ofNullable(event.sent())
+        .flatMap(Micros::mistakenUnit)
+        .or(() -> Optional.ofNullable(stamp).map(Stamp::midpoint).flatMap(Micros::mistakenUnit))
+        .map(unit -> "Its time looks like " + unit + ". Give microseconds, or ISO 8601.");
+  }
+}

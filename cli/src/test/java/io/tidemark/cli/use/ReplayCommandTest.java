@@ -1,0 +1,139 @@
+package io.tidemark.cli.use;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.Main;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplayCommandTest {
+  private static final String RULES = "--sql=../examples/rules.sql";
+  private static final String PAYMENTS = "--file=../examples/payments.csv";
+
+  @TempDir Path folder;
+  private final StringWriter out = new StringWriter();
+  private final StringWriter err = new StringWriter();
+
+  @Test
+  void theExampleCatchesBothOfItsAttacks() throws IOException {
+    Path alerts = folder.resolve("alerts");
+    Path rows = folder.resolve("rows");
+
+    assertThat(
+            replay(
+                RULES,
+                PAYMENTS,
+                "--scale=2",
+                "--uncertainty=200ms",
+                "--alerts=" + alerts,
+                "--rows=" + rows))
+        .isZero();
+
+    assertThat(Files.readString(Path.of("../docs/views.md"))).contains(out.toString());
+    assertThat(out.toString()).containsPattern("card_testing +1 +1 +1 +1 +0 +0");
+    assertThat(Files.readAllLines(rows)).hasSize(23 + 6);
+    assertThat(Files.readAllLines(alerts).get(0).replace('"', '\''))
+        .isEqualTo(
+            "{'view':'card_testing','key':['books'],'window_start':1797239946000000,"
+                + "'window_end':1797240006000000,'status':'final','grade':'possible',"
+                + "'values':{'cards':{'value':4,'low':4,'high':5}}}");
+  }
+
+  @Test
+  void aKeyNeedNotBeOneThatAClusterTakes() throws IOException {
+    String key = "Confeitaria São João ".repeat(4).strip();
+    Path file =
+        Files.writeString(
+            folder.resolve("in"),
+            "id;key;kind;amount;time\n1;" + key + ";authorization;150;2026-01-01");
+
+    assertThat(replay(RULES, "--file=" + file, "--rows=" + folder.resolve("rows"), "--json"))
+        .isZero();
+
+    assertThat(Files.readString(folder.resolve("rows"))).contains(key);
+    assertThat(out.toString()).startsWith("{\"events\":1,");
+    assertThat(err.toString()).contains("no event has: device, card");
+  }
+
+  @Test
+  void aMistakeIsExplainedAndOverwritesNothing() throws IOException {
+    Path kept = Files.writeString(folder.resolve("kept"), "\n  DROP TABLE events");
+    Path fresh = folder.resolve("fresh");
+
+    assertThat(replay(RULES, PAYMENTS, "--rows=" + kept)).isOne();
+    assertThat(replay("--sql=" + kept, PAYMENTS)).isOne();
+    assertThat(replay(RULES, "--file=" + kept, "--alerts=" + kept)).isEqualTo(2);
+    assertThat(replay(RULES, PAYMENTS, "--rows=" + fresh, "--alerts=" + fresh)).isEqualTo(2);
+    assertThat(replay(RULES, PAYMENTS, "--rows=" + fresh.resolve("rows"))).isEqualTo(2);
+
+    assertThat(err.toString())
+        .contains(
+            "Line 2: 'amount'", "--scale 2", "Line 2, column 8", "named twice", "Can't write");
+    assertThat(folder.toFile().list()).containsExactly("kept");
+    assertThat(kept).hasContent("\n  DROP TABLE events");
+  }
+
+  @Test
+  @Tag("slow")
+  void aFileAndEvenOneWindowMayBeLargerThanTheHeap() throws Exception {
+    int cards = 1_000_000;
+    Path file = folder.resolve("events");
+    try (BufferedWriter csv = Files.newBufferedWriter(file)) {
+      csv.write("id,key,kind,amount,card,time\n");
+      for (long i = 0; i < cards; i++) {
+        csv.write(
+            i
+                + ",shop,authorization,1,"
+                + "4".repeat(50)
+                + i
+                + ","
+                + i * 7_919 % 60_000_000
+                + "\n");
+      }
+    }
+    String rules = Files.readString(Path.of("../examples/rules.sql"));
+    String exactly = "cards >= " + cards + " AND cards <= " + cards;
+    Path sql = Files.writeString(folder.resolve("sql"), rules.replace("cards >= 5", exactly));
+    Process replay =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx64m",
+                "-XX:+UseSerialGC",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "replay",
+                "--time=time",
+                "--sql=" + sql,
+                "--file=" + file,
+                "--scratch=" + folder)
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(Files.size(file)).isGreaterThan(64 << 20);
+    assertThat(new String(replay.getInputStream().readAllBytes()))
+        .containsPattern("card_velocity +1,000,000 +0 ")
+        .containsPattern("card_testing +1 +1 +1 +1 +0 +0");
+    assertThat(replay.waitFor()).isZero();
+    assertThat(folder.toFile().list()).containsOnly("events", "sql");
+  }
+
+  private int replay(String... options) {
+    List<String> arguments =
+        new ArrayList<>(List.of("replay", "--time=time", "--scratch=" + folder));
+    arguments.addAll(List.of(options));
+    return Main.commandLine()
+        .setOut(new PrintWriter(out))
+        .setErr(new PrintWriter(err))
+        .execute(arguments.toArray(String[]::new));
+  }
+}

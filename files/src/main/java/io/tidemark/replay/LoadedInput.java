@@ -1,0 +1,111 @@
+package io.tidemark.replay;
+
+import io.tidemark.input.EventReader;
+import io.tidemark.input.InputRow;
+import io.tidemark.sort.SortKey;
+import io.tidemark.time.Micros;
+import io.tidemark.views.View;
+import io.tidemark.views.ViewCatalog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+
+/** One attempt to read an input: its copies of events, and what was wrong with it. */
+final class LoadedInput {
+  private static final int MAX_FAULTS = 10;
+  private static final String NO_TIME =
+      "The event has no time. Name a column with --time, or give 'earliest' and 'latest'.";
+
+  private final EventReader head;
+  private final ViewCatalog catalog;
+  private final Shuffle copies;
+  private final LongSummaryStatistics midpoints = new LongSummaryStatistics();
+
+  /** {@code head} has begun to read the input. */
+  LoadedInput(EventReader head, ViewCatalog catalog, ReplayResources resources) {
+    this.head = head;
+    this.catalog = catalog;
+    copies = new Shuffle(resources);
+    if (head.hasHeader()) {
+      requireUsedColumns();
+    }
+  }
+
+  /** Several threads may each load a part at once. */
+  void load(int thread, EventReader reader) throws IOException {
+    var times = new LongSummaryStatistics();
+    var encoded = new SortKey();
+    List<String> found = new ArrayList<>();
+    for (InputRow row; found.size() < MAX_FAULTS && (row = reader.next()) != null; ) {
+      if (row instanceof InputRow.Sound sound && sound.event().stamp() != null) {
+        times.accept(sound.event().stamp().midpoint());
+        copies.add(thread, CopyRows.encode(sound, encoded));
+      } else {
+        found.add(
+            "Line "
+                + row.line()
+                + ": "
+                + (row instanceof InputRow.Faulty bad ? bad.fault() : NO_TIME));
+      }
+    }
+    if (!found.isEmpty()) {
+      throw new IllegalArgumentException(String.join("\n", found));
+    }
+    synchronized (midpoints) {
+      midpoints.combine(times);
+    }
+  }
+
+  /** Once all is loaded, judges what only the whole input can show. */
+  ReplayReport.Input describe() {
+    if (midpoints.getCount() == 0) {
+      throw new IllegalArgumentException(
+          "The input is empty: it has no events. Did its export fail?");
+    }
+    Optional<String> unit = Micros.mistakenUnit(midpoints.getMin());
+    if (unit.isPresent() && unit.equals(Micros.mistakenUnit(midpoints.getMax()))) {
+      throw new IllegalArgumentException(
+          "All times, such as %s, look like %s. Give microseconds, or ISO 8601."
+              .formatted(midpoints.getMin(), unit.get()));
+    }
+    head.requireNamedColumns();
+    requireUsedColumns();
+    return new ReplayReport.Input(
+        midpoints.getCount(),
+        midpoints.getMin(),
+        midpoints.getMax(),
+        head.unknownColumns(),
+        absentColumns());
+  }
+
+  Shuffle copies() {
+    return copies;
+  }
+
+  /**
+   * An input may lack an optional column. But if it also has an unknown one, that may be the same.
+   */
+  private void requireUsedColumns() {
+    if (!absentColumns().isEmpty() && !head.unknownColumns().isEmpty()) {
+      throw new IllegalArgumentException(
+          ("The views use %s, which the input lacks. It has %s, which events lack. Rename with"
+                  + " --column %s=HEADER, or if none is meant, name them with --ignore.")
+              .formatted(
+                  String.join(", ", absentColumns()),
+                  String.join(", ", head.unknownColumns()),
+                  absentColumns().get(0)));
+    }
+  }
+
+  private List<String> absentColumns() {
+    return catalog.views().stream()
+        .map(View::usedColumns)
+        .flatMap(used -> used.stream().sorted())
+        .distinct()
+        .map(column -> catalog.columns().get(column).name())
+        .filter(name -> !head.has(name))
+        .toList();
+  }
+}

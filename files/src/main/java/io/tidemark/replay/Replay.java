@@ -1,0 +1,173 @@
+package io.tidemark.replay;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.input.EventReader;
+import io.tidemark.input.InputFile;
+import io.tidemark.input.InputMapping;
+import io.tidemark.sort.ExternalSorter;
+import io.tidemark.time.Micros;
+import io.tidemark.views.ViewCatalog;
+import io.tidemark.views.sql.ViewLimits;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs views over a file of any size and order, by three sorts.
+ *
+ * <pre>
+ *  file --LoadedInput--> copies, by event --CopyRows, StepRows--> partials, by view, key and step
+ *       --KeySweep--> results, by window, view and key --ResultLines--> rows and alerts
+ * </pre>
+ *
+ * So a thread has only one key's window in memory at a time. See journal/replay-speed.md.
+ */
+public final class Replay implements AutoCloseable {
+  public interface Progress {
+    /** {@code total} is 0 while bytes are read from a pipe. */
+    void show(String stage, long done, long total);
+  }
+
+  private static final long MAX_SIZE_MICROS = Micros.parse("31d");
+
+  private final ViewCatalog catalog;
+  private final Settings settings;
+  private final ReplayResources resources;
+  private final Workers workers;
+
+  public Replay(
+      ViewCatalog catalog, Settings settings, ReplayResources resources, Progress progress) {
+    this.catalog = catalog;
+    this.settings = settings;
+    this.resources = resources;
+    workers = new Workers(resources.threads(), progress);
+  }
+
+  public static ViewLimits limits(Settings settings) {
+    return new ViewLimits(settings.windowMicros(), MAX_SIZE_MICROS);
+  }
+
+  /**
+   * Reads all of the input, and drops its repeats.
+   *
+   * @throws IllegalArgumentException if anything is wrong with the input
+   */
+  public Events read(InputFile file, InputMapping mapping) throws IOException {
+    LoadedInput input = load(file, mapping);
+    ReplayReport.Input description = input.describe();
+    CopyRows copies = new CopyRows(catalog, settings);
+    Shuffle steps = new Shuffle(resources);
+    input
+        .copies()
+        .drain(
+            workers,
+            "Sorting",
+            (thread, rows) ->
+                copies.countOnce(rows, new StepRows.Maker(catalog.views(), steps, thread)));
+    return new Events(steps, description, copies.repeats());
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+  }
+
+  /** The events that count, of an input that was sound. */
+  public final class Events {
+    private final Shuffle steps;
+    private final ReplayReport.Input input;
+    private final ReplayReport.Repeats repeats;
+
+    private Events(Shuffle steps, ReplayReport.Input input, ReplayReport.Repeats repeats) {
+      this.steps = steps;
+      this.input = input;
+      this.repeats = repeats;
+    }
+
+    /** Computes the views, which uses the events up. A null stream gets nothing. */
+    public ReplayReport run(@Nullable OutputStream rows, @Nullable OutputStream alerts)
+        throws IOException {
+      ResultLines lines = new ResultLines(catalog, rows, alerts);
+      List<ExternalSorter> results = new ArrayList<>();
+      List<List<KeySweep>> sweeps = new ArrayList<>();
+      while (sweeps.size() < resources.threads()) {
+        var mine =
+            new ExternalSorter(resources.scratch(), resources.sortBytes() / resources.threads());
+        results.add(mine);
+        sweeps.add(
+            catalog.views().stream()
+                .map(view -> new KeySweep(view, resources, lines, mine))
+                .toList());
+      }
+      steps.drain(
+          workers,
+          "Computing",
+          (thread, sorted) -> {
+            for (StepRows keys = new StepRows(sorted, catalog); keys.nextKey(); ) {
+              sweeps.get(thread).get(keys.viewIndex()).sweep(keys);
+            }
+          });
+      lines.write(results, workers);
+      return new ReplayReport(
+          input,
+          repeats,
+          IntStream.range(0, catalog.views().size())
+              .mapToObj(view -> summary(sweeps, view))
+              .toList());
+    }
+  }
+
+  private static ReplayReport.ViewSummary summary(List<List<KeySweep>> byThread, int view) {
+    return byThread.stream()
+        .map(sweeps -> sweeps.get(view).summary())
+        .reduce(ReplayReport.ViewSummary::plus)
+        .orElseThrow();
+  }
+
+  private LoadedInput load(InputFile file, InputMapping mapping) throws IOException {
+    boolean showsRowNumbers =
+        mapping.idPrefix() != null
+            && catalog.views().stream()
+                .anyMatch(view -> view.usedColumns().contains(ViewCatalog.ID));
+    long sizeBytes = file.isPipe() ? 0 : Files.size(file.onDisk());
+    if (sizeBytes > resources.partBytes() && !file.isStandardInput() && !showsRowNumbers) {
+      try {
+        workers.begin("Reading", sizeBytes);
+        return loadParts(FilePart.split(file.path(), resources.partBytes()), mapping);
+      } catch (IllegalArgumentException e) {
+        // A part that ends inside a row is always at fault: its quote or bracket stays open. Only
+        // reading from the start can tell that from a real fault, and knows the fault's line.
+      }
+    }
+    workers.begin("Reading", sizeBytes);
+    try (InputStream in = FilePart.metered(file.open(), Long.MAX_VALUE, workers::advance)) {
+      EventReader reader = new EventReader(in, mapping, settings, catalog.fields(), Set.of());
+      LoadedInput input = new LoadedInput(reader, catalog, resources);
+      input.load(0, reader);
+      return input;
+    }
+  }
+
+  private LoadedInput loadParts(List<FilePart> parts, InputMapping mapping) throws IOException {
+    try (InputStream first = parts.get(0).open(workers::advance)) {
+      EventReader head = new EventReader(first, mapping, settings, catalog.fields(), Set.of());
+      LoadedInput input = new LoadedInput(head, catalog, resources);
+      workers.run(
+          parts.size(),
+          (thread, index) -> {
+            FilePart part = parts.get(index);
+            try (InputStream in = part.open(workers::advance)) {
+              // No part has more rows than bytes, so its offset keeps rows' numbers apart.
+              input.load(thread, index == 0 ? head : head.laterPart(in, part.fromBytes()));
+            }
+          });
+      return input;
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.tidemark.replay;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.event.Field;
+import io.tidemark.sort.ExternalSorter;
+import io.tidemark.sort.SortKey;
+import io.tidemark.time.Stamp;
+import io.tidemark.views.Hop;
+import io.tidemark.views.Partial;
+import io.tidemark.views.View;
+import io.tidemark.views.ViewCatalog;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Partials as rows that are grouped by view and key, and sort by their step's end. An instance
+ * reads them back, a key at a time.
+ */
+final class StepRows {
+  /** In place of a step's end: the key has no more steps. */
+  static final long NONE = Long.MAX_VALUE;
+
+  /** Makes one thread's rows. */
+  static final class Maker implements CopyRows.Counted {
+    private final List<View> views;
+    private final Shuffle steps;
+    private final int thread;
+    private final SortKey out = new SortKey();
+
+    Maker(List<View> views, Shuffle steps, int thread) {
+      this.views = views;
+      this.steps = steps;
+      this.thread = thread;
+    }
+
+    @Override
+    public void accept(Stamp stamp, @Nullable Object[] row) throws IOException {
+      for (int index = 0; index < views.size(); index++) {
+        if (!views.get(index).takes(row)) {
+          continue;
+        }
+        long end = Long.MIN_VALUE;
+        for (long time : new long[] {stamp.earliest(), stamp.midpoint(), stamp.latest()}) {
+          if (time >= end) {
+            end = addStepOf(time, index, stamp, row);
+          }
+        }
+      }
+    }
+
+    /** Returns the end of the step that holds the time. */
+    private long addStepOf(long timeMicros, int index, Stamp stamp, @Nullable Object[] row)
+        throws IOException {
+      View view = views.get(index);
+      Hop hop = view.hop();
+      long start = hop.stepOf(timeMicros);
+      long end = start + hop.stepMicros();
+      Shuffle.beginGroup(out).tail().int8(index);
+      for (int i = 0; i < view.keyColumns().size(); i++) {
+        CopyRows.writeValue(requireNonNull(row[view.keyColumns().get(i)]), out);
+      }
+      Partial partial = new Partial();
+      partial.add(view, row, hop.roles(stamp, start, end));
+      partial.write(Shuffle.endGroup(out).number(end).tail());
+      steps.add(thread, out);
+      return end;
+    }
+  }
+
+  private final ExternalSorter.Source sorted;
+  private final List<View> views;
+  private final List<Field> columns;
+  private byte @Nullable [] next;
+  private byte[] firstOfKey = {};
+  private int groupLength;
+  private SortKey.Fields fields = new SortKey.Fields(firstOfKey);
+  private long endMicros = NONE;
+
+  StepRows(ExternalSorter.Source sorted, ViewCatalog catalog) throws IOException {
+    this.sorted = sorted;
+    views = catalog.views();
+    columns = catalog.columns();
+    next = sorted.next();
+  }
+
+  /** Moves on, once a key's steps have all been taken. Returns whether there is another key. */
+  boolean nextKey() {
+    if (next == null) {
+      return false;
+    }
+    firstOfKey = next;
+    fields = Shuffle.fieldsOf(next);
+    for (int column : views.get(fields.tail().int8()).keyColumns()) {
+      if (columns.get(column).type() == Field.Type.STRING) {
+        fields.skipText();
+      } else {
+        fields.number();
+      }
+    }
+    groupLength = fields.tail().position();
+    endMicros = fields.number();
+    return true;
+  }
+
+  int viewIndex() {
+    return firstOfKey[Integer.BYTES] & 0xFF;
+  }
+
+  /** Appends the view's index, in one byte, and the key's values. */
+  void writeViewAndKey(SortKey out) {
+    out.tail().raw(firstOfKey, Integer.BYTES, groupLength - Integer.BYTES);
+  }
+
+  /** The end of the key's next step, or {@link #NONE}. */
+  long endMicros() {
+    return endMicros;
+  }
+
+  /** Takes the next step, or only some of it if that is already larger than {@code maxBytes}. */
+  Partial take(long maxBytes) throws IOException {
+    Partial step = new Partial();
+    long stepEnd = endMicros;
+    do {
+      step.merge(fields.tail());
+      next = sorted.next();
+      endMicros = NONE;
+      if (next != null && Shuffle.beginAlike(next, firstOfKey, groupLength)) {
+        fields = new SortKey.Fields(next);
+        fields.tail().skip(groupLength);
+        endMicros = fields.number();
+      }
+    } while (endMicros == stepEnd && step.heapBytes() <= maxBytes);
+    return step;
+  }
+}

@@ -1,0 +1,203 @@
+package io.tidemark.replay;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Random views, and events that often repeat, lack columns, and lie on or across edges. */
+final class RandomCase {
+  record RandomView(
+      String name,
+      int stepSeconds,
+      int sizeSeconds,
+      String where,
+      List<String> key,
+      List<String> aggregates,
+      String having) {
+    String selected() {
+      return IntStream.range(0, aggregates.size())
+          .mapToObj(i -> aggregates.get(i) + " AS a" + i)
+          .collect(joining(", "));
+    }
+
+    String sql() {
+      String lengths = "INTERVAL '" + sizeSeconds + "' SECONDS";
+      String windows =
+          stepSeconds == sizeSeconds
+              ? "TUMBLE(TABLE events, DESCRIPTOR(event_time), %s)".formatted(lengths)
+              : "HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '%s' SECOND, %s)"
+                  .formatted(stepSeconds, lengths);
+      return "CREATE VIEW %s AS SELECT %s, %s\nFROM TABLE(%s)\nWHERE %s\nGROUP BY %2$s, window_start, window_end%s;\n"
+          .formatted(name, String.join(", ", key), selected(), windows, where, having);
+    }
+  }
+
+  static final List<String> COLUMNS =
+      List.of("id", "key", "kind", "amount", "device", "card", "items", "earliest", "latest");
+
+  private static final List<String> STRINGS = List.of("id", "key", "kind", "device", "card");
+
+  /** The last two sort one way as code points, and the other way as UTF-16. */
+  private static final List<String> TEXTS =
+      List.of("a", "ab", "O'Neil; \"x\"", "two\nlines", "é", "\uFB01", "\uD83D\uDCB3");
+
+  private static final long SECOND = 1_000_000;
+
+  private final Random random;
+  final List<RandomView> views = new ArrayList<>();
+  final List<Map<String, Object>> events = new ArrayList<>();
+
+  RandomCase(long seed) {
+    random = new Random(seed * 0x9E3779B97F4A7C15L);
+    while (views.size() < 4) {
+      views.add(view("v" + views.size()));
+    }
+    long start = pick(-7 * SECOND, 1_799_000_000 * SECOND);
+    for (int i = 0; i < 70; i++) {
+      events.add(event(start));
+    }
+    Collections.shuffle(events, random);
+  }
+
+  String sql() {
+    return "ALTER TABLE events ADD COLUMN card STRING;\nALTER TABLE events ADD COLUMN items BIGINT;\n"
+        + views.stream().map(RandomView::sql).collect(joining());
+  }
+
+  String csv() {
+    return String.join(",", COLUMNS)
+        + events.stream()
+            .map(event -> event.values().stream().map(RandomCase::cell).collect(joining(",")))
+            .collect(joining("\n", "\n", "\n"));
+  }
+
+  private static String cell(Object value) {
+    return value instanceof String text
+        ? '"' + text.replace("\"", "\"\"") + '"'
+        : Objects.toString(value, "");
+  }
+
+  private Map<String, Object> event(long start) {
+    long earliest =
+        start + random.nextInt(28) * SECOND / 2 + pick(0, 0, -1, 1, random.nextInt(500_000));
+    Map<String, Object> event = new LinkedHashMap<>();
+    COLUMNS.forEach(column -> event.put(column, null));
+    event.put("id", "e" + events.size());
+    event.put("key", pick("a", "a", "ab"));
+    event.put("kind", pick("authorization", "authorization", "signal"));
+    long width = pick(0L, 0L, 1L, 200_000L, SECOND / 2, SECOND, (long) random.nextInt(6_000_000));
+    boolean isCopy = !events.isEmpty() && random.nextInt(3) == 0;
+    if (isCopy) {
+      event.putAll(events.get(events.size() - 1));
+      width = pick(width, (Long) event.get("latest") - (Long) event.get("earliest"));
+      earliest = (Long) event.get("earliest") + pick(0L, 0L, 0L, 1L, 60 * SECOND, 60 * SECOND + 1);
+    }
+    if (event.get("kind").equals("authorization") && (!isCopy || random.nextInt(4) == 0)) {
+      event.put("amount", integer());
+    }
+    for (String column : List.of("device", "card", "items")) {
+      if (!isCopy || random.nextInt(3) == 0) {
+        event.put(
+            column,
+            random.nextInt(4) == 0
+                ? null
+                : column.equals("items") ? (Object) integer() : pick(TEXTS));
+      }
+    }
+    event.put("earliest", earliest);
+    event.put("latest", earliest + width);
+    return event;
+  }
+
+  private RandomView view(String name) {
+    List<String> key = new ArrayList<>(List.of("key", "kind", "device", "card", "items"));
+    Collections.shuffle(key, random);
+    List<String> aggregates =
+        Stream.generate(this::aggregate).limit(1 + random.nextInt(4)).toList();
+    int step = pick(1, 1, 2, 3);
+    return new RandomView(
+        name,
+        step,
+        step * pick(1, 2, 3, 7),
+        pick("1 = 1", "(" + condition(3) + " OR " + condition(1) + ")"),
+        key.subList(0, pick(1, 1, 1, 2, 4)),
+        aggregates,
+        random.nextInt(8) == 0 ? "" : "\nHAVING COUNT(*) > 0 AND " + having(aggregates.size(), 2));
+  }
+
+  private String aggregate() {
+    String column = pick("key", "amount", "device", "card", "items");
+    return pick(
+            "COUNT(*)",
+            "SUM(amount)",
+            "SUM(items)",
+            "COUNT(DISTINCT " + column + ")",
+            "COUNT(DISTINCT card)")
+        + pick("", "", " FILTER (WHERE " + condition(2) + ")");
+  }
+
+  private String having(int named, int depth) {
+    if (depth > 0 && random.nextBoolean()) {
+      return "("
+          + having(named, depth - 1)
+          + pick(" AND ", " OR ")
+          + having(named, depth - 1)
+          + ")";
+    }
+    String compared = pick("a" + random.nextInt(named), aggregate());
+    String comparison = pick(" < ", " <= ", " > ", " >= ");
+    return pick(compared + comparison + integer(), integer() + comparison + compared);
+  }
+
+  private String condition(int depth) {
+    if (depth > 0 && random.nextInt(3) > 0) {
+      String both = condition(depth - 1) + pick(" AND ", " OR ") + condition(depth - 1);
+      return pick(both, "(" + both + ")", "NOT (" + both + ")");
+    }
+    boolean isText = random.nextBoolean();
+    String left = column(isText);
+    String not = pick(" ", " NOT ");
+    return pick(
+        left
+            + pick(" = ", " <> ", " != ", " < ", " <= ", " > ", " >= ")
+            + pick(literal(isText), column(isText)),
+        literal(isText) + pick(" = ", " < ", " >= ") + left,
+        left + not + "BETWEEN " + literal(isText) + " AND " + literal(isText),
+        left + not + "IN (" + literal(isText) + ", " + literal(isText) + ")",
+        left + " IS" + not + "NULL");
+  }
+
+  private String column(boolean isText) {
+    return isText ? pick(STRINGS) : pick("amount", "items");
+  }
+
+  private String literal(boolean isText) {
+    if (random.nextInt(12) == 0) {
+      return "NULL";
+    }
+    return isText
+        ? "'" + pick(pick(TEXTS), pick(TEXTS), "signal").replace("'", "''") + "'"
+        : "" + integer();
+  }
+
+  private long integer() {
+    return random.nextInt(11) - 3;
+  }
+
+  @SafeVarargs
+  private <T> T pick(T... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

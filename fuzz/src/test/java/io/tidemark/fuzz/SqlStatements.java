@@ -1,0 +1,105 @@
+package io.tidemark.fuzz;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Field;
+import io.tidemark.replay.Replay;
+import io.tidemark.time.Stamp;
+import io.tidemark.views.AlertGrade;
+import io.tidemark.views.Partial;
+import io.tidemark.views.SlidingWindow;
+import io.tidemark.views.View;
+import io.tidemark.views.ViewCatalog;
+import io.tidemark.views.sql.SqlFault;
+import io.tidemark.views.sql.SqlScript;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.calcite.sql.parser.impl.SqlParserImplConstants;
+
+/**
+ * Statements are refused at a place in their text, or make views that run and that their own text
+ * makes again. In the input, # and two more characters stand for one of the grammar's many words.
+ */
+final class SqlStatements implements FuzzTarget {
+  private static final Pattern SHORTHAND = Pattern.compile("#(.)(.)", Pattern.DOTALL);
+  private static final List<String> WORDS =
+      Arrays.stream(SqlParserImplConstants.tokenImage)
+          .filter(image -> image.startsWith("\""))
+          .map(image -> Matcher.quoteReplacement(image.replace('"', ' ')))
+          .toList();
+
+  @Override
+  public void read(byte[] input) {
+    String text =
+        SHORTHAND
+            .matcher(new String(input, UTF_8))
+            .replaceAll(
+                word ->
+                    WORDS.get(
+                        (word.group(1).charAt(0) * 97 + word.group(2).charAt(0)) % WORDS.size()));
+    ViewCatalog catalog;
+    try {
+      catalog = apply(text, ViewCatalog.EMPTY);
+    } catch (SqlFault e) {
+      if (e.line() < 1 || e.line() > text.lines().count() + 1 || e.column() < 1) {
+        throw new AssertionError("The error has no place in the text.", e);
+      }
+      return;
+    }
+    for (View view : catalog.views()) {
+      if (!apply(view.sql(), new ViewCatalog(catalog.fields(), List.of()))
+          .views()
+          .equals(List.of(view))) {
+        throw new AssertionError("Its own text makes another view: " + view.sql());
+      }
+      run(view, new Object[catalog.columns().size()]);
+      run(
+          view,
+          catalog.columns().stream()
+              .map(c -> c.type() == Field.Type.STRING ? "a" : (Object) 7L)
+              .toArray());
+    }
+  }
+
+  @Override
+  public List<byte[]> seeds() {
+    return List.of(
+        """
+        ALTER TABLE events ADD COLUMN card STRING; ALTER TABLE events ADD `year` BIGINT; -- two
+        CREATE VIEW a AS SELECT card, window_end, COUNT(DISTINCT device) AS n,
+          SUM(year) FILTER (WHERE NOT (amount BETWEEN -1 AND 9) OR card IS NULL) AS sum
+        FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '9' DAYS))
+        WHERE key NOT IN ('x', 'it''s', NULL) AND id <> card /* why */
+        GROUP BY card, year, window_start, window_end HAVING n >= 3 AND (2 < COUNT(*) OR sum < 0);
+        """
+            .getBytes(UTF_8),
+        """
+        drop view if exists b; create or replace view b as select count(*) n from
+        table(tumble(table events, descriptor(event_time), interval '1' hour)) where key = 'k'
+        group by key, window_start, window_end
+        """
+            .getBytes(UTF_8),
+        "CREATE VIEW c AS SELECT #ab('1', 2) #cd #ef '3' FROM #gh".getBytes(UTF_8));
+  }
+
+  private static ViewCatalog apply(String text, ViewCatalog before) {
+    return SqlScript.apply(text, before, Replay.limits(Settings.DEFAULTS));
+  }
+
+  private static void run(View view, Object[] row) {
+    long step = view.hop().stepMicros();
+    Partial partial = new Partial();
+    if (view.takes(row)) {
+      partial.add(view, row, view.hop().roles(new Stamp(0, 0), 0, step));
+    }
+    SlidingWindow window = new SlidingWindow(view);
+    window.moveTo(step, partial);
+    window.moveTo(window.nextLeaveMicros(), null);
+    if (window.totals().grade(view.having()) != AlertGrade.NONE) {
+      throw new AssertionError("An empty window alerts: " + view.sql());
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.tidemark.views;
+
+import io.tidemark.time.Stamp;
+
+/**
+ * Windows {@code [end - size, end)}, for each end that is a multiple of the step.
+ *
+ * <p>An event matters to at most three steps, however many windows hold it: the ones in which its
+ * stamp begins, has its midpoint, and ends. Those are its roles there.
+ *
+ * <pre>
+ *                            it comes in when         and goes when
+ *                            this step enters         this step leaves
+ *   filed in the window      FILED                    FILED
+ *   touches the window       BEGINS                   ENDS
+ *   wholly in the window     ENDS, if it FITS         BEGINS, if it FITS
+ * </pre>
+ */
+public record Hop(long stepMicros, long sizeMicros) {
+  static final int BEGINS = 1;
+  static final int FILED = 2;
+  static final int ENDS = 4;
+
+  /** Some window holds the whole stamp. */
+  static final int FITS = 8;
+
+  static final int ROLE_BITS = 4;
+
+  public Hop {
+    if (stepMicros <= 0 || sizeMicros < stepMicros || sizeMicros % stepMicros != 0) {
+      throw new IllegalArgumentException(
+          "The size, %s, is no multiple of the step, %s.".formatted(sizeMicros, stepMicros));
+    }
+  }
+
+  /** The start of the step that holds the time. */
+  public long stepOf(long timeMicros) {
+    return timeMicros - Math.floorMod(timeMicros, stepMicros);
+  }
+
+  /** A stamp's roles in {@code [from, to)}, which lies within one step. 0 if it has none. */
+  public int roles(Stamp stamp, long fromMicros, long toMicros) {
+    int roles =
+        (isIn(stamp.earliest(), fromMicros, toMicros) ? BEGINS : 0)
+            | (isIn(stamp.midpoint(), fromMicros, toMicros) ? FILED : 0)
+            | (isIn(stamp.latest(), fromMicros, toMicros) ? ENDS : 0);
+    boolean fits = stamp.latest() - stepOf(stamp.earliest()) < sizeMicros;
+    return roles != 0 && fits ? roles | FITS : roles;
+  }
+
+  private static boolean isIn(long timeMicros, long fromMicros, long toMicros) {
+    return timeMicros >= fromMicros && timeMicros < toMicros;
+  }
+}

@@ -1,0 +1,34 @@
+package io.tidemark.views;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view's definition. Columns are indexes into {@link ViewCatalog#columns}.
+ *
+ * @param sql the statement that made it
+ * @param valueNames the names of the first aggregates. Any others appear only in HAVING
+ * @param usedColumns all that it mentions
+ */
+public record View(
+    String name,
+    String sql,
+    Hop hop,
+    Condition where,
+    List<Integer> keyColumns,
+    List<Aggregate> aggregates,
+    List<String> valueNames,
+    AlertRule having,
+    Set<Integer> usedColumns) {
+
+  /** Whether the row is one of this view's events: it passes WHERE, and has a whole key. */
+  public boolean takes(@Nullable Object[] row) {
+    for (int i = 0; i < keyColumns.size(); i++) {
+      if (row[keyColumns.get(i)] == null) {
+        return false;
+      }
+    }
+    return where.accepts(row);
+  }
+}

@@ -1,0 +1,69 @@
+package io.tidemark.views;
+
+import io.tidemark.event.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What statements have made: the added fields and the views, each in the order of its making. Names
+ * match whatever their case. Fields are never removed, so a column keeps its index.
+ */
+public record ViewCatalog(List<Field> fields, List<View> views) {
+  public static final ViewCatalog EMPTY = new ViewCatalog(List.of(), List.of());
+
+  public static final int ID = 0;
+  public static final int KEY = 1;
+  public static final int KIND = 2;
+
+  /** Null for a signal. */
+  public static final int AMOUNT = 3;
+
+  public static final int DEVICE = 4;
+  public static final int FIRST_FIELD = 5;
+
+  private static final List<Field> BUILT_IN =
+      List.of(
+          new Field("id", Field.Type.STRING),
+          new Field("key", Field.Type.STRING),
+          new Field("kind", Field.Type.STRING),
+          new Field("amount", Field.Type.BIGINT),
+          new Field("device", Field.Type.STRING));
+
+  public ViewCatalog {
+    fields = List.copyOf(fields);
+    views = List.copyOf(views);
+  }
+
+  /** The columns of a row. */
+  public List<Field> columns() {
+    return Stream.concat(BUILT_IN.stream(), fields.stream()).toList();
+  }
+
+  public boolean hasColumn(String name) {
+    return columns().stream().anyMatch(column -> column.name().equalsIgnoreCase(name));
+  }
+
+  public boolean hasView(String name) {
+    return views.stream().anyMatch(view -> view.name().equalsIgnoreCase(name));
+  }
+
+  public ViewCatalog with(Field field) {
+    return new ViewCatalog(Stream.concat(fields.stream(), Stream.of(field)).toList(), views);
+  }
+
+  /** A view of the same name is replaced where it stands. */
+  public ViewCatalog with(View view) {
+    List<View> all = new ArrayList<>(views);
+    all.replaceAll(old -> old.name().equalsIgnoreCase(view.name()) ? view : old);
+    if (!hasView(view.name())) {
+      all.add(view);
+    }
+    return new ViewCatalog(fields, all);
+  }
+
+  public ViewCatalog withoutView(String name) {
+    return new ViewCatalog(
+        fields, views.stream().filter(view -> !view.name().equalsIgnoreCase(name)).toList());
+  }
+}

@@ -1,0 +1,10 @@
+/**
+ * Computes views, as docs/views.md defines them. Nothing here has a thread, a file or a clock.
+ *
+ * <pre>
+ * rows of one key --add--> Partial --merge--> a step's Partial --> SlidingWindow --> ViewTotals
+ * </pre>
+ *
+ * A row is an array with a String, a Long or null for each of {@link ViewCatalog#columns}.
+ */
+package io.tidemark.views;

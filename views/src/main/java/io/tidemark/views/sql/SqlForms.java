@@ -1,0 +1,34 @@
+package io.tidemark.views.sql;
+
+/** What is allowed in each place, as errors say it. */
+final class SqlForms {
+  static final String ALTER = "Write ALTER TABLE events ADD COLUMN name type.";
+  static final String TYPE = "A column is STRING (or TEXT, VARCHAR) or BIGINT (or INTEGER, INT).";
+  static final String CREATE = "Write CREATE [OR REPLACE] VIEW name AS SELECT ...";
+  static final String DROP = "Write DROP VIEW [IF EXISTS] name.";
+  static final String STATEMENT =
+      "A statement is ALTER TABLE, CREATE VIEW or DROP VIEW, and ends with a semicolon.";
+  static final String QUERY =
+      "A view is SELECT ... FROM ... [WHERE ...] GROUP BY ... [HAVING ...], and nothing else.";
+  static final String AGGREGATE =
+      "An aggregate is COUNT(*), COUNT(DISTINCT column) or SUM(column), with an optional"
+          + " FILTER (WHERE ...).";
+  static final String SELECT =
+      "SELECT lists grouping columns, and aggregates with AS name. " + AGGREGATE;
+  static final String FROM =
+      "Write FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), size)) or FROM"
+          + " TABLE(HOP(TABLE events, DESCRIPTOR(event_time), step, size)), with lengths such as"
+          + " INTERVAL '10' MINUTES.";
+  static final String INTERVAL =
+      "A length is INTERVAL 'n' SECONDS, MINUTES, HOURS or DAYS, where n is above 0.";
+  static final String GROUP_BY =
+      "GROUP BY lists one to four different columns, and window_start and window_end.";
+  static final String CONDITION =
+      "A condition has =, <>, <, <=, >, >=, BETWEEN, IN, IS NULL, AND, OR and NOT, on columns,"
+          + " 'strings' and integers.";
+  static final String HAVING =
+      "HAVING compares aggregates, or their names, with integers by <, <=, > or >=, and joins"
+          + " those by AND and OR.";
+
+  private SqlForms() {}
+}

@@ -1,0 +1,117 @@
+package io.tidemark.views.sql;
+
+import io.tidemark.event.Field;
+import io.tidemark.views.View;
+import io.tidemark.views.ViewCatalog;
+import java.util.List;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.parser.impl.Token;
+
+/** Runs the statements that add fields, and make and drop views. */
+public final class SqlScript {
+  public static final int MAX_LENGTH = 1 << 20;
+
+  private static final int MAX_FIELDS = 64;
+  private static final int MAX_VIEWS = 256;
+  private static final List<String> TIME_COLUMNS =
+      List.of("sent", "earliest", "latest", "event_time", "window_start", "window_end");
+
+  private final SqlTokens in;
+  private final ViewLimits limits;
+  private ViewCatalog catalog;
+
+  private SqlScript(String text, ViewCatalog catalog, ViewLimits limits) {
+    in = new SqlTokens(text);
+    this.catalog = catalog;
+    this.limits = limits;
+  }
+
+  /**
+   * Returns the catalog after all of the statements.
+   *
+   * @throws SqlFault at the first that is wrong
+   */
+  public static ViewCatalog apply(String text, ViewCatalog before, ViewLimits limits) {
+    if (text.length() > MAX_LENGTH) {
+      throw new SqlFault(1, 1, "Statements may have " + MAX_LENGTH + " characters in all.");
+    }
+    return new SqlScript(text.replaceFirst("^\\uFEFF", ""), before, limits).run();
+  }
+
+  private ViewCatalog run() {
+    while (!in.atEnd()) {
+      Token first = in.peek();
+      if (in.skip("ALTER")) {
+        addColumn();
+      } else if (in.skip("CREATE")) {
+        createView(first);
+      } else if (in.skip("DROP")) {
+        dropView();
+      }
+      if (!in.atEnd()) {
+        in.expect(";", SqlForms.STATEMENT);
+      }
+    }
+    return catalog;
+  }
+
+  private void addColumn() {
+    for (String word : List.of("TABLE", "events", "ADD")) {
+      if (!in.skip("`" + word + "`")) {
+        in.expect(word, SqlForms.ALTER);
+      }
+    }
+    in.skip("COLUMN");
+    boolean mayExist = in.skip("IF", "NOT", "EXISTS");
+    Token at = in.peek();
+    Field field = new Field(in.name(), type());
+    if (mayExist && catalog.columns().contains(field)) {
+      return;
+    } else if (catalog.hasColumn(field.name())
+        || TIME_COLUMNS.contains(SqlTokens.fold(field.name()))) {
+      throw new SqlFault(at, "Events have '" + field.name() + "' already. Choose another name.");
+    } else if (catalog.fields().size() == MAX_FIELDS) {
+      throw new SqlFault(at, "At most " + MAX_FIELDS + " columns may be added.");
+    }
+    catalog = catalog.with(field);
+  }
+
+  private Field.Type type() {
+    boolean isString = in.skip("STRING") || in.skip("TEXT") || in.skip("VARCHAR");
+    if (!(isString || in.skip("BIGINT") || in.skip("INTEGER") || in.skip("INT"))) {
+      throw SqlTokens.unexpected(in.peek(), SqlForms.TYPE);
+    } else if (in.peek().image.equals("(")) {
+      throw SqlTokens.unexpected(in.peek(), "A type has no length. " + SqlForms.TYPE);
+    }
+    return isString ? Field.Type.STRING : Field.Type.BIGINT;
+  }
+
+  private void createView(Token first) {
+    boolean mayExist = in.skip("OR", "REPLACE");
+    in.skip("MATERIALIZED");
+    in.expect("VIEW", SqlForms.CREATE);
+    Token at = in.peek();
+    String name = in.name();
+    if (catalog.hasView(name) && !mayExist) {
+      throw new SqlFault(at, "The view '" + name + "' exists. Write CREATE OR REPLACE VIEW.");
+    } else if (!catalog.hasView(name) && catalog.views().size() == MAX_VIEWS) {
+      throw new SqlFault(at, "There may be at most " + MAX_VIEWS + " views. Drop one.");
+    }
+    in.expect("AS", SqlForms.CREATE);
+    SqlNode query = in.query(catalog.columns().stream().map(Field::name).toList());
+    View view = new QueryBinder(catalog.columns(), limits).bind(name, in.textFrom(first), query);
+    catalog = catalog.with(view);
+  }
+
+  private void dropView() {
+    in.skip("MATERIALIZED");
+    in.expect("VIEW", SqlForms.DROP);
+    boolean mayBeMissing = in.skip("IF", "EXISTS");
+    Token at = in.peek();
+    String name = in.name();
+    if (!catalog.hasView(name) && !mayBeMissing) {
+      throw new SqlFault(at, "There is no view '" + name + "'. " + SqlForms.DROP);
+    }
+    catalog = catalog.withoutView(name);
+  }
+}

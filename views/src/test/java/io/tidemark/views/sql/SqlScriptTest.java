@@ -1,0 +1,158 @@
+package io.tidemark.views.sql;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tidemark.event.Field;
+import io.tidemark.time.Micros;
+import io.tidemark.views.Hop;
+import io.tidemark.views.View;
+import io.tidemark.views.ViewCatalog;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SqlScriptTest {
+  private static final ViewLimits LIMITS = new ViewLimits(Micros.SECOND, Micros.parse("1d"));
+  private static final String VIEW =
+      """
+      CREATE VIEW v AS
+      SELECT key, COUNT(*) AS n
+      FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '2' SECOND, INTERVAL '1' HOUR))
+      WHERE amount > 0
+      GROUP BY key, window_start, window_end
+      HAVING n > 5""";
+
+  @Test
+  void statementsAddColumnsAndMakeReplaceAndDropViews() {
+    String replaced =
+        VIEW.replace("CREATE", "create or replace materialized").replace("n > 5", "n > 9");
+
+    ViewCatalog catalog =
+        apply(
+            "\uFEFF-- Rules; 'all' of them\r\nALTER TABLE events ADD COLUMN card TEXT;\r\n"
+                + "alter table EVENTS add `items` integer; /* é\uD83D\uDCB3 */\t"
+                + String.join(
+                    ";\n",
+                    VIEW,
+                    VIEW.replace(" v ", " w "),
+                    replaced,
+                    "DROP VIEW W",
+                    "DROP VIEW IF EXISTS x;; -- end"));
+
+    assertThat(catalog.fields())
+        .containsExactly(
+            new Field("card", Field.Type.STRING), new Field("items", Field.Type.BIGINT));
+    assertThat(catalog.views()).map(View::sql).containsExactly(replaced);
+    assertThat(catalog.views().get(0).hop()).isEqualTo(new Hop(2_000_000, 3_600_000_000L));
+  }
+
+  @Test
+  void wordsThatSqlReservesMayBeNames() {
+    View view =
+        apply(
+                "ALTER TABLE events ADD COLUMN user STRING; ALTER TABLE events ADD COLUMN hour INT;"
+                    + VIEW.replace(
+                            "COUNT(*) AS n", "COUNT(DISTINCT user) AS count, SUM(hour) AS value")
+                        .replace(
+                            "n > 5", "count > 5 AND Value > 1 AND COUNT(*) > 2 AND SUM(hour) < 9"))
+            .views()
+            .get(0);
+
+    assertThat(view.valueNames()).containsExactly("count", "value");
+    assertThat(view.aggregates()).hasSize(3);
+  }
+
+  /** The sign ^ marks the place that the error must give. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          CREATE VIEW v AS | ^SHOW VIEWS; | ALTER TABLE, CREATE VIEW or DROP VIEW
+          CREATE | ALTER TABLE events ADD COLUMN x ^DOUBLE; CREATE | BIGINT
+          CREATE | ALTER TABLE events ADD COLUMN x VARCHAR^(9); CREATE | no length
+          CREATE | ALTER TABLE events ADD COLUMN ^Device TEXT; CREATE | already
+          CREATE | ALTER TABLE events ADD COLUMN ^sent BIGINT; CREATE | already
+          CREATE | ALTER TABLE events ^DROP COLUMN x; CREATE | ADD COLUMN
+          CREATE | DROP VIEW ^nothing; CREATE | no view
+          VIEW v | VIEW ^`a/b` | letters, digits
+          SELECT | SELECT ^DISTINCT | nothing else
+          key, COUNT | ^*, COUNT | grouping columns
+          key, COUNT | ^device, COUNT | not in GROUP BY
+          COUNT(*) | ^AVG(amount) | SUM(column)
+          COUNT(*) | ^COUNT(device) | COUNT(DISTINCT column)
+          COUNT(*) | ^COUNT(DISTINCT id, device) | COUNT(DISTINCT column)
+          COUNT(*) | ^SUM(DISTINCT amount) | SUM(column)
+          COUNT(*) | SUM(^device) | integers
+          COUNT(*) | SUM(^amount * 2) | SUM(column)
+          COUNT(*) | ^COUNT(*) OVER () | COUNT(*)
+          COUNT(*) AS n | ^COUNT(*) | Name this
+          AS n | AS n, SUM(amount) AS ^N | its own
+          HOP | ^CUMULATE | TUMBLE
+          TABLE events | TABLE ^payments | Only events
+          (event_time) | (^sent) | Only event_time
+          INTERVAL '2' | ^INTERVAL '0.5' | 'window', which is 1s
+          INTERVAL '2' | ^INTERVAL '0' | above 0
+          INTERVAL '2' | ^INTERVAL -'2' | above 0
+          INTERVAL '1' HOUR | ^INTERVAL '5' SECONDS | multiple of the step
+          INTERVAL '1' HOUR | ^INTERVAL '25' HOURS | at most 1d
+          INTERVAL '1' HOUR | ^INTERVAL '99999999999999999999' DAYS | at most 1d
+          INTERVAL '1' HOUR | ^INTERVAL '1' MONTH | DAYS
+          amount > 0 | ^card = 'x' | ADD COLUMN
+          amount > 0 | amount > ^'5' | BIGINT is compared with a STRING
+          amount > 0 | key IN ('a', ^5) | STRING is compared with a BIGINT
+          amount > 0 | amount > ^12.50 | whole cents
+          amount > 0 | amount > ^9223372036854775808 | 64 bits
+          amount > 0 | ^key LIKE 'a%' | BETWEEN, IN
+          amount > 0 | ^amount + 1 > 0 | BETWEEN, IN
+          amount > 0 | key = ^"shop" | single quotes
+          amount > 0 | key = ^'shop | never closed
+          amount > 0 | amount > ^) | BETWEEN, IN
+          GROUP BY key, window_start, | ^GROUP BY key, | window_start and window_end
+          BY key, | BY key, id, kind, device, ^amount, | one to four
+          n > 5 | ^n = 5 | <, <=, > or >=
+          n > 5 | ^NOT n < 5 | AND and OR
+          n > 5 | n > ^n | with integers
+          n > 5 | ^amount > 5 | No aggregate
+          n > 5 | ^n > 5 OR SUM(amount) <= 0 | empty window
+          n > 5 | n > 5 ^ORDER BY n | nothing else
+          n > 5 | n > 5 ^LIMIT 1 | nothing else
+          n > 5 | n > 5 QUALIFY ^n > 1 | nothing else
+          n > 5 | n > 5 ^DROP VIEW v | semicolon
+          """)
+  void whatIsOutsideTheSubsetIsRefusedWithItsPlace(String sound, String wrong, String allowed) {
+    assertThat(VIEW).contains(sound);
+    String marked = VIEW.replace(sound, wrong);
+    String before = marked.substring(0, marked.indexOf('^'));
+
+    SqlFault fault = catchThrowableOfType(SqlFault.class, () -> apply(marked.replace("^", "")));
+
+    assertThat(fault)
+        .hasMessageContaining(allowed)
+        .hasMessageStartingWith(
+            "Line %s, column %s: ",
+            before.split("\n", -1).length, before.length() - before.lastIndexOf('\n'));
+  }
+
+  @Test
+  void aLongListIsTakenButNoDepthThatWouldOverflowTheStack() {
+    String list = IntStream.range(-9_000, 9_000).mapToObj(String::valueOf).collect(joining(","));
+    View view = apply(VIEW.replace("> 0", "IN (" + list + ")")).views().get(0);
+
+    assertThat(view.takes(new Object[] {"a", "m", "authorization", -8_999L, null})).isTrue();
+    assertThat(view.takes(new Object[] {"a", "m", "authorization", 9_000L, null})).isFalse();
+    for (String deep : new String[] {"(", "NOT ", "amount > 0 OR ", "- ", "ARRAY[", "CASE WHEN "}) {
+      assertThatThrownBy(() -> apply(VIEW.replace("amount >", deep.repeat(20_000) + "amount >")))
+          .isInstanceOf(SqlFault.class);
+    }
+  }
+
+  private static ViewCatalog apply(String text) {
+    return SqlScript.apply(text, ViewCatalog.EMPTY, LIMITS);
+  }
+}
