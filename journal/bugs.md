@@ -309,7 +309,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [forwarded-asks-cost-owner-its-lane](bugs/forwarded-asks-cost-owner-its-lane.md): One token's forwarded asks kept an owner from taking events
 - [forwarded-asks-fill-link](bugs/forwarded-asks-fill-link.md): Forwarded asks could fill a link between nodes
 - [full-btrfs-stops-node](bugs/full-btrfs-stops-node.md): A full btrfs stopped a node whose ids had spilled
-- [gap-split-between-files](bugs/gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files (partly open)
+- [gap-split-between-files](bugs/gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files
 - [get-calls-open-window-final](bugs/get-calls-open-window-final.md): `get` called an open window final if it had no event yet
 - [given-up-disk-stops-lane](bugs/given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
 - [gone-names-year-38504](bugs/gone-names-year-38504.md): `--gone` named a time in the year 38504

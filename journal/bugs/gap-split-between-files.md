@@ -1,4 +1,4 @@
-# A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files (partly open)
+# A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files
 
 **How it showed.** In a test of three journals. A gap's first entry was sound only in one node's unconfirmed file, and its last only in another's damaged segment. No holder got them back.
 
@@ -8,9 +8,12 @@
 
 **Fix.** A node that is asked for a gap's entries also looks in its unconfirmed files. They are asked for by term and number, which name only one entry, and the hash at the gap's end still decides.
 
-**What is left.** If [no holder knows the gap's terms](terms-lost-on-every-disk.md), nothing can be asked for by term. Taking entries of any term is no answer: most unconfirmed entries were replaced,
-and one of those would spoil an attempt that succeeds today. It would take a search over all members' files. Finals wait for the gap, status names it, and the files stay.
+**What that left.** If [no holder knows the gap's terms](terms-lost-on-every-disk.md), nothing could be asked for by term. Taking entries of any term is no answer: most unconfirmed entries were replaced,
+and one of those would spoil the attempt.
 
-**Tests.** In `UnconfirmedEntriesTest`: `theyAndASetAsideJournalFillAGapTogether`. `theyDoSoThoughNoHolderKnowsTheTerms` is expected to fail.
+**Second fix.** Members now say of which terms they have entries in the gap, and `TermSearch` tries each way to combine them until the hash fits. We had expected too many ways.
+But if an entry is committed, so are all earlier ones of its term, so a choice is only a list of terms. Known terms are tried first, by the same code.
 
-**Cost.** While no node offers a gap, a node that has an unconfirmed file at its start reads that for each request.
+**Tests.** `TermSearchTest`, and in `UnconfirmedEntriesTest`: `theyAndASetAsideJournalFillAGapTogether` and `theyDoSoThoughNoHolderKnowsTheTerms`.
+
+**Cost.** While no node offers a gap, its holders send each member one more message twice a second. Each wrong choice fetches the gap once.

@@ -4,21 +4,23 @@ import io.tidemark.history.Catalog;
 import io.tidemark.history.History;
 import io.tidemark.history.HistoryRecord;
 import io.tidemark.history.HistoryWriter;
+import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.Span;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -29,30 +31,52 @@ import org.slf4j.LoggerFactory;
  * Fills a gap that no node's chunks cover from the journals that any member has set aside. A log
  * that has skipped ahead can't take such entries back, and its leader may have skipped them too.
  *
- * <p>They go into a draft, which joins the chunks only if it leads to the hash at which the gap
- * ends. So nothing but the committed entries can get in. The messages are {@link TailCheck}'s. It
- * also tells all members where such a gap ends, which may confirm their {@link UnconfirmedEntries}.
+ * <p>Members say of which terms they have entries there, and a {@link TermSearch} chooses among
+ * those. The chosen entries go into a draft, which joins the chunks only if it leads to the hash at
+ * which the gap ends. So nothing but the committed entries can get in. The messages are {@link
+ * TailCheck}'s. It also tells all members where such a gap ends, which may confirm their {@link
+ * UnconfirmedEntries}.
  */
 final class GapSalvage {
   private static final Logger LOG = LoggerFactory.getLogger(GapSalvage.class);
 
-  private static final class Attempt {
+  /** The work on one gap. */
+  private static final class Search {
     final int lane;
     final Catalog catalog;
     final Span gap;
+    final TermSearch terms;
+    Optional<Attempt> attempt = Optional.empty();
+
+    Search(int lane, Catalog catalog, Span gap) {
+      this.lane = lane;
+      this.catalog = catalog;
+      this.gap = gap;
+      terms = new TermSearch(gap.range());
+    }
+  }
+
+  /** The fetching of one choice of terms. */
+  private static final class Attempt {
+    final List<TermEnd> choice;
     final HistoryWriter draft;
 
     /** The last entry that was given to the draft. */
     long last;
 
+    long progressAtMicros;
     boolean isWriting;
 
-    Attempt(int lane, Catalog catalog, Span gap) {
-      this.lane = lane;
-      this.catalog = catalog;
-      this.gap = gap;
-      draft = catalog.draft(gap.start());
-      last = gap.start().position();
+    Attempt(Search search, List<TermEnd> choice, long nowMicros) {
+      this.choice = choice;
+      draft = search.catalog.draft(search.gap.start());
+      last = search.gap.start().position();
+      progressAtMicros = nowMicros;
+    }
+
+    /** The term of the draft's next entry, and where that term ends. */
+    Optional<TermEnd> wanted() {
+      return choice.stream().filter(end -> !isWriting && last < end.number()).findFirst();
     }
   }
 
@@ -61,7 +85,7 @@ final class GapSalvage {
   private final Worker worker;
   private final BooleanSupplier stalled;
   private final SetAsideEntries setAside;
-  private final List<Attempt> attempts = new ArrayList<>();
+  private final List<Search> searches = new ArrayList<>();
 
   GapSalvage(Host host, History history, Worker worker, BooleanSupplier stalled) {
     this.host = host;
@@ -73,9 +97,10 @@ final class GapSalvage {
 
   void ask(int lane, LaneLog log) {
     List<Span> gaps = log.isHeldHere() ? log.catalog().coverage().gapSpans() : List.of();
-    for (Attempt attempt : List.copyOf(attempts)) {
-      if (attempt.lane == lane && !(gaps.contains(attempt.gap) && mayFill(log, attempt.gap))) {
-        drop(attempt);
+    for (Search search : List.copyOf(searches)) {
+      if (search.lane == lane && !(gaps.contains(search.gap) && mayFill(log, search.gap))) {
+        searches.remove(search);
+        endAttempt(search);
       }
     }
     if (gaps.isEmpty() || stalled.getAsBoolean()) {
@@ -86,7 +111,10 @@ final class GapSalvage {
       if (!unavailable.within(gap.range()).isEmpty() && !log.chunks().isTruncating()) {
         sendToAll(gap.end().writeTo(TailCheck.message(TailCheck.Kind.GAP_END, lane, log)));
         if (mayFill(log, gap)) {
-          ask(log, attemptFor(lane, log, gap));
+          sendToAll(gap.range().writeTo(TailCheck.message(TailCheck.Kind.WHICH_TERMS, lane, log)));
+          Search search = searchFor(lane, log, gap);
+          readTerms(lane, gap.range(), terms -> terms.forEach(search.terms::offer));
+          goOn(log, search);
         }
       }
     }
@@ -107,40 +135,79 @@ final class GapSalvage {
         && MissingEntries.ranges(log.lost()).within(gap.range()).isEmpty();
   }
 
-  private Attempt attemptFor(int lane, LaneLog log, Span gap) {
-    for (Attempt attempt : attempts) {
-      if (attempt.lane == lane && attempt.gap.equals(gap)) {
-        return attempt;
+  private Search searchFor(int lane, LaneLog log, Span gap) {
+    for (Search search : searches) {
+      if (search.lane == lane && search.gap.equals(gap)) {
+        return search;
       }
     }
-    Attempt attempt = new Attempt(lane, log.catalog(), gap);
-    attempts.add(attempt);
-    return attempt;
+    Search search = new Search(lane, log.catalog(), gap);
+    searches.add(search);
+    return search;
   }
 
-  private void ask(LaneLog log, Attempt attempt) {
-    long after = attempt.last;
-    Optional<TermEnd> end = wanted(log, attempt);
+  private void goOn(LaneLog log, Search search) {
+    long nowMicros = host.loop().nowMicros();
+    search
+        .attempt
+        .filter(one -> !one.isWriting && nowMicros - one.progressAtMicros > Timing.GIVE_UP_MICROS)
+        .ifPresent(
+            stuck -> {
+              search.terms.postpone(stuck.choice);
+              endAttempt(search);
+            });
+    if (search.attempt.isEmpty()) {
+      search.attempt =
+          search.terms.next(log.termEnds()).map(choice -> new Attempt(search, choice, nowMicros));
+    }
+    Optional<TermEnd> end = search.attempt.flatMap(Attempt::wanted);
     if (end.isEmpty()) {
       return;
     }
-    WireWriter question = TailCheck.message(TailCheck.Kind.SALVAGE, attempt.lane, log);
+    long after = search.attempt.get().last;
+    WireWriter question = TailCheck.message(TailCheck.Kind.SALVAGE, search.lane, log);
     end.get().writeTo(question.varint(after));
     sendToAll(question);
     read(
-        attempt.lane,
+        search.lane,
         after,
         end.get(),
-        entries -> take(attempt.lane, log, after, end.get().term(), entries));
+        entries -> take(search.lane, log, after, end.get().term(), entries));
   }
 
-  /** The term of the draft's next entry, and where that term or the gap ends. */
-  private static Optional<TermEnd> wanted(LaneLog log, Attempt attempt) {
-    long upTo = attempt.gap.end().position();
-    return log.termEnds().stream()
-        .filter(end -> !attempt.isWriting && attempt.last < Math.min(end.number(), upTo))
-        .findFirst()
-        .map(end -> new TermEnd(Math.min(end.number(), upTo), end.term()));
+  void answerWhichTerms(int to, int lane, LaneLog log, WireReader in) {
+    readTerms(
+        lane,
+        Range.read(in),
+        terms -> {
+          WireWriter out = TailCheck.message(TailCheck.Kind.TERMS, lane, log).varint(terms.size());
+          terms.forEach((term, positions) -> positions.writeTo(out.varint(term)));
+          host.network().send(to, out);
+        });
+  }
+
+  /** Calls back only if it finds any. */
+  private void readTerms(int lane, Range range, Consumer<Map<Long, Ranges>> found) {
+    if (!stalled.getAsBoolean()) {
+      worker.attempt(
+          () -> setAside.positionsByTerm(lane, range),
+          terms -> {
+            if (!terms.isEmpty()) {
+              found.accept(terms);
+            }
+          },
+          error -> {});
+    }
+  }
+
+  void receiveTerms(int lane, WireReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      long term = TermEnd.readNumber(in);
+      Ranges positions = Ranges.read(in);
+      searches.stream()
+          .filter(search -> search.lane == lane)
+          .forEach(search -> search.terms.offer(term, positions));
+    }
   }
 
   void answer(int to, int lane, LaneLog log, WireReader in) {
@@ -177,14 +244,16 @@ final class GapSalvage {
   }
 
   private void take(int lane, LaneLog log, long after, long term, List<byte[]> entries) {
-    for (Attempt attempt : attempts) {
-      if (attempt.lane == lane
-          && attempt.last == after
+    for (Search search : searches) {
+      if (search.lane == lane
           && !entries.isEmpty()
-          && wanted(log, attempt)
+          && search
+              .attempt
+              .filter(attempt -> attempt.last == after)
+              .flatMap(Attempt::wanted)
               .filter(end -> end.term() == term && after + entries.size() <= end.number())
               .isPresent()) {
-        write(log, attempt, records(after, term, entries));
+        write(log, search, search.attempt.get(), records(after, term, entries));
         return;
       }
     }
@@ -202,45 +271,47 @@ final class GapSalvage {
     return records;
   }
 
-  /** An attempt that ends with the wrong hash stays, so that it is not made again and again. */
-  private void write(LaneLog log, Attempt attempt, List<HistoryRecord> records) {
+  private void write(LaneLog log, Search search, Attempt attempt, List<HistoryRecord> records) {
     attempt.isWriting = true;
     attempt.last += records.size();
     long until = attempt.last;
     worker.attempt(
-        () -> append(attempt, records, until),
+        () -> {
+          attempt.draft.append(records, until);
+          return attempt.draft.span().equals(search.gap) && search.catalog.adopt(attempt.draft);
+        },
         isFilled -> {
           attempt.isWriting = false;
+          attempt.progressAtMicros = host.loop().nowMicros();
           if (isFilled) {
-            attempts.remove(attempt);
-            host.counters().add(Counter.ENTRIES_REPAIRED, attempt.gap.range().size());
+            searches.remove(search);
+            host.counters().add(Counter.ENTRIES_REPAIRED, search.gap.range().size());
             LOG.info(
                 "Entries {} to {} of lane {} are back from journals that were set aside.",
-                attempt.gap.start().position() + 1,
+                search.gap.start().position() + 1,
                 until,
-                attempt.lane);
-          } else if (attempts.contains(attempt)) {
-            ask(log, attempt);
+                search.lane);
+          } else if (searches.contains(search)) {
+            if (until == search.gap.end().position()) {
+              search.terms.reject(attempt.choice);
+              endAttempt(search);
+            }
+            goOn(log, search);
           }
         },
-        error -> drop(attempt));
+        error -> endAttempt(search));
   }
 
-  private static boolean append(Attempt attempt, List<HistoryRecord> records, long until)
-      throws IOException {
-    attempt.draft.append(records, until);
-    return attempt.draft.span().equals(attempt.gap) && attempt.catalog.adopt(attempt.draft);
-  }
-
-  private void drop(Attempt attempt) {
-    if (attempts.remove(attempt)) {
-      worker.attempt(
-          () -> {
-            attempt.catalog.discard(attempt.draft);
-            return attempt;
-          },
-          done -> {},
-          error -> {});
-    }
+  private void endAttempt(Search search) {
+    search.attempt.ifPresent(
+        attempt ->
+            worker.attempt(
+                () -> {
+                  search.catalog.discard(attempt.draft);
+                  return attempt;
+                },
+                done -> {},
+                error -> {}));
+    search.attempt = Optional.empty();
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -7,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Reads single entries from the segments that were set aside, or else from the {@link
@@ -20,18 +24,15 @@ final class SetAsideEntries {
   /** By path. A file is scanned when it is first needed, and never changes. */
   private final Map<String, Map<Key, RecordHeader>> headers = new HashMap<>();
 
+  private final Map<UnconfirmedEntries.Piece, List<Long>> unconfirmedTerms = new HashMap<>();
+
   SetAsideEntries(Disk disk) {
     this.disk = disk;
   }
 
   /** That term's entries after that one, until they pass {@code maxBytes} or one is not sound. */
   List<byte[]> read(int lane, long after, TermEnd end, int maxBytes) throws IOException {
-    List<String> paths = QuarantinedSegments.allPaths(disk);
-    headers.keySet().retainAll(paths);
-    for (String path : paths) {
-      if (!headers.containsKey(path)) {
-        headers.put(path, scan(path));
-      }
+    for (String path : scanSegments()) {
       List<byte[]> entries = new ArrayList<>();
       Map<Key, RecordHeader> known = headers.getOrDefault(path, Map.of());
       try (JournalSegment segment = QuarantinedSegments.open(disk, path)) {
@@ -50,6 +51,45 @@ final class SetAsideEntries {
       }
     }
     return UnconfirmedEntries.read(disk, lane, after, end, maxBytes);
+  }
+
+  /** For each term, the positions in that range at which {@link #read} should find an entry. */
+  Map<Long, Ranges> positionsByTerm(int lane, Range range) throws IOException {
+    scanSegments();
+    List<Key> keys = new ArrayList<>();
+    headers.values().forEach(ofFile -> keys.addAll(ofFile.keySet()));
+    List<UnconfirmedEntries.Piece> pieces = UnconfirmedEntries.list(disk);
+    unconfirmedTerms.keySet().retainAll(pieces);
+    for (UnconfirmedEntries.Piece piece : pieces) {
+      if (!unconfirmedTerms.containsKey(piece)) {
+        unconfirmedTerms.put(piece, UnconfirmedEntries.terms(disk, piece));
+      }
+      long number = piece.range().from();
+      for (long term : unconfirmedTerms.getOrDefault(piece, List.of())) {
+        keys.add(new Key(piece.lane(), term, ++number));
+      }
+    }
+    return keys.stream()
+        .filter(key -> key.lane() == lane && range.contains(key.number() - 1))
+        .collect(
+            Collectors.groupingBy(
+                Key::term,
+                TreeMap::new,
+                Collectors.mapping(
+                    key -> Range.at(key.number() - 1),
+                    Collectors.collectingAndThen(Collectors.toList(), Ranges::new))));
+  }
+
+  /** Returns their paths. */
+  private List<String> scanSegments() throws IOException {
+    List<String> paths = QuarantinedSegments.allPaths(disk);
+    headers.keySet().retainAll(paths);
+    for (String path : paths) {
+      if (!headers.containsKey(path)) {
+        headers.put(path, scan(path));
+      }
+    }
+    return paths;
   }
 
   private Map<Key, RecordHeader> scan(String path) throws IOException {

@@ -25,6 +25,8 @@ import java.util.function.Consumer;
  * HOW_WHOLE lane  timesForced
  * WHOLE     lane  timesForced  upTo
  * SALVAGE   lane  timesForced  after  {@link TermEnd}     for a {@link GapSalvage}
+ * WHICH_TERMS lane  timesForced  positions
+ * TERMS     lane  timesForced  (term  its positions)*
  * SALVAGED  lane  timesForced  after  term  bytes*
  * GAP_END   lane  timesForced  {@link Boundary}           for {@link UnconfirmedEntries}
  * HAD       lane  timesForced  number                     for the {@link FolderGuard}
@@ -42,7 +44,9 @@ final class TailCheck {
     SALVAGE,
     SALVAGED,
     GAP_END,
-    HAD
+    HAD,
+    WHICH_TERMS,
+    TERMS
   }
 
   private final Host host;
@@ -120,6 +124,10 @@ final class TailCheck {
       log.noteWholeOn(from, TermEnd.readNumber(in));
     } else if (kind == Kind.SALVAGE) {
       salvage.answer(from, lane, log, in);
+    } else if (kind == Kind.WHICH_TERMS) {
+      salvage.answerWhichTerms(from, lane, log, in);
+    } else if (kind == Kind.TERMS) {
+      salvage.receiveTerms(lane, in);
     } else if (kind == Kind.SALVAGED) {
       salvage.receive(lane, log, in);
     } else if (kind == Kind.GAP_END) {

@@ -129,6 +129,14 @@ final class UnconfirmedEntries {
     return entries;
   }
 
+  /** The term of each of a file's entries; none if it is damaged. It blocks. */
+  static List<Long> terms(Disk disk, Piece piece) throws IOException {
+    return file(piece).read(disk).stream()
+        .flatMap(content -> content.records().stream())
+        .map(record -> StoredEntry.of(record).term())
+        .toList();
+  }
+
   void add(Piece piece) {
     if (!pieces.contains(piece)) {
       pieces.add(piece);

@@ -9,7 +9,6 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import java.io.IOException;
@@ -110,8 +109,8 @@ class UnconfirmedEntriesTest {
   void theyDoSoThoughNoHolderKnowsTheTerms() throws IOException {
     splitTheGap(false);
 
-    KnownBug.expectFailure(
-        "gap-split-between-files", () -> assertThat(log(LEADER).missing()).isEqualTo(Ranges.NONE));
+    assertHasAll(RETURNING);
+    assertHasAll(LEADER);
   }
 
   /** The gap's first entry is sound only in an unconfirmed file, and its last in a damaged one. */
