@@ -1,5 +1,7 @@
 package io.tidemark.connect;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WrongSettingsException;
@@ -7,6 +9,7 @@ import io.tidemark.wire.Build;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -33,10 +36,12 @@ final class ConnectorOptions extends AbstractConfig {
   static final String REGION = "tidemark.region";
   static final String TOKEN = "tidemark.token";
   static final String AUTHORITY = "tidemark.authority";
-  // Off at 0. A hold keeps stamped records that come late from becoming dead letters: with 2,000
-  // ms, all 680,088 were counted through faults, and no run without it was measured. It is off
-  // because every final waits that long, and it needs the right to hold. Set it if records have
-  // their own stamps. See journal/kafka-under-faults.md.
+  // 'arrival' spares finals the wait for a hold. It is off because it files a backlog in the
+  // windows
+  // in which the sink catches up. Choose it only if the records' own times mean nothing. See
+  // journal/event-time-behind-kafka.md.
+  static final String TIME = "tidemark.time";
+  static final String MAX_PAUSE_MS = "tidemark.max.pause.ms";
   static final String HOLD_MS = "tidemark.hold.ms";
   static final String IGNORE = "tidemark.ignore";
   static final String TOPIC = "topic";
@@ -44,20 +49,38 @@ final class ConnectorOptions extends AbstractConfig {
   static final String FROM = "tidemark.from";
   static final String FINAL = "tidemark.final";
 
+  private static final int DEFAULT_HOLD_MS = 5_000;
+
+  /** By default Kafka lets a transaction stay open for 60 s, and looks for such every 10 s. */
+  private static final int DEFAULT_MAX_PAUSE_MS = 70_000;
+
   static final ConfigDef SINK =
       common()
           .define(
+              TIME,
+              ConfigDef.Type.STRING,
+              "record",
+              ValidString.in("record", "arrival"),
+              Importance.HIGH,
+              "The window of a record without 'earliest' and 'latest'. 'record': that of its 'sent', or else of its Kafka timestamp. 'arrival': that in which a node takes it, however long it has waited.")
+          .define(
               HOLD_MS,
-              ConfigDef.Type.LONG,
-              0,
+              ConfigDef.Type.INT,
+              null,
+              Importance.MEDIUM,
+              "How late, or out of order, records may reach Kafka. Every final waits this long. By default 5000, or with arrival time 0, which places no hold.")
+          .define(
+              MAX_PAUSE_MS,
+              ConfigDef.Type.INT,
+              DEFAULT_MAX_PAUSE_MS,
               Range.atLeast(0),
               Importance.MEDIUM,
-              "For records with their own stamps: how late, or out of order, they may be. Every final waits this long. 0 places no hold.")
+              "The longest pause of the connector, or open transaction, that must lose no record. The sink starts only if the cluster's horizon covers it.")
           .define(
               IGNORE,
               ConfigDef.Type.LIST,
               "",
-              ConnectorOptions::requireNamesKept,
+              ConnectorOptions::requireEventKept,
               Importance.MEDIUM,
               "Fields to leave out. Any other that an event does not have makes the record malformed.");
 
@@ -89,12 +112,30 @@ final class ConnectorOptions extends AbstractConfig {
     super(definition, values, false);
   }
 
-  private static void requireNamesKept(String setting, @Nullable Object fields) {
-    if (fields instanceof List<?> list && (list.contains("id") || list.contains("key"))) {
+  static FilingTime time(AbstractConfig sink) {
+    return sink.getString(TIME).equals("arrival") ? FilingTime.ARRIVAL : FilingTime.RECORD;
+  }
+
+  static int holdMs(AbstractConfig sink) {
+    boolean needsHold = time(sink) == FilingTime.RECORD;
+    int holdMs = requireNonNullElse(sink.getInt(HOLD_MS), needsHold ? DEFAULT_HOLD_MS : 0);
+    if (holdMs < (needsHold ? 1 : 0)) {
+      throw new ConfigException(
+          HOLD_MS,
+          holdMs,
+          "Only a hold lets a record count at its own time. Set it above 0, or to 0 with %s=arrival."
+              .formatted(TIME));
+    }
+    return holdMs;
+  }
+
+  private static void requireEventKept(String setting, @Nullable Object fields) {
+    if (fields instanceof List<?> list && !Collections.disjoint(list, EventRecords.ALWAYS_READ)) {
       throw new ConfigException(
           setting,
           fields,
-          "'id' and 'key' name the event, so a record that is delivered again after such a change would count twice. Leave them out of this list.");
+          "Without any of %s a record is another event, and could count twice. Leave them out of this list."
+              .formatted(EventRecords.ALWAYS_READ));
     }
   }
 

@@ -7,36 +7,39 @@ import io.tidemark.event.Kind;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
-import java.util.ArrayList;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
+import org.apache.kafka.connect.data.Decimal;
+import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a record as an event. Nothing comes from the moment of delivery, so a record that is
- * delivered again is the same event, with the same {@code sent}, and can't count twice.
+ * Reads a record as an event. Its id, amount and {@code sent} depend on no setting, and not on the
+ * moment of delivery. So a record that is delivered again can't count twice.
  */
 final class EventRecords {
-  /** Each choice of times that a list of ignored fields can leave. */
-  private static final List<List<String>> TIMES_READ =
-      List.of(
-          List.of("sent", "earliest", "latest"),
-          List.of("earliest", "latest"),
-          List.of("sent"),
-          List.of());
+  /** The fields that can't be ignored. */
+  static final List<String> ALWAYS_READ =
+      List.of("id", "key", "kind", "amount", "sent", "earliest", "latest");
 
   private EventRecords() {}
 
   /** Throws a {@link DataException} for the dead-letter topic if the record is no event. */
-  static Event toEvent(SinkRecord record, Settings settings, List<String> ignored) {
+  static Event toEvent(
+      SinkRecord record, Settings settings, List<String> ignored, FilingTime time) {
+    return read(record, settings, ignored::contains, time);
+  }
+
+  private static Event read(
+      SinkRecord record, Settings settings, Predicate<String> ignored, FilingTime time) {
     Map<Object, Object> whole = members(record.value());
     Map<Object, Object> value = without(ignored, whole);
     requireUncutNumbers(RecordBytes.check(record, ignored), value);
@@ -48,58 +51,40 @@ final class EventRecords {
     String id = text(value, "id");
     String device = text(value, "device");
     Stamp stamp = stamp(number(value, "earliest"), number(value, "latest"));
+    Long given = number(value, "sent");
+    long sent = given != null ? given : stamp != null ? stamp.earliest() : timestampMicros(record);
+    if (stamp == null && time == FilingTime.RECORD) {
+      // A Kafka timestamp is cut to a whole millisecond.
+      long widthMicros =
+          given != null ? 0 : Math.min(Micros.MILLI - 1, settings.maxUncertaintyMicros());
+      stamp = new Stamp(sent, sent + widthMicros);
+    }
     return new Event(
         name("id", id != null ? id : idFromPlace(record, whole)),
         name("key", key(record, text(value, "key"))),
         kind,
         amount == null ? 0 : amount,
         device,
-        sent(timestamp(record, whole, settings), number(value, "sent"), stamp),
+        sent,
         stamp);
   }
 
   /**
-   * The events that any list of ignored fields would make of the record. All have the same key,
-   * kind and id, but each has other times. Their devices are left out, since no look-up needs one.
-   * To save time, it gives none if all would be due after {@code untilMicros}.
+   * The record as a task would send it that ignores all it may, and files by arrival. Nodes take
+   * that copy for as long as any other. Null if no settings make an event of the record.
    */
-  static Set<Event> underAnyList(SinkRecord record, Settings settings, long untilMicros) {
-    Set<Event> events = new LinkedHashSet<>();
-    if (!(record.value() instanceof Struct || record.value() instanceof Map)) {
-      return events;
+  static @Nullable Event underLoosestSettings(SinkRecord record, Settings settings) {
+    try {
+      return read(record, settings, name -> !ALWAYS_READ.contains(name), FilingTime.ARRIVAL);
+    } catch (DataException stillMalformed) {
+      return null;
     }
-    Map<Object, Object> whole = members(record.value());
-    Long timestamp = timestamp(record, whole, settings);
-    if (Stream.of(timestamp, asNumber(whole.get("sent")), asNumber(whole.get("earliest")))
-        .allMatch(time -> time == null || time > untilMicros + settings.horizonMicros())) {
-      return events;
-    }
-    List<String> needed = new ArrayList<>(List.of("id", "key", "kind"));
-    if (!settings.signalKind().equals(whole.get("kind"))) {
-      needed.add("amount");
-    }
-    Set<List<String>> lists = new LinkedHashSet<>();
-    for (List<String> times : TIMES_READ) {
-      lists.add(
-          whole.keySet().stream()
-              .map(String::valueOf)
-              .filter(name -> !needed.contains(name) && !times.contains(name))
-              .toList());
-    }
-    for (List<String> ignored : lists) {
-      try {
-        events.add(toEvent(record, settings, ignored));
-      } catch (DataException stillMalformed) {
-        // No task has sent it with those times.
-      }
-    }
-    return events;
   }
 
   private static Map<Object, Object> members(Object value) {
     Map<Object, Object> members = new HashMap<>();
     if (value instanceof Struct struct) {
-      struct.schema().fields().forEach(field -> members.put(field.name(), struct.get(field)));
+      struct.schema().fields().forEach(field -> members.put(field.name(), valueOf(struct, field)));
     } else if (value instanceof Map<?, ?> map) {
       members.putAll(map);
     } else {
@@ -108,9 +93,21 @@ final class EventRecords {
     return members;
   }
 
-  private static Map<Object, Object> without(List<String> ignored, Map<Object, Object> whole) {
+  /** A converter may give 12 for a decimal of 12.00, which must not pass for 12 cents. */
+  private static Object valueOf(Struct struct, Field field) {
+    Object value = struct.get(field);
+    if (value instanceof BigDecimal decimal
+        && decimal.scale() == 0
+        && field.schema().parameters() != null) {
+      String scale = field.schema().parameters().getOrDefault(Decimal.SCALE_FIELD, "0");
+      return scale.equals("0") ? decimal : decimal.setScale(1);
+    }
+    return value;
+  }
+
+  private static Map<Object, Object> without(Predicate<String> ignored, Map<Object, Object> whole) {
     Map<Object, Object> members = new HashMap<>(whole);
-    ignored.forEach(members::remove);
+    members.keySet().removeIf(name -> ignored.test(String.valueOf(name)));
     for (Object name : members.keySet()) {
       if (!Event.MEMBERS.contains(String.valueOf(name))) {
         throw malformed(
@@ -176,34 +173,13 @@ final class EventRecords {
         + record.originalKafkaOffset();
   }
 
-  /**
-   * Kafka's timestamp, or a {@code sent} of the same moment even if that is ignored. Copies whose
-   * times differ at all may count twice, so a change to the list would need a look-up for each.
-   */
-  private static @Nullable Long timestamp(
-      SinkRecord record, Map<Object, Object> whole, Settings settings) {
-    if (record.timestamp() == null) {
-      return null;
+  private static long timestampMicros(SinkRecord record) {
+    Long millis = record.timestamp();
+    if (millis == null || millis >= Micros.NEVER / Micros.MILLI) {
+      throw malformed(
+          "The record has no timestamp in milliseconds. Give it one, or a 'sent' field.");
     }
-    long timestamp = record.timestamp() * Micros.MILLI;
-    long momentMicros = Math.min(Micros.SECOND, settings.horizonMicros() / 30);
-    Long sent = asNumber(whole.get("sent"));
-    return sent != null && timestamp - momentMicros <= sent && sent <= timestamp + momentMicros
-        ? sent
-        : timestamp;
-  }
-
-  private static long sent(@Nullable Long timestamp, @Nullable Long sent, @Nullable Stamp stamp) {
-    if (sent != null) {
-      return sent;
-    }
-    if (stamp != null) {
-      return stamp.earliest();
-    }
-    if (timestamp == null) {
-      throw malformed("The record has no timestamp. Give it one, or a 'sent' field.");
-    }
-    return timestamp;
+    return millis * Micros.MILLI;
   }
 
   private static Kind kind(@Nullable String name, Settings settings) {
@@ -241,7 +217,8 @@ final class EventRecords {
   private static @Nullable Long number(Map<Object, Object> value, String name) {
     Long number = asNumber(value.get(name));
     if (number == null && value.get(name) != null) {
-      throw malformed("'" + name + "' must be a whole number.");
+      throw malformed(
+          "'" + name + "' must be a whole number, or a decimal of scale 0, within 64 bits.");
     }
     return number;
   }
@@ -252,6 +229,11 @@ final class EventRecords {
         || field instanceof Short
         || field instanceof Byte) {
       return ((Number) field).longValue();
+    }
+    if (field instanceof BigDecimal decimal
+        && decimal.scale() == 0
+        && decimal.unscaledValue().bitLength() < Long.SIZE) {
+      return decimal.longValue();
     }
     return null;
   }

@@ -42,6 +42,7 @@ public final class FinalsTask extends SourceTask {
 
   private final ProgressWatch progressWatch =
       new ProgressWatch(CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS), LOG::error);
+  private final FirstOffset.Store firstOffset;
   private ConnectorOptions options;
   private TidemarkClient client;
   private String topic;
@@ -53,6 +54,14 @@ public final class FinalsTask extends SourceTask {
   private int misses;
   private long lastWindow;
   private String lastKey = "";
+
+  public FinalsTask() {
+    this(FirstOffset::store);
+  }
+
+  FinalsTask(FirstOffset.Store firstOffset) {
+    this.firstOffset = firstOffset;
+  }
 
   @Override
   @SuppressWarnings("NullAway.Init") // The client and its windows are used only once poll has them.
@@ -101,7 +110,7 @@ public final class FinalsTask extends SourceTask {
     List<SourceRecord> records = nextRecords(incomplete);
     if (isNew && records != null && client.layout().settings().keepMicros() != 0) {
       Object window = requireNonNull(records.get(0).sourceOffset().get("window"));
-      FirstOffset.store(context.offsetStorageReader(), STREAM, Map.of("window", window, "key", ""));
+      firstOffset.store(context.offsetStorageReader(), STREAM, Map.of("window", window, "key", ""));
     }
     return records;
   }

@@ -1,6 +1,6 @@
 package io.tidemark.connect;
 
-import static io.tidemark.connect.WorkerOffsets.field;
+import static io.tidemark.connect.WorkerFields.field;
 
 import java.lang.reflect.Field;
 import java.util.Map;
@@ -10,8 +10,6 @@ import java.util.concurrent.Future;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.storage.Converter;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Stores a new source's first offset at once. Without exactly-once support a worker does so only at
@@ -19,8 +17,13 @@ import org.slf4j.LoggerFactory;
  * call for this, so the store is taken from the worker's private fields.
  */
 final class FirstOffset {
-  private static final Logger LOG = LoggerFactory.getLogger(FirstOffset.class);
   private static final String STORAGE = "org.apache.kafka.connect.storage.";
+
+  /** {@link #store}, or its stand-in where there is no worker. */
+  interface Store {
+    void store(OffsetStorageReader reader, Map<String, ?> partition, Map<String, ?> offset)
+        throws InterruptedException;
+  }
 
   private FirstOffset() {}
 
@@ -50,9 +53,7 @@ final class FirstOffset {
     } catch (ExecutionException e) {
       throw new ConnectException("The source's first offset could not be stored.", e.getCause());
     } catch (ReflectiveOperationException | ClassCastException | LinkageError e) {
-      LOG.warn(
-          "This worker does not let a task store its first offset. Without exactly-once support, a crash before its first flush may leave a gap unnoticed. Use the version of Kafka that docs/kafka.md names. {}",
-          e.toString());
+      throw WorkerFields.unsupported("where a source stores its offsets", e);
     }
   }
 

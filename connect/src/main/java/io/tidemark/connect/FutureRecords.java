@@ -27,6 +27,9 @@ final class FutureRecords {
   /** How far ahead of a reading records are still sent, so that not every poll needs a new one. */
   private static final long LEEWAY_MICROS = 250 * Micros.MILLI;
 
+  /** How fast a producer's clock may be. Under a hold, its records wait until their time. */
+  static final long PATIENCE_MICROS = 5 * Micros.SECOND;
+
   static final Receipt.Refused FAR_AHEAD =
       new Receipt.Refused(
           Refusal.IN_THE_FUTURE,
@@ -41,6 +44,9 @@ final class FutureRecords {
   private final TidemarkClient client;
   private long sendUntilMicros = Micros.BEGINNING;
 
+  /** The last reading less {@link MovingHold#monotonicMicros}. */
+  private long clockOffsetMicros;
+
   /** This lane's holders are asked for the time, since they lie in different regions. */
   private int lane;
 
@@ -53,7 +59,28 @@ final class FutureRecords {
   void prepareFor(Collection<Event> events) {
     if (sendUntilMicros == Micros.BEGINNING
         || events.stream().anyMatch(event -> dueMicros(event) > sendUntilMicros)) {
-      sendUntilMicros = readLatest() + LEEWAY_MICROS;
+      long latestMicros = readLatest();
+      clockOffsetMicros = latestMicros - MovingHold.monotonicMicros();
+      sendUntilMicros = latestMicros + LEEWAY_MICROS;
+    }
+  }
+
+  /** Sleeps until those that are only a little ahead are due. Only after {@link #prepareFor}. */
+  void awaitNearlyDue(Collection<Event> events) {
+    long nowMicros = MovingHold.monotonicMicros() + clockOffsetMicros;
+    long lastMicros =
+        events.stream()
+            .mapToLong(this::dueMicros)
+            .filter(due -> due <= nowMicros + PATIENCE_MICROS)
+            .reduce(nowMicros, Math::max);
+    if (lastMicros > nowMicros) {
+      try {
+        TimeUnit.MICROSECONDS.sleep(lastMicros - nowMicros);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new RetriableException("The wait for a record's time was interrupted.", e);
+      }
+      prepareFor(events);
     }
   }
 

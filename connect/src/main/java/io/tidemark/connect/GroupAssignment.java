@@ -82,8 +82,7 @@ final class GroupAssignment {
         .thenApply(all -> all.stream().filter(Pattern.compile(regex).asMatchPredicate()).toList());
   }
 
-  private static CompletableFuture<Set<TopicPartition>> partitionsOf(
-      Admin admin, List<String> names) {
+  static CompletableFuture<Set<TopicPartition>> partitionsOf(Admin admin, List<String> names) {
     Collection<KafkaFuture<TopicDescription>> topics =
         admin
             .describeTopics(names, new DescribeTopicsOptions().timeoutMs(TIMEOUT_MS))

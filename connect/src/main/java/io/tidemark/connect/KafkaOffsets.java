@@ -28,8 +28,8 @@ interface KafkaOffsets {
   /** The first offset that no poll has passed yet, or -1 if that is not known. */
   long position(TopicPartition partition);
 
-  /** Partitions that the consumer has and is not giving up, with all such among {@code polled}. */
-  default Set<TopicPartition> owned(Set<TopicPartition> polled) {
+  /** The partitions that the consumer has, whether or not the worker has opened them. */
+  default Set<TopicPartition> owned() {
     return Set.of();
   }
 
@@ -41,11 +41,13 @@ interface KafkaOffsets {
   /** The group's, where it has any. Throws a {@code KafkaException} if no answer comes in time. */
   Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions);
 
-  /** No consumer has been given a record from this offset on. It throws in the same way. */
-  long endOffset(TopicPartition partition);
-
   /** Returns once Kafka has them, or throws in the same way. */
   void commit(Map<TopicPartition, OffsetAndMetadata> offsets);
+
+  /** Those of them that a broker says don't exist. None if no answer comes in time. */
+  default Set<TopicPartition> deletedAmong(Set<TopicPartition> partitions) {
+    return Set.of();
+  }
 
   /** Has the consumer notice new partitions and topics soon. It is cheap, and does not wait. */
   default void lookForNewPartitions() {}

@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -27,9 +26,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Records that were refused, but may count all the same. One that is being delivered again may have
- * been saved before, or have an earlier copy on its way. So each copy that it may have is looked
- * up, until that can't be saved any more, before the record is a dead letter. Meanwhile later
- * records go on, but no offset is committed beyond it.
+ * been saved before, or have an earlier copy on its way. So it is looked up, until no copy can be
+ * saved any more, before it is a dead letter. All its copies have the same {@code sent}, so one
+ * look-up finds any. Meanwhile later records go on, but no offset is committed beyond it.
  *
  * <p>They are looked up in rounds, many at once, since an owner then searches once for them all.
  *
@@ -50,19 +49,8 @@ final class LateRecords {
   /** Of a record's text. It is kept as bytes and as objects, and so is its event. */
   private static final int BYTES_PER_CHARACTER = 7;
 
-  /** What a task may have sent for a record. If none is on its way, one answer settles it. */
-  record Copy(Event event, boolean mayBeOnItsWay) {}
-
-  /** Its copies are looked up one after another. {@code doubt} is added to its dead letter. */
-  record Late(SinkRecord record, List<Copy> copies, Receipt.Refused why, String doubt) {
-    Late(SinkRecord record, Event event, Receipt.Refused why) {
-      this(record, List.of(new Copy(event, true)), why, "");
-    }
-
-    Event event() {
-      return copies.get(0).event();
-    }
-  }
+  /** {@code event} is what a task may have sent. If none is on its way, one answer settles it. */
+  record Late(SinkRecord record, Event event, boolean mayBeOnItsWay, Receipt.Refused why) {}
 
   private record Kept(Late late, long overdueAtMicros, long sizeBytes) {}
 
@@ -127,7 +115,7 @@ final class LateRecords {
   }
 
   /** No copy of the event can be saved with a later {@code earliest}. */
-  long lastEarliestMicros(Event event) {
+  private long lastEarliestMicros(Event event) {
     return event.stamp() != null
         ? event.stamp().earliest()
         : requireNonNull(event.sent()) + horizonMicros.getAsLong();
@@ -152,15 +140,15 @@ final class LateRecords {
       Late late = kept.late();
       Answer answer = round.element().answer().join();
       if (answer instanceof Answer.NotFound absent) {
-        if (absent.rulesOut(late.event()) || !late.copies().get(0).mayBeOnItsWay()) {
-          passCopy(kept, late.doubt());
+        if (absent.rulesOut(late.event()) || !late.mayBeOnItsWay()) {
+          giveUp(late, "");
         } else {
           (isOverdue(kept) ? waiting : undecided).add(kept);
         }
       } else if (answer instanceof Answer.Removed) {
-        passCopy(kept, " It may have counted before: the cluster no longer keeps that time.");
+        giveUp(late, " It may have counted before: the cluster no longer keeps that time.");
       } else if (answer instanceof Answer.Lost) {
-        passCopy(kept, " It may have counted before: the cluster has lost windows of that time.");
+        giveUp(late, " It may have counted before: the cluster has lost windows of that time.");
       } else if (!(answer instanceof Answer.Found)) {
         unclear = answer;
         waiting.add(kept);
@@ -176,16 +164,8 @@ final class LateRecords {
     fillRoundFrom(undecided);
   }
 
-  /** Goes on to the record's next copy, or after the last to its dead letter. */
-  private void passCopy(Kept kept, String doubt) {
-    Late late = kept.late();
-    List<Copy> rest = late.copies().stream().skip(1).toList();
-    if (rest.isEmpty()) {
-      deadLetters.accept(late.record(), EventsTask.reason(late.why(), doubt));
-    } else {
-      var next = new Late(late.record(), rest, late.why(), doubt);
-      waiting.add(new Kept(next, kept.overdueAtMicros(), kept.sizeBytes()));
-    }
+  private void giveUp(Late late, String doubt) {
+    deadLetters.accept(late.record(), EventsTask.reason(late.why(), doubt));
   }
 
   private boolean isOverdue(Kept kept) {

@@ -9,6 +9,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,10 +28,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One task's holds, which follow its records. Each partition has one of its own, which is never
- * lifted but left to lapse. Whichever task gets the partition next looks for that hold, and goes on
- * at the node that has it. So it covers the records of a rebalance or a short outage. The other
- * holders of that node's lane have the same holds, as {@link SpareHolds}.
+ * One task's holds, which follow its records. Each partition has one of its own, which is left to
+ * lapse unless its topic is deleted. Whichever task gets the partition next looks for that hold,
+ * and goes on at the node that has it. So it covers the records of a rebalance or a short outage.
+ * The other holders of that node's lane have the same holds, as {@link SpareHolds}.
  *
  * <p>One more hold has the same name in all of a connector's tasks. It covers the partitions that
  * are yet to come, also where a task has none so far.
@@ -88,6 +89,19 @@ final class MovingHold {
 
   void revoked(TopicPartition partition) {
     names.remove(nameOf(partition));
+  }
+
+  /** For revoked partitions that no task will get. A hold that this misses lapses by itself. */
+  void lift(Set<TopicPartition> deleted) {
+    List<CompletableFuture<?>> lifts = new ArrayList<>();
+    for (TopicPartition partition : deleted) {
+      lifts.add(client.liftHold(node, nameOf(partition)));
+      spares.nodes().forEach(spare -> lifts.add(client.liftHold(spare, nameOf(partition))));
+    }
+    CompletableFuture.allOf(lifts.toArray(CompletableFuture<?>[]::new))
+        .orTimeout(1, TimeUnit.SECONDS)
+        .exceptionally(missed -> null)
+        .join();
   }
 
   String nameOf(TopicPartition partition) {

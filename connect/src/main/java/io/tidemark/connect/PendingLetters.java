@@ -1,6 +1,6 @@
 package io.tidemark.connect;
 
-import static io.tidemark.connect.WorkerOffsets.field;
+import static io.tidemark.connect.WorkerFields.field;
 
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -20,15 +20,12 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The dead letters that Kafka has not taken, since the worker would commit past one that failed.
  * Only for the task's thread, which is also the one that converts records. It never waits.
  */
 final class PendingLetters {
-  private static final Logger LOG = LoggerFactory.getLogger(PendingLetters.class);
 
   private static final String REPORTER = "org.apache.kafka.connect.runtime.errors.ErrorReporter";
 
@@ -70,9 +67,7 @@ final class PendingLetters {
       }
       operator.getClass().getMethod("reporters", List.class).invoke(operator, watched);
     } catch (ReflectiveOperationException | ClassCastException e) {
-      LOG.warn(
-          "This worker does not show its dead letters, so the task may commit past one that Kafka has not taken. Use the version of Kafka that docs/kafka.md names. {}",
-          e.toString());
+      throw WorkerFields.unsupported("whether Kafka has taken a dead letter", e);
     }
   }
 

@@ -1,79 +1,126 @@
 package io.tidemark.connect;
 
+import static io.tidemark.connect.EventRecords.malformed;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Kafka's {@code JsonConverter} silently keeps the low 64 bits of a whole number, so 2^64 + 5
- * arrives as 5. It also keeps only the first value of a record, and the last of two members with
- * one name. Only the record's bytes show that, and they are taken from the worker's own class.
+ * Finds what Kafka's {@code JsonConverter} has changed in silence. It keeps the low 64 bits of a
+ * whole number, only the first value of a record, and the last of two members with one name. Under
+ * a schema it also forces each value into its type, so 5.7 arrives as 5 and "12" as 0, and drops
+ * the members that the schema lacks. Only the record's bytes show that, and they are taken from the
+ * worker's own class.
  */
 final class RecordBytes {
-  private static final Logger LOG = LoggerFactory.getLogger(RecordBytes.class);
-  private static final AtomicBoolean WARNED = new AtomicBoolean();
-
   /** It takes what the converter takes. */
   private static final JsonFactory JSON =
       JsonFactory.builder().enable(JsonReadFeature.ALLOW_LEADING_ZEROS_FOR_NUMBERS).build();
 
-  private RecordBytes() {}
+  private static final Map<String, Integer> BITS =
+      Map.of("int8", 8, "int16", 16, "int32", 32, "int64", 64);
 
-  /**
-   * Throws a {@link DataException} if that converter would drop a value or a member. Returns what
-   * it makes of each number in the record's value that does not fit, with no names, since a
-   * transform may have changed them. Ignored fields may hold anything.
-   */
-  static Set<Long> check(SinkRecord record, List<String> ignored) {
-    byte[] text = originalValue(record);
-    Set<Long> lowBits = new HashSet<>();
-    if (text == null) {
-      return lowBits;
-    }
-    Deque<Set<String>> namesOfOpenObjects = new ArrayDeque<>();
-    try (JsonParser parser = JSON.createParser(text)) {
-      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        if (token == JsonToken.START_OBJECT) {
-          namesOfOpenObjects.push(new HashSet<>());
-        } else if (token == JsonToken.END_OBJECT) {
-          namesOfOpenObjects.pop();
-          if (parser.getParsingContext().inRoot() && goesOn(parser)) {
-            throw EventRecords.malformed(
-                "Something follows the record's JSON object. Put one event in each record.");
-          }
-        } else if (token == JsonToken.FIELD_NAME) {
-          if (ignored.contains(parser.currentName()) && !isAtPayloadOfSchema(parser, record)) {
-            parser.nextToken();
-            parser.skipChildren();
-          } else if (!namesOfOpenObjects.element().add(parser.currentName())) {
-            throw EventRecords.malformed("'" + parser.currentName() + "' is given twice.");
-          }
-        } else if (token == JsonToken.VALUE_NUMBER_INT
-            && parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
-          lowBits.add(parser.getBigIntegerValue().longValue());
-        }
-      }
-    } catch (IOException noJson) {
-      // Another converter has read it.
-    }
-    return lowBits;
+  private final JsonParser parser;
+  private final boolean hasSchema;
+  private final Set<Long> lowBits = new HashSet<>();
+
+  private RecordBytes(JsonParser parser, boolean hasSchema) {
+    this.parser = parser;
+    this.hasSchema = hasSchema;
   }
 
-  private static boolean goesOn(JsonParser parser) {
+  /** Throws unless that worker's records lead to their bytes. */
+  @SuppressWarnings("ReturnValueIgnored") // Only a missing method matters, and that throws.
+  static void requireShownBy(ClassLoader worker) throws ReflectiveOperationException {
+    Class.forName("org.apache.kafka.connect.runtime.InternalSinkRecord", false, worker)
+        .getMethod("context")
+        .getReturnType()
+        .getMethod("original");
+  }
+
+  /**
+   * Throws a {@link DataException} if that converter would drop or force a value or a member.
+   * Returns what it makes of each number in the record's value that does not fit, with no names,
+   * since a transform may have changed them. Ignored fields may hold anything.
+   */
+  static Set<Long> check(SinkRecord record, Predicate<String> ignored) {
+    try (JsonParser parser = JSON.createParser(originalValue(record))) {
+      var bytes = new RecordBytes(parser, record.valueSchema() != null);
+      if (parser.nextToken() == JsonToken.START_OBJECT) {
+        Map<String, Object> root = bytes.readObject(ignored);
+        if (bytes.goesOn()) {
+          throw malformed(
+              "Something follows the record's JSON object. Put one event in each record.");
+        }
+        if (bytes.hasSchema) {
+          requireFit("payload", root.get("payload"), root.get("schema"));
+        }
+      }
+      return bytes.lowBits;
+    } catch (IOException noJson) {
+      // Another converter has read it.
+      return Set.of();
+    }
+  }
+
+  /** Leaves out the members that are ignored or null. */
+  private Map<String, Object> readObject(Predicate<String> ignored) throws IOException {
+    boolean isEnvelope = hasSchema && parser.getParsingContext().getParent().inRoot();
+    Map<String, Object> members = new HashMap<>();
+    while (parser.nextToken() == JsonToken.FIELD_NAME) {
+      String name = parser.currentName();
+      parser.nextToken();
+      boolean isSchema = isEnvelope && name.equals("schema");
+      boolean isPayload = isEnvelope && name.equals("payload");
+      if (ignored.test(name) && !isSchema && !isPayload) {
+        parser.skipChildren();
+      } else if (members.put(name, read(isSchema ? any -> false : ignored)) != null) {
+        throw malformed("'" + name + "' is given twice.");
+      }
+    }
+    members.values().removeIf(value -> value == JsonToken.VALUE_NULL);
+    return members;
+  }
+
+  /** A map, list, string or whole number. Any other value is given as its token. */
+  private Object read(Predicate<String> ignored) throws IOException {
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> readObject(ignored);
+      case START_ARRAY -> {
+        List<Object> items = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          items.add(read(ignored));
+        }
+        yield items;
+      }
+      case VALUE_NUMBER_INT -> {
+        BigInteger number = parser.getBigIntegerValue();
+        if (number.bitLength() >= Long.SIZE) {
+          lowBits.add(number.longValue());
+        }
+        yield number;
+      }
+      case VALUE_STRING -> parser.getText();
+      default -> parser.currentToken();
+    };
+  }
+
+  private boolean goesOn() {
     try {
       return parser.nextToken() != null;
     } catch (IOException withNoJson) {
@@ -81,25 +128,57 @@ final class RecordBytes {
     }
   }
 
-  private static boolean isAtPayloadOfSchema(JsonParser parser, SinkRecord record)
-      throws IOException {
-    return record.valueSchema() != null
-        && parser.getParsingContext().getParent().inRoot()
-        && parser.currentName().equals("payload");
+  private static void requireFit(Object name, @Nullable Object value, @Nullable Object declared) {
+    if (value == null || !(declared instanceof Map<?, ?> schema)) {
+      return;
+    }
+    String type = String.valueOf(schema.get("type"));
+    Integer bits = BITS.get(type);
+    if (bits != null && !(value instanceof BigInteger number && number.bitLength() < bits)) {
+      throw malformed(
+          "By its schema, '%s' must be a whole number that fits in %d bits.".formatted(name, bits));
+    }
+    if (type.equals("string") && !(value instanceof String)) {
+      throw malformed("By its schema, '%s' must be a string.".formatted(name));
+    }
+    if (value instanceof Map<?, ?> members) {
+      Map<Object, Object> fields = fieldsOf(schema);
+      members.forEach(
+          (member, inner) -> {
+            Object field = type.equals("map") ? schema.get("values") : fields.get(member);
+            if (field == null) {
+              throw malformed("The record's schema lacks its member '%s'.".formatted(member));
+            }
+            requireFit(member, inner, field);
+          });
+    }
   }
 
-  private static byte @Nullable [] originalValue(SinkRecord record) {
+  private static Map<Object, Object> fieldsOf(Map<?, ?> struct) {
+    Map<Object, Object> byName = new HashMap<>();
+    if (struct.get("fields") instanceof List<?> fields) {
+      for (Object each : fields) {
+        if (each instanceof Map<?, ?> field) {
+          byName.put(String.valueOf(field.get("field")), field);
+        }
+      }
+    }
+    return byName;
+  }
+
+  /** Empty for a record that no worker has made, or that has no value. */
+  private static byte[] originalValue(SinkRecord record) {
+    if (record.getClass() == SinkRecord.class) {
+      return new byte[0];
+    }
     try {
       Object context = record.getClass().getMethod("context").invoke(record);
       Object original = context.getClass().getMethod("original").invoke(context);
-      return (byte[]) ((ConsumerRecord<?, ?>) original).value();
+      return ((ConsumerRecord<?, ?>) original).value() instanceof byte[] value
+          ? value
+          : new byte[0];
     } catch (ReflectiveOperationException | ClassCastException e) {
-      if (!WARNED.getAndSet(true)) {
-        LOG.warn(
-            "The worker, or a transform, does not show a record's bytes, so what the converter has dropped, or cut to 64 bits, goes unnoticed. Use the version of Kafka that docs/kafka.md names. {}",
-            e.toString());
-      }
-      return null;
+      throw WorkerFields.unsupported("a record's bytes", e);
     }
   }
 }

@@ -135,13 +135,13 @@ final class RefusalNotes {
   }
 
   private final KafkaOffsets offsets;
-  private final List<String> ignored;
+  private final long settingsHash;
   private final Map<TopicPartition, Note> notes = new HashMap<>();
 
   /** Where a next task would have to begin if no offset has been committed. */
   private final Map<TopicPartition, Long> firstOffsets = new HashMap<>();
 
-  /** The offset that was last committed, or given to the worker for that, once there is one. */
+  /** The offset of the last commit, whether or not Kafka took it, once there is one. */
   private final Map<TopicPartition, Long> committedOffsets = new HashMap<>();
 
   /** The first record that has come since from before that offset, as of a topic made again. */
@@ -156,9 +156,9 @@ final class RefusalNotes {
   /** The topic that the partition's offsets belong to, which need not exist any more. */
   private final Map<TopicPartition, TopicId> topics = new HashMap<>();
 
-  RefusalNotes(KafkaOffsets offsets, List<String> ignored) {
+  RefusalNotes(KafkaOffsets offsets, long settingsHash) {
     this.offsets = offsets;
-    this.ignored = ignored;
+    this.settingsHash = settingsHash;
   }
 
   /** Unless its committed offset names another, it is of the topic that has the name now. */
@@ -271,8 +271,8 @@ final class RefusalNotes {
         SendLimit noted = limits.get(partition);
         SendLimit before =
             noted == null
-                ? SendLimit.first(ignored, untilMicros, offsets.endOffset(partition))
-                : noted.seenWith(ignored, () -> offsets.endOffset(partition));
+                ? SendLimit.first(settingsHash, untilMicros)
+                : noted.seenWith(settingsHash);
         inherited.putIfAbsent(partition, before);
         SendLimit limit = before.raisedTo(untilMicros);
         if (!limit.equals(noted) || rewoundOffsets.containsKey(partition)) {
@@ -331,40 +331,32 @@ final class RefusalNotes {
   }
 
   /**
-   * For the worker to commit: the same offsets, with the notes that they have not passed. None if
-   * it lacks some notes, or a topic has gone.
+   * Commits these offsets, with the notes that they have not passed. It leaves out topics that are
+   * known to have gone, and never throws: without the commit, records are only read again.
    */
-  Map<TopicPartition, OffsetAndMetadata> keptIn(Map<TopicPartition, OffsetAndMetadata> next) {
-    Map<TopicPartition, OffsetAndMetadata> noted = new HashMap<>();
-    if (knows(next.keySet())) {
-      next.forEach(
-          (partition, plain) -> {
-            committedOffsets.replace(partition, plain.offset());
-            Note note = notes.getOrDefault(partition, Note.NONE);
-            noted.put(partition, withTopicAndLimit(partition, note.keptIn(plain, next.size())));
-          });
-    }
-    if (noted.keySet().removeIf(this::hasGone)) {
-      // The worker would put those partitions back, and in a rebalance retry for a minute.
-      tryToCommit(noted);
-      return Map.of();
-    }
-    return noted;
-  }
-
-  private boolean hasGone(TopicPartition partition) {
-    return topics.containsKey(partition) && offsets.topicId(partition) == null;
-  }
-
-  /** In the worker's stead. */
   void tryToCommit(Map<TopicPartition, OffsetAndMetadata> next) {
+    if (!knows(next.keySet())) {
+      return;
+    }
+    Map<TopicPartition, OffsetAndMetadata> noted = new HashMap<>();
+    next.forEach(
+        (partition, plain) -> {
+          committedOffsets.replace(partition, plain.offset());
+          Note note = notes.getOrDefault(partition, Note.NONE);
+          noted.put(partition, withTopicAndLimit(partition, note.keptIn(plain, next.size())));
+        });
+    noted.keySet().removeIf(this::hasGone);
     try {
-      if (!next.isEmpty()) {
-        offsets.commit(next);
+      if (!noted.isEmpty()) {
+        offsets.commit(noted);
       }
     } catch (KafkaException e) {
       LOG.warn("Offsets were not committed, so records may be read again. {}", e.toString());
     }
+  }
+
+  private boolean hasGone(TopicPartition partition) {
+    return topics.containsKey(partition) && offsets.topicId(partition) == null;
   }
 
   void forget(Collection<TopicPartition> partitions) {

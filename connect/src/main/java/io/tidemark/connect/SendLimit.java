@@ -4,7 +4,6 @@ import io.tidemark.cluster.KeyHash;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -15,19 +14,21 @@ import org.jspecify.annotations.Nullable;
  * the next task knows what to look for before a dead letter, whatever clocks and settings have done
  * since. Its times limit {@link FutureRecords#dueMicros}, and never fall.
  *
- * @param ignoredHash of the {@code tidemark.ignore} of the last task that raised it
+ * @param settingsHash the {@link #hash} of the last task that raised it
  * @param untilMicros no task has sent an event that is due later
- * @param otherListsUntilMicros nor has any with another {@code tidemark.ignore}
- * @param otherListsUntilOffset where the partition ended when that list last changed, or else when
- *     the first limit was noted: a reset of the offsets may have hidden a change
+ * @param otherSettingsUntilMicros nor has any with another hash
  */
-record SendLimit(
-    long ignoredHash, long untilMicros, long otherListsUntilMicros, long otherListsUntilOffset) {
-  private static final Pattern FORMAT =
-      Pattern.compile("tidemark sent (-?\\d+) (-?\\d+) (-?\\d+) (\\d+)$");
+record SendLimit(long settingsHash, long untilMicros, long otherSettingsUntilMicros) {
+  private static final Pattern FORMAT = Pattern.compile("tidemark sent (-?\\d+) (-?\\d+) (-?\\d+)");
 
-  static SendLimit first(List<String> ignored, long untilMicros, long endOffset) {
-    return new SendLimit(hash(ignored), untilMicros, Micros.BEGINNING, endOffset);
+  /** Of the settings by which one task may save a record that another finds refused. */
+  static long hash(List<String> ignored, FilingTime time) {
+    String fields = String.join(",", new TreeSet<>(ignored));
+    return KeyHash.hash(time == FilingTime.RECORD ? fields + ",,stamped" : fields);
+  }
+
+  static SendLimit first(long settingsHash, long untilMicros) {
+    return new SendLimit(settingsHash, untilMicros, Micros.BEGINNING);
   }
 
   static @Nullable SendLimit of(@Nullable OffsetAndMetadata committed) {
@@ -36,41 +37,25 @@ record SendLimit(
         ? new SendLimit(
             Long.parseLong(text.group(1)),
             Long.parseLong(text.group(2)),
-            Long.parseLong(text.group(3)),
-            Long.parseLong(text.group(4)))
+            Long.parseLong(text.group(3)))
         : null;
   }
 
-  /** The same limit, as a task with that list sees it. */
-  SendLimit seenWith(List<String> ignored, LongSupplier endOffset) {
-    long hash = hash(ignored);
-    return hash == ignoredHash
-        ? this
-        : new SendLimit(hash, untilMicros, untilMicros, endOffset.getAsLong());
+  /** The same limit, as a task with that hash sees it. */
+  SendLimit seenWith(long hash) {
+    return hash == settingsHash ? this : new SendLimit(hash, untilMicros, untilMicros);
   }
 
   SendLimit raisedTo(long micros) {
-    return new SendLimit(
-        ignoredHash, Math.max(untilMicros, micros), otherListsUntilMicros, otherListsUntilOffset);
+    return new SendLimit(settingsHash, Math.max(untilMicros, micros), otherSettingsUntilMicros);
   }
 
   OffsetAndMetadata addedTo(OffsetAndMetadata next) {
     String text =
-        "tidemark sent "
-            + ignoredHash
-            + " "
-            + untilMicros
-            + " "
-            + otherListsUntilMicros
-            + " "
-            + otherListsUntilOffset;
+        "tidemark sent " + settingsHash + " " + untilMicros + " " + otherSettingsUntilMicros;
     return new OffsetAndMetadata(
         next.offset(),
         next.leaderEpoch(),
         next.metadata().isEmpty() ? text : next.metadata() + "; " + text);
-  }
-
-  private static long hash(List<String> ignored) {
-    return KeyHash.hash(String.join(",", new TreeSet<>(ignored)));
   }
 }

@@ -61,6 +61,10 @@ final class SpareHolds {
     return nodes.contains(node);
   }
 
+  Set<Integer> nodes() {
+    return Set.copyOf(nodes);
+  }
+
   /** What the nodes have said no longer counts. */
   void forgetAnswers() {
     spares.clear();

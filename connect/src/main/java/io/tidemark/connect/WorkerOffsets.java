@@ -1,38 +1,33 @@
 package io.tidemark.connect;
 
 import static io.tidemark.connect.BrokerCalls.TIMEOUT_MS;
-import static java.util.Objects.requireNonNull;
+import static io.tidemark.connect.WorkerFields.field;
 
 import io.tidemark.time.Micros;
-import java.lang.reflect.Field;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.WakeupException;
-import org.apache.kafka.connect.errors.ConnectException;
-import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The offsets of a task in a real worker. Connect shows a task neither its consumer nor that one's
- * settings, so both are taken from the worker's private fields. The ends come through a client of
- * its own, since the consumer would block the task while it asked.
+ * The offsets of a task in a real worker. The ends come through a client of its own, since the
+ * consumer would block the task while it asked.
  */
 final class WorkerOffsets implements KafkaOffsets {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerOffsets.class);
@@ -43,9 +38,6 @@ final class WorkerOffsets implements KafkaOffsets {
 
   /** The consumer's view of the topics. */
   private final Metadata metadata;
-
-  /** Whether its assignment changes only within a poll, together with the worker's callbacks. */
-  private final boolean isClassic;
 
   private final Map<String, Object> settings;
   private final LeaderEpochs epochs;
@@ -60,9 +52,7 @@ final class WorkerOffsets implements KafkaOffsets {
   WorkerOffsets(Consumer<?, ?> consumer, Map<String, Object> settings, Map<String, ?> connector)
       throws ReflectiveOperationException {
     this.consumer = consumer;
-    Object delegate = field(consumer, "delegate");
-    this.metadata = (Metadata) field(delegate, "metadata");
-    this.isClassic = delegate.getClass().getSimpleName().equals("ClassicKafkaConsumer");
+    this.metadata = (Metadata) field(field(consumer, "delegate"), "metadata");
     var calls = new BrokerCalls();
     this.epochs = new LeaderEpochs(calls);
     this.ends = new PartitionEnds(calls);
@@ -75,64 +65,6 @@ final class WorkerOffsets implements KafkaOffsets {
       admin = Admin.create(settings);
     }
     return admin;
-  }
-
-  /** Null, with a warning, in a worker that is built differently. */
-  static @Nullable KafkaOffsets of(SinkTaskContext context, AbstractConfig connector) {
-    try {
-      var consumer = (Consumer<?, ?>) field(context, "consumer");
-      return new WorkerOffsets(
-          consumer, consumerSettings(workerConfig(context), connector), connector.originals());
-    } catch (ReflectiveOperationException | ClassCastException | LinkageError e) {
-      LOG.warn(
-          "This worker does not show how far a task has read, so its holds keep finals a whole horizon back, and a dead letter from the future may count after a crash. Use the version of Kafka that docs/kafka.md names. {}",
-          e.toString());
-      return null;
-    }
-  }
-
-  /** By default a consumer also reads aborted transactions, and a connector can't change that. */
-  static void requireSafeConsumer(SinkTaskContext context, AbstractConfig connector) {
-    Map<String, Object> settings;
-    try {
-      settings = consumerSettings(workerConfig(context), connector);
-    } catch (ReflectiveOperationException | ClassCastException hiddenWorker) {
-      settings = connector.originalsWithPrefix("consumer.override.");
-    }
-    if (!"read_committed".equals(String.valueOf(settings.get("isolation.level")).trim())) {
-      throw new ConnectException(
-          "The sink would count the records of aborted transactions. Set consumer.override.isolation.level=read_committed.");
-    }
-    String protocol = String.valueOf(settings.getOrDefault("group.protocol", "classic")).trim();
-    if (!"classic".equalsIgnoreCase(protocol)) {
-      throw new ConnectException(
-          "With group.protocol=%s, Kafka's worker can fail a task in any rebalance. Set consumer.override.group.protocol=classic."
-              .formatted(protocol));
-    }
-  }
-
-  private static AbstractConfig workerConfig(SinkTaskContext context)
-      throws ReflectiveOperationException {
-    return (AbstractConfig) field(field(context, "sinkTask"), "workerConfig");
-  }
-
-  static Object field(Object owner, String name) throws ReflectiveOperationException {
-    Field field = owner.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field.get(owner);
-  }
-
-  /** The consumer's brokers and credentials, put together as the worker does it. */
-  private static Map<String, Object> consumerSettings(
-      AbstractConfig worker, AbstractConfig connector) {
-    Map<String, Object> settings = new HashMap<>();
-    settings.put(
-        AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG,
-        worker.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG));
-    settings.putAll(worker.originalsWithPrefix("consumer."));
-    settings.putAll(connector.originalsWithPrefix("consumer.override."));
-    settings.remove(AdminClientConfig.CLIENT_ID_CONFIG);
-    return settings;
   }
 
   @Override
@@ -175,12 +107,8 @@ final class WorkerOffsets implements KafkaOffsets {
   }
 
   @Override
-  public Set<TopicPartition> owned(Set<TopicPartition> polled) {
-    Set<TopicPartition> owned = new HashSet<>(consumer.assignment());
-    if (!isClassic) {
-      owned.retainAll(polled);
-    }
-    return owned;
+  public Set<TopicPartition> owned() {
+    return consumer.assignment();
   }
 
   @Override
@@ -192,32 +120,40 @@ final class WorkerOffsets implements KafkaOffsets {
 
   @Override
   public Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
-    try {
-      return consumer.committed(partitions, Duration.ofMillis(TIMEOUT_MS));
-    } catch (WakeupException forTheWorker) {
-      consumer.wakeup();
-      throw forTheWorker;
-    }
-  }
-
-  @Override
-  public long endOffset(TopicPartition partition) {
-    try {
-      return requireNonNull(
-          consumer.endOffsets(Set.of(partition), Duration.ofMillis(TIMEOUT_MS)).get(partition));
-    } catch (WakeupException forTheWorker) {
-      consumer.wakeup();
-      throw forTheWorker;
-    }
+    return despiteWakeups(() -> consumer.committed(partitions, Duration.ofMillis(TIMEOUT_MS)));
   }
 
   @Override
   public void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    despiteWakeups(
+        () -> {
+          consumer.commitSync(offsets, Duration.ofMillis(TIMEOUT_MS));
+          return offsets;
+        });
+  }
+
+  /** The worker wakes its consumer to pause or stop the task, whose last commit must still go. */
+  private <T> T despiteWakeups(Supplier<T> call) {
     try {
-      consumer.commitSync(offsets, Duration.ofMillis(TIMEOUT_MS));
+      return call.get();
     } catch (WakeupException forTheWorker) {
-      consumer.wakeup();
-      throw forTheWorker;
+      try {
+        return despiteWakeups(call);
+      } finally {
+        consumer.wakeup();
+      }
+    }
+  }
+
+  @Override
+  public Set<TopicPartition> deletedAmong(Set<TopicPartition> partitions) {
+    List<String> topics = partitions.stream().map(TopicPartition::topic).distinct().toList();
+    try {
+      Set<TopicPartition> deleted = new HashSet<>(partitions);
+      deleted.removeAll(GroupAssignment.partitionsOf(admin(), topics).join());
+      return deleted;
+    } catch (CompletionException noAnswer) {
+      return Set.of();
     }
   }
 

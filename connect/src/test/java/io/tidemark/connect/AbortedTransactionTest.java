@@ -54,6 +54,8 @@ class AbortedTransactionTest {
       sink.put("connector.class", TidemarkSinkConnector.class.getName());
       sink.put("topics", "events");
       sink.put("tidemark.nodes", cluster.address(0));
+      // The records are older than the sink.
+      sink.put("tidemark.time", "arrival");
       // Kafka's default, which the fixture's worker has changed.
       sink.put(REMEDY, "read_uncommitted");
       await(() -> kafka.tryToAdd("careless", sink));

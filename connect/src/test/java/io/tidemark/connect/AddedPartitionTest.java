@@ -55,9 +55,7 @@ class AddedPartitionTest {
               cluster.address(0),
               "tidemark.hold.ms",
               "1");
-      while (!kafka.tryToAdd("in", sink)) {
-        Thread.sleep(100);
-      }
+      kafka.add("in", sink);
       awaitAMovingHold(client, kafka.clusterId() + "/in");
 
       producer.initTransactions();

@@ -61,9 +61,7 @@ class ChangedIgnoreTest {
       Thread.sleep(2_000);
       long nowMicros = System.currentTimeMillis() * MILLI;
       for (String fields :
-          new String[] {
-            "'earliest': 'noon'", "'earliest': 5, 'latest': 5", "'id': 'last', 'device': 7"
-          }) {
+          new String[] {"'till': 7", "'device': ''", "'id': 'last', 'device': 7"}) {
         String value = ("{'kind': 'signal', " + fields + "}").replace('\'', '"');
         producer.send(new ProducerRecord<>(EVENTS.topic(), "m42", value)).get();
       }
@@ -73,7 +71,8 @@ class ChangedIgnoreTest {
       sink.put("tidemark.nodes", cluster.address(0));
       sink.put("errors.tolerance", "all");
       sink.put("errors.deadletterqueue.topic.name", DEAD.topic());
-      sink.put("tidemark.ignore", "earliest,latest,device");
+      sink.put("tidemark.time", "arrival");
+      sink.put("tidemark.ignore", "till,device");
       await(() -> kafka.tryToAdd("sink", sink));
       int partition = client.layout().partitionOf("m42");
       var last = new Query.FindEvent(partition, "m42", Kind.SIGNAL, "last", nowMicros);

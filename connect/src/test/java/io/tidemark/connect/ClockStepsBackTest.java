@@ -26,7 +26,7 @@ class ClockStepsBackTest extends TaskFixture {
     TidemarkClient client = client();
     long time = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from();
     SinkRecord record = stamped(0, time);
-    Event event = EventRecords.toEvent(record, client.layout().settings(), List.of());
+    Event event = eventOf(record, List.of());
     assertThat(client.send(0, event).get()).isInstanceOf(Receipt.Saved.class);
     stepTheClockBackFrom(client, time);
     EventsTask sink = sink(0, Map.of(), 0);
@@ -43,7 +43,7 @@ class ClockStepsBackTest extends TaskFixture {
     TidemarkClient client = client();
     long time = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from();
     SinkRecord record = stamped(0, time);
-    Event copy = EventRecords.toEvent(record, client.layout().settings(), List.of());
+    Event copy = eventOf(record, List.of());
     dieJustBeforeSending(sink(0, Map.of(), 0), record);
     // The node forgets the time that it gave that task, but not the hold.
     Path holds = cluster.dataFolder(0).resolve("holds/placed");

@@ -84,7 +84,7 @@ class ConnectorsTest {
     produce("too-old", "{'kind': 'signal', 'sent': %d}", now() - 600 * Micros.SECOND);
     await("finals of stamped events", () -> produce(true) && finalCents.containsKey("stamped"));
 
-    kafka.killWorker();
+    kafka.killWorker(0);
     int before = sent;
     await("a backlog", () -> produce(true) && sent > before + 400);
     kafka.startWorker();
@@ -137,6 +137,7 @@ class ConnectorsTest {
             "exactly.once.support",
             "required");
     await("the worker", () -> kafka.tryToAdd("in", sink) && kafka.tryToAdd("out", source));
+    kafka.awaitTask("in", "RUNNING");
   }
 
   private void await(String what, Callable<Boolean> done) throws Exception {

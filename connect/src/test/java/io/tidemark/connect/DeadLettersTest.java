@@ -52,7 +52,7 @@ class DeadLettersTest extends TaskFixture {
       put(sink);
     }
 
-    Event copy = EventRecords.toEvent(record, earlier.layout().settings(), List.of());
+    Event copy = eventOf(record, List.of());
     assertThat(earlier.send(1, copy).get()).isInstanceOf(Receipt.Saved.class);
 
     assertThat(deadLettersOnceCommitted(sink)).isEmpty();
@@ -78,11 +78,11 @@ class DeadLettersTest extends TaskFixture {
     letterWritten = new CompletableFuture<>();
     put(sink, plain(0, now()), record(0, now(), Map.of("kind", "neither")), plain(0, now()));
     awaitDeadLetters(sink, 1);
-    assertThat(sink.preCommit(delivered).get(partition(0)).offset()).isEqualTo(1);
+    assertThat(wouldCommit(sink, delivered).get(partition(0)).offset()).isEqualTo(1);
 
     letterWritten.completeExceptionally(new IllegalStateException("too large"));
 
     assertThatThrownBy(() -> put(sink)).hasMessageContaining("offset 1 of events-0");
-    assertThat(sink.preCommit(delivered).get(partition(0)).offset()).isEqualTo(1);
+    assertThat(wouldCommit(sink, delivered).get(partition(0)).offset()).isEqualTo(1);
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.time.Stamp;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -41,10 +42,10 @@ class EventRecordsTest {
 
     for (Object value : List.of(IN_YEN, struct)) {
       SinkRecord record = new SinkRecord("events", 0, null, "shop", null, value, 0);
-      assertThatThrownBy(() -> EventRecords.toEvent(record, Settings.DEFAULTS, List.of()))
+      assertThatThrownBy(() -> byArrival(record, List.of()))
           .isInstanceOf(DataException.class)
           .hasMessageContainingAll("malformed", "currency", "tidemark.ignore");
-      assertThat(EventRecords.toEvent(record, Settings.DEFAULTS, List.of("currency")))
+      assertThat(byArrival(record, List.of("currency")))
           .isEqualTo(Event.authorization("a1", "shop", 5).withSent(9));
     }
   }
@@ -64,51 +65,88 @@ class EventRecordsTest {
         Map.of("kind", "authorization", "amount", 5, "device", "d", "earliest", 8, "latest", 9L);
     var record =
         new SinkRecord("events", 0, null, "shop", null, value, 7, 1L, TimestampType.CREATE_TIME);
-    String id = EventRecords.toEvent(record, Settings.DEFAULTS, List.of()).id();
+    String id = byArrival(record, List.of()).id();
 
-    for (var ignored : List.of(List.of("device"), List.of("earliest", "latest"))) {
-      assertThat(EventRecords.toEvent(record, Settings.DEFAULTS, ignored).id()).isEqualTo(id);
-    }
+    assertThat(byArrival(record, List.of("device")).id()).isEqualTo(id);
   }
 
-  /** So no change to the list needs a look-up for such a record. */
-  @ParameterizedTest
-  @ValueSource(longs = {-1_000_000, -1, 1, 999, 1_000_000})
-  void timesOfTheSameMomentMakeTheSameEventUnderEveryList(long aheadMicros) {
-    SinkRecord record = withSent(TIMESTAMP_MICROS + aheadMicros);
-    Event event = EventRecords.toEvent(record, Settings.DEFAULTS, List.of());
-
-    assertThat(event.sent()).isEqualTo(TIMESTAMP_MICROS + aheadMicros);
-    assertThat(EventRecords.toEvent(record, Settings.DEFAULTS, List.of("sent"))).isEqualTo(event);
-    assertThat(EventRecords.underAnyList(record, Settings.DEFAULTS, TIMESTAMP_MICROS))
-        .containsExactly(event);
+  @Test
+  void aRecordsTimeIsItsStampOrElseItsSentOrElseItsKafkaTimestamp() {
+    assertFiledAt(new Stamp(3, 4), Map.of("kind", "signal", "sent", 9, "earliest", 3, "latest", 4));
+    assertFiledAt(new Stamp(9, 9), Map.of("kind", "signal", "sent", 9));
+    assertFiledAt(new Stamp(TIMESTAMP_MICROS, TIMESTAMP_MICROS + 999), Map.of("kind", "signal"));
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      longs = {
-        Long.MIN_VALUE,
-        0,
-        TIMESTAMP_MICROS - 1_000_001,
-        TIMESTAMP_MICROS + 1_000_001,
-        Long.MAX_VALUE
-      })
-  void anIgnoredSentOfAnotherMomentGivesWayToTheTimestamp(long sentMicros) {
-    Event event = EventRecords.toEvent(withSent(sentMicros), Settings.DEFAULTS, List.of("sent"));
-
-    assertThat(event.sent()).isEqualTo(TIMESTAMP_MICROS);
-  }
-
-  private static SinkRecord withSent(long sentMicros) {
-    var value = Map.of("kind", "signal", "sent", sentMicros);
+  /** By arrival it has the same id and {@code sent}, so the two copies count once. */
+  private static void assertFiledAt(Stamp stamp, Map<String, Object> value) {
     long millis = TIMESTAMP_MICROS / 1_000;
-    return new SinkRecord(
-        "events", 0, null, "shop", null, value, 7, millis, TimestampType.CREATE_TIME);
+    var record =
+        new SinkRecord(
+            "events", 0, null, "shop", null, value, 7, millis, TimestampType.CREATE_TIME);
+    var defaults = new ConnectorOptions(ConnectorOptions.SINK, Map.of("tidemark.nodes", "unused"));
+
+    assertThat(
+            EventRecords.toEvent(
+                record, Settings.DEFAULTS, List.of(), ConnectorOptions.time(defaults)))
+        .isEqualTo(byArrival(record, List.of()).withStamp(stamp));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"id", "till,key"})
-  void theFieldsThatNameAnEventCannotBeIgnored(String ignored) {
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "int64 | 'amount': 5.7 | 'amount' must be a whole number",
+        "int64 | 'amount': '12' | 'amount' must be a whole number",
+        "int64 | 'amount': true | 'amount' must be a whole number",
+        "int32 | 'amount': 4294967301 | 32 bits",
+        "int16 | 'amount': 32768 | 16 bits",
+        "int64 | 'amount': 5, 'id': 17 | 'id' must be a string",
+        "int64 | 'amount': 5, 'earliest': 3 | lacks its member 'earliest'"
+      })
+  void aValueThatItsSchemaWouldChangeOrDropIsMalformed(String type, String members, String why) {
+    assertThatThrownBy(() -> underSchema("'type': '" + type + "'", members))
+        .hasMessageContainingAll("malformed", why);
+  }
+
+  @Test
+  void aSchemaNeedNotHaveMembersThatAreIgnoredOrNull() {
+    assertThat(
+            underSchema("'type': 'int16'", "'amount': -32768, 'sim': 1, 'device': null").amount())
+        .isEqualTo(-32768);
+  }
+
+  @Test
+  void aDecimalIsAnAmountOnlyIfItsScaleIsZero() {
+    String decimal =
+        "'type': 'bytes', 'name': 'org.apache.kafka.connect.data.Decimal', 'parameters': {'scale': '%d'}";
+
+    for (String amount : List.of("'amount': 'BOI='", "'amount': 1250")) {
+      assertThat(underSchema(decimal.formatted(0), amount).amount()).isEqualTo(1250);
+      assertThatThrownBy(() -> underSchema(decimal.formatted(2), amount))
+          .hasMessageContaining("scale 0");
+    }
+    assertThatThrownBy(() -> underSchema(decimal.formatted(0), "'amount': 5.7"))
+        .hasMessageContaining("whole number");
+  }
+
+  private static Event underSchema(String amountType, String members) {
+    String json =
+        """
+        {'payload': {'kind': 'authorization', 'sent': 9, %s},
+         'schema': {'type': 'struct', 'fields': [{'field': 'kind', 'type': 'string'},
+           {'field': 'id', 'type': 'string', 'optional': true},
+           {'field': 'sent', 'type': 'int64'}, {'field': 'amount', %s}]}}""";
+    return converted(json.formatted(members, amountType).replace('\'', '"'), true);
+  }
+
+  private static Event byArrival(SinkRecord record, List<String> ignored) {
+    return EventRecords.toEvent(record, Settings.DEFAULTS, ignored, FilingTime.ARRIVAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "till,key", "kind", "amount", "sent", "earliest", "latest"})
+  void theNameTimeAndAmountOfAnEventCannotBeIgnored(String ignored) {
     var values = Map.of("tidemark.nodes", "http://127.0.0.1:1", "tidemark.ignore", ignored);
 
     assertThatThrownBy(() -> new ConnectorOptions(ConnectorOptions.SINK, values))
@@ -122,7 +160,7 @@ class EventRecordsTest {
     var value = Map.of("id", id, "kind", "signal", "sent", 9L);
     var record = new SinkRecord("events", 0, null, key, null, value, 0);
 
-    assertThatThrownBy(() -> EventRecords.toEvent(record, Settings.DEFAULTS, List.of()))
+    assertThatThrownBy(() -> byArrival(record, List.of()))
         .isInstanceOf(DataException.class)
         .hasMessageContainingAll("malformed", "'" + field + "'");
   }
@@ -234,7 +272,7 @@ class EventRecordsTest {
         new InternalSinkRecord(
             new ProcessingContext<>(new ConsumerRecord<>("events", 0, 0, new byte[0], bytes)),
             new SinkRecord("events", 0, null, "shop", value.schema(), value.value(), 0));
-    return EventRecords.toEvent(record, Settings.DEFAULTS, List.of("sim", "payload"));
+    return byArrival(record, List.of("sim", "payload"));
   }
 
   private static String idOf(long timestampMillis, long amount) {
@@ -242,6 +280,6 @@ class EventRecordsTest {
     var record =
         new SinkRecord(
             "events", 0, null, "shop", null, value, 7, timestampMillis, TimestampType.CREATE_TIME);
-    return EventRecords.toEvent(record, Settings.DEFAULTS, List.of()).id();
+    return byArrival(record, List.of()).id();
   }
 }

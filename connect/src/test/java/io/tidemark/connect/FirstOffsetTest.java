@@ -42,14 +42,12 @@ class FirstOffsetTest {
               "connector.class", TidemarkSourceConnector.class.getName(),
               "topic", "finals",
               "tidemark.nodes", cluster.address(0));
-      while (!kafka.tryToAdd("out", source)) {
-        Thread.sleep(100);
-      }
+      kafka.add("out", source);
       do {
         assumeThat(kafka.workerLog()).as("too slow a start").doesNotContain("To skip the gap");
         send(client);
       } while (finals.poll(Duration.ofMillis(200)).isEmpty());
-      kafka.killWorker();
+      kafka.killWorker(0);
 
       long missed = client.layout().settings().windowOf(now() + Micros.SECOND);
       var read = new Query.KeyResult(client.layout().partitionOf("m42"), "m42", missed);

@@ -33,7 +33,7 @@ class FutureRecordsTest extends TaskFixture {
     assertThat(committed.getOrDefault(partition(0), new OffsetAndMetadata(0)).offset()).isZero();
 
     // A task that commits before it has had those records must keep the note.
-    committed.putAll(sink(0, HOLD, 0).preCommit(Map.of(partition(0), new OffsetAndMetadata(1))));
+    committed.putAll(wouldCommit(sink(0, HOLD, 0), Map.of(partition(0), new OffsetAndMetadata(1))));
     stepTheClockOnTo(soon + MILLI);
     deadLetters.clear();
     EventsTask next = sink(0, HOLD, 0);
@@ -42,7 +42,7 @@ class FutureRecordsTest extends TaskFixture {
     unread.clear();
 
     assertThat(deadLettersOnceCommitted(next)).hasSize(2);
-    Event first = EventRecords.toEvent(poll[0], client().layout().settings(), List.of());
+    Event first = eventOf(poll[0], List.of());
     assertThat(isSaved(first)).isFalse();
   }
 
@@ -66,8 +66,7 @@ class FutureRecordsTest extends TaskFixture {
       putUntilKafkaRefuses(paused, record);
     }
 
-    assertThat(isSaved(EventRecords.toEvent(record, client().layout().settings(), List.of())))
-        .isFalse();
+    assertThat(isSaved(eventOf(record, List.of()))).isFalse();
   }
 
   /** It may be thrown out during that pause, so it must not use a reading from after it. */
@@ -89,8 +88,7 @@ class FutureRecordsTest extends TaskFixture {
     }
 
     assertThat(deadLetters).isEmpty();
-    assertThat(isSaved(EventRecords.toEvent(record, client().layout().settings(), List.of())))
-        .isFalse();
+    assertThat(isSaved(eventOf(record, List.of()))).isFalse();
   }
 
   /** Any copy that is sent may be held up, and reach a node when it is no longer in the future. */

@@ -1,5 +1,7 @@
 package io.tidemark.connect;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.server.local.Ports;
 import java.io.IOException;
@@ -12,12 +14,20 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ClassicGroupDescription;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.ClassicGroupState;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.cli.ConnectDistributed;
 
-/** One or two real brokers and a real Connect worker, each in a process of its own. */
+/** One or two real brokers and Connect workers, each in a process of its own. */
 final class KafkaFixture implements AutoCloseable {
+  /** Undoes the only change of a broker's times. */
+  static final String DEFAULT_BROKER = "group.initial.rebalance.delay.ms=3000";
+
+  private final HttpClient http = HttpClient.newHttpClient();
   private final Path dir;
   private final int brokerPort;
   private final int restPort;
@@ -33,7 +43,7 @@ final class KafkaFixture implements AutoCloseable {
   private final int secondReplicationPort;
   private final Process broker;
   private Process secondBroker;
-  private Process worker;
+  private final Process[] workers = new Process[2];
 
   KafkaFixture(Path dir) throws IOException {
     this(dir, "");
@@ -41,7 +51,7 @@ final class KafkaFixture implements AutoCloseable {
 
   KafkaFixture(Path dir, String moreBrokerSettings) throws IOException {
     this.dir = Files.createDirectories(dir);
-    brokerPort = Ports.findFree(8);
+    brokerPort = Ports.findFree(9);
     controllerPort = brokerPort + 1;
     int replicationPort = brokerPort + 2;
     secondBrokerPort = brokerPort + 3;
@@ -153,16 +163,33 @@ final class KafkaFixture implements AutoCloseable {
     startWorker("");
   }
 
+  /** One that notices failures, and commits, within seconds. */
   void startWorker(String moreSettings) throws IOException {
-    worker =
+    startDefaultWorker(
+        0,
+        """
+        exactly.once.source.support=enabled
+        offset.flush.interval.ms=3000
+        session.timeout.ms=6000
+        heartbeat.interval.ms=1000
+        scheduled.rebalance.max.delay.ms=0
+        consumer.isolation.level=read_committed
+        consumer.session.timeout.ms=6000
+        consumer.heartbeat.interval.ms=1000
+        """
+            + moreSettings);
+  }
+
+  /** With Kafka's defaults, but for what one broker needs. The REST calls go to number 0. */
+  void startDefaultWorker(int number, String moreSettings) throws IOException {
+    workers[number] =
         start(
-            "worker",
+            "worker" + number,
             """
         bootstrap.servers=%s
         listeners=http://127.0.0.1:%d
         group.id=workers
         plugin.discovery=service_load
-        exactly.once.source.support=enabled
         key.converter=org.apache.kafka.connect.storage.StringConverter
         value.converter=org.apache.kafka.connect.json.JsonConverter
         value.converter.schemas.enable=false
@@ -174,15 +201,8 @@ final class KafkaFixture implements AutoCloseable {
         status.storage.topic=statuses
         status.storage.replication.factor=1
         status.storage.partitions=1
-        offset.flush.interval.ms=3000
-        session.timeout.ms=6000
-        heartbeat.interval.ms=1000
-        scheduled.rebalance.max.delay.ms=0
-        consumer.isolation.level=read_committed
-        consumer.session.timeout.ms=6000
-        consumer.heartbeat.interval.ms=1000
         """
-                    .formatted(bootstrap(), restPort)
+                    .formatted(bootstrap(), restPort + number)
                 + moreSettings);
   }
 
@@ -193,26 +213,52 @@ final class KafkaFixture implements AutoCloseable {
     }
   }
 
-  void killWorker() {
-    if (worker != null) {
-      worker.destroyForcibly().onExit().join();
+  void awaitWorkers(int count) throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
+      while (!hasWorkerJoined()) {
+        Thread.sleep(100);
+      }
+      ClassicGroupDescription group;
+      do {
+        Thread.sleep(100);
+        group = admin.describeClassicGroups(List.of("workers")).all().get().get("workers");
+      } while (group.members().size() < count || group.state() != ClassicGroupState.STABLE);
+    }
+  }
+
+  /** Of the topic's first partition. */
+  long endOffset(String topic) throws Exception {
+    var first = new TopicPartition(topic, 0);
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
+      return admin
+          .listOffsets(Map.of(first, OffsetSpec.latest()))
+          .partitionResult(first)
+          .get()
+          .offset();
+    }
+  }
+
+  String workerAddress(int number) {
+    return "127.0.0.1:" + (restPort + number);
+  }
+
+  void killWorker(int number) {
+    if (workers[number] != null) {
+      workers[number].destroyForcibly().onExit().join();
+    }
+  }
+
+  void add(String connector, Map<String, String> config) throws InterruptedException {
+    while (!tryToAdd(connector, config)) {
+      Thread.sleep(100);
     }
   }
 
   /** Returns false while the worker is still starting. */
   boolean tryToAdd(String connector, Map<String, String> config) throws InterruptedException {
     try {
-      var request =
-          HttpRequest.newBuilder(
-                  URI.create(
-                      "http://127.0.0.1:" + restPort + "/connectors/" + connector + "/config"))
-              .header("Content-Type", "application/json")
-              .PUT(
-                  HttpRequest.BodyPublishers.ofString(
-                      new ObjectMapper().writeValueAsString(config)))
-              .build();
-      HttpResponse<String> response =
-          HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
+      var response =
+          call("PUT", connector + "/config", new ObjectMapper().writeValueAsString(config));
       if (response.statusCode() == 400) {
         throw new AssertionError(response.body());
       }
@@ -224,28 +270,48 @@ final class KafkaFixture implements AutoCloseable {
 
   /** Returns once the connector's first task has obeyed. */
   void setPaused(String connector, boolean paused) throws IOException, InterruptedException {
-    HttpClient http = HttpClient.newHttpClient();
-    String url = "http://127.0.0.1:" + restPort + "/connectors/" + connector;
-    var order =
-        HttpRequest.newBuilder(URI.create(url + (paused ? "/pause" : "/resume")))
-            .PUT(HttpRequest.BodyPublishers.noBody())
-            .build();
-    var status = HttpRequest.newBuilder(URI.create(url + "/tasks/0/status")).build();
     do {
-      http.send(order, HttpResponse.BodyHandlers.discarding());
+      call("PUT", connector + (paused ? "/pause" : "/resume"), "");
       Thread.sleep(100);
-    } while (!http.send(status, HttpResponse.BodyHandlers.ofString())
-        .body()
-        .contains(paused ? "PAUSED" : "RUNNING"));
+    } while (!taskStatus(connector).contains(paused ? "PAUSED" : "RUNNING"));
+  }
+
+  void restartTask(String connector) throws IOException, InterruptedException {
+    assertThat(call("POST", connector + "/tasks/0/restart", "").statusCode()).isLessThan(300);
+  }
+
+  /** Returns the status of the connector's first task, once it has that text. */
+  String awaitTask(String connector, String text) throws IOException, InterruptedException {
+    String status;
+    while (!(status = taskStatus(connector)).contains(text)) {
+      assertThat(status).doesNotContain("FAILED");
+      Thread.sleep(100);
+    }
+    return status;
+  }
+
+  private String taskStatus(String connector) throws IOException, InterruptedException {
+    return call("GET", connector + "/tasks/0/status", "").body();
+  }
+
+  private HttpResponse<String> call(String method, String path, String body)
+      throws IOException, InterruptedException {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://" + workerAddress(0) + "/connectors/" + path))
+            .header("Content-Type", "application/json")
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return http.send(request, HttpResponse.BodyHandlers.ofString());
   }
 
   String workerLog() throws IOException {
-    return Files.readString(dir.resolve("worker.log"));
+    return Files.readString(dir.resolve("worker0.log"));
   }
 
   @Override
   public void close() throws IOException {
-    killWorker();
+    killWorker(0);
+    killWorker(1);
     killSecondBroker();
     broker.destroyForcibly().onExit().join();
     controllerLink.close();

@@ -40,7 +40,8 @@ class LateBacklogTest extends TaskFixture {
     TidemarkClient client = client();
     long horizon = client.layout().settings().horizonMicros();
     long sent = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from() - horizon;
-    var beforeTheOutage = SendLimit.first(List.of(), sent - 2 * horizon, 0);
+    var beforeTheOutage =
+        SendLimit.first(SendLimit.hash(List.of(), FilingTime.ARRIVAL), sent - 2 * horizon);
     committed.put(partition(0), beforeTheOutage.addedTo(new OffsetAndMetadata(0)));
     EventsTask sink = sink(0, Map.of(), 0);
     Thread.sleep(1_000);

@@ -92,6 +92,7 @@ class LateRecordsTest {
         new LateRecords.Late(
             new SinkRecord("events", 0, null, null, null, null, 0),
             EVENT.withStamp(new Stamp(5, 7)),
+            true,
             new Receipt.Refused(Refusal.FRONTIER_PASSED, "Too late.")));
     late.advance();
 
@@ -130,23 +131,14 @@ class LateRecordsTest {
   }
 
   @Test
-  void aDeadLetterWaitsForEachCopyAndKeepsTheDoubtOfAny() {
-    var copies =
-        List.of(
-            new LateRecords.Copy(EVENT, true),
-            new LateRecords.Copy(EVENT.withSent(6), false),
-            new LateRecords.Copy(EVENT.withSent(7), true));
+  void oneAnswerSettlesARecordThatHasNoCopyOnItsWay() {
     var record = new SinkRecord("events", 0, null, null, null, null, 0);
-    late.add(new LateRecords.Late(record, copies, FutureRecords.FAR_AHEAD, ""));
+    late.add(new LateRecords.Late(record, EVENT, false, FutureRecords.FAR_AHEAD));
     late.advance();
-    asked.get(0).complete(new Answer.Removed(9));
 
     answerRounds(new Answer.NotFound(0, 10, false));
-    assertThat(dead).isEmpty();
-    assertThat(committable()).isZero();
 
-    answerRounds(NEVER_SAVED);
-    assertThat(reasons).singleElement().asString().contains("may have counted");
+    assertThat(dead).containsExactly(0L);
   }
 
   @Test
@@ -261,8 +253,9 @@ class LateRecordsTest {
           return true;
         }
         for (int i = 0; i < 2_500; i++) {
-          var copy = new LateRecords.Copy(EVENT.withSent(sent), sent <= sentBeforeUntilMicros);
-          kept.add(new LateRecords.Late(record, List.of(copy), why, ""));
+          kept.add(
+              new LateRecords.Late(
+                  record, EVENT.withSent(sent), sent <= sentBeforeUntilMicros, why));
         }
       }
     }
@@ -277,7 +270,7 @@ class LateRecordsTest {
 
     var large = new SinkRecord("events", 0, null, null, null, "x".repeat(1 << 20), 0);
     for (int i = 0; i < 512; i++) {
-      late.add(new LateRecords.Late(large, EVENT, FutureRecords.FAR_AHEAD));
+      late.add(new LateRecords.Late(large, EVENT, true, FutureRecords.FAR_AHEAD));
     }
     assertThat(late.keepsTooMany()).isTrue();
   }
@@ -294,7 +287,7 @@ class LateRecordsTest {
     for (int offset = 0; offset < count; offset++) {
       late.add(
           new LateRecords.Late(
-              new SinkRecord("events", 0, null, null, null, null, offset), EVENT, why));
+              new SinkRecord("events", 0, null, null, null, null, offset), EVENT, true, why));
     }
   }
 

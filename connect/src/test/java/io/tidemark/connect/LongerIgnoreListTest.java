@@ -1,6 +1,5 @@
 package io.tidemark.connect;
 
-import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,16 +19,17 @@ class LongerIgnoreListTest extends TaskFixture {
   void deadLettersDoNotCountWhenTheyAreDeliveredAgainWithMoreFieldsIgnored() throws Exception {
     startCluster(1);
     EventsTask before = sink(0, Map.of(), 0);
-    SinkRecord[] poll = {withTill(), stampedOffBy(-600 * SECOND), stampedOffBy(600 * SECOND)};
+    SinkRecord[] poll = {
+      withTill(), record(0, now(), Map.of("kind", "signal", "device", "caf\u00e9"))
+    };
     put(before, poll);
     awaitDeadLetters(before, poll.length);
 
-    List<String> ignored = List.of("till", "earliest", "latest");
+    List<String> ignored = List.of("till", "device");
     put(sink(0, Map.of("tidemark.ignore", String.join(",", ignored)), 0), poll);
 
     for (SinkRecord record : poll) {
-      assertThat(isSaved(EventRecords.toEvent(record, client().layout().settings(), ignored)))
-          .isFalse();
+      assertThat(isSaved(eventOf(record, ignored))).isFalse();
     }
   }
 
@@ -44,8 +44,7 @@ class LongerIgnoreListTest extends TaskFixture {
 
     put(sink(0, Map.of(topic, "", "tidemark.ignore", "till"), 0), record);
 
-    assertThat(isSaved(EventRecords.toEvent(record, client().layout().settings(), List.of("till"))))
-        .isTrue();
+    assertThat(isSaved(eventOf(record, List.of("till")))).isTrue();
   }
 
   @Test

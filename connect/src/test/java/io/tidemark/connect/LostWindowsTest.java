@@ -100,8 +100,9 @@ class LostWindowsTest {
           deadLetters.add(why.getMessage());
           return CompletableFuture.completedFuture(null);
         };
-    EventsTask sink = new EventsTask((context, options) -> null, 0);
-    sink.initialize(stub(SinkTaskContext.class, reporter));
+    var kafka = new FakeOffsets();
+    EventsTask sink = FakeWorker.sinkForAnyHorizon(kafka);
+    sink.initialize(stub(SinkTaskContext.class, FakeWorker.watchable(reporter)));
     sink.start(
         settings(
             Map.of(
@@ -120,7 +121,8 @@ class LostWindowsTest {
           // The worker would deliver it again too.
         }
         Thread.sleep(100);
-      } while (!poll.isEmpty() || !sink.preCommit(delivered).equals(delivered));
+        sink.preCommit(poll.isEmpty() ? delivered : Map.of());
+      } while (!poll.isEmpty() || kafka.committed.get(PARTITION).offset() < 1);
     } finally {
       sink.stop();
     }

@@ -27,9 +27,7 @@ class MissingProgressTopicTest {
               "connector.class", TidemarkSourceConnector.class.getName(),
               "topic", "finals",
               "tidemark.nodes", cluster.address(0));
-      while (!kafka.tryToAdd("out", source)) {
-        Thread.sleep(100);
-      }
+      kafka.add("out", source);
 
       while (!kafka.workerLog().contains("No finals are written")) {
         Thread.sleep(200);

@@ -35,7 +35,7 @@ class NewTopicTest extends TaskFixture {
     SinkRecord first = plain(0, ahead);
     put(sink, first);
 
-    Event event = EventRecords.toEvent(first, client().layout().settings(), List.of());
+    Event event = eventOf(first, List.of());
     Answer answer;
     do {
       answer = lookUp(event);
@@ -55,7 +55,7 @@ class NewTopicTest extends TaskFixture {
     position = 302;
     put(sink, plain(0, now()), plain(1, now()));
 
-    Map<TopicPartition, OffsetAndMetadata> next = sink.preCommit(new HashMap<>(delivered));
+    Map<TopicPartition, OffsetAndMetadata> next = wouldCommit(sink, new HashMap<>(delivered));
     assertThat(next.get(partition(0)).offset()).isZero();
     assertThat(TopicId.of(next.get(partition(0)))).isEqualTo(topicOfFirstPartition);
     assertThat(next.get(partition(1)).offset()).isEqualTo(303);
@@ -87,8 +87,8 @@ class NewTopicTest extends TaskFixture {
     }
 
     assertThat(seeks).isEmpty();
-    assertThat(sink.preCommit(delivered).get(partition(0)).offset()).isEqualTo(1);
-    Event event = EventRecords.toEvent(first, client().layout().settings(), List.of());
+    assertThat(wouldCommit(sink, delivered).get(partition(0)).offset()).isEqualTo(1);
+    Event event = eventOf(first, List.of());
     while (!isSaved(event)) {
       Thread.sleep(100);
     }
@@ -109,7 +109,7 @@ class NewTopicTest extends TaskFixture {
     put(sink, poll);
 
     for (SinkRecord record : poll) {
-      Event event = EventRecords.toEvent(record, client().layout().settings(), List.of());
+      Event event = eventOf(record, List.of());
       Answer answer;
       do {
         answer = lookUp(event);

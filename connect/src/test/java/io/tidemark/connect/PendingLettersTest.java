@@ -41,20 +41,7 @@ class PendingLettersTest {
   private final ProcessingContext<ConsumerRecord<byte[], byte[]>> seventh =
       new ProcessingContext<>(new ConsumerRecord<>("events", 0, 7, new byte[0], new byte[0]));
   private final ConnectMetrics metrics =
-      new ConnectMetrics(
-          "worker",
-          new StandaloneConfig(
-              Map.of(
-                  "bootstrap.servers",
-                  "127.0.0.1:1",
-                  "key.converter",
-                  JsonConverter.class.getName(),
-                  "value.converter",
-                  JsonConverter.class.getName(),
-                  "offset.storage.file.filename",
-                  "unused")),
-          Time.SYSTEM,
-          "kafka");
+      new ConnectMetrics("worker", new StandaloneConfig(FakeWorker.SETTINGS), Time.SYSTEM, "kafka");
   private final RetryWithToleranceOperator<ConsumerRecord<byte[], byte[]>> operator =
       new RetryWithToleranceOperator<>(
           0,
@@ -64,7 +51,8 @@ class PendingLettersTest {
           new ErrorHandlingMetrics(new ConnectorTaskId("test", 0), metrics));
   private final WorkerErrantRecordReporter reporter =
       new WorkerErrantRecordReporter(operator, null, null, null);
-  private final EventsTask task = new EventsTask((context, options) -> null, 0);
+  private final FakeOffsets kafka = new FakeOffsets();
+  private final EventsTask task = FakeWorker.sink(kafka);
 
   @BeforeEach
   void start() {
@@ -139,6 +127,7 @@ class PendingLettersTest {
   }
 
   private long offsetToCommit() {
-    return task.preCommit(Map.of(EVENTS, new OffsetAndMetadata(10))).get(EVENTS).offset();
+    assertThat(task.preCommit(Map.of(EVENTS, new OffsetAndMetadata(10)))).isEmpty();
+    return kafka.committed.remove(EVENTS).offset();
   }
 }

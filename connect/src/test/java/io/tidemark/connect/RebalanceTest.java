@@ -37,7 +37,7 @@ class RebalanceTest extends TaskFixture {
     put(sink, plain(1, now()));
     delivered.put(partition(0), new OffsetAndMetadata(2));
 
-    Map<TopicPartition, OffsetAndMetadata> next = sink.preCommit(new HashMap<>(delivered));
+    Map<TopicPartition, OffsetAndMetadata> next = wouldCommit(sink, new HashMap<>(delivered));
     assertThat(next.get(partition(0)).offset()).isZero();
     assertThat(Note.of(next.get(partition(0))).covers(refused)).isTrue();
     assertThat(next.get(partition(1)).offset()).isEqualTo(3);
@@ -61,7 +61,7 @@ class RebalanceTest extends TaskFixture {
     sink.open(List.of(partition(0)));
     put(sink);
 
-    assertThat(sink.preCommit(Map.of(partition(0), new OffsetAndMetadata(1)))).isEmpty();
+    assertThat(wouldCommit(sink, Map.of(partition(0), new OffsetAndMetadata(1)))).isEmpty();
     put(sink, plain(0, now()));
     assertThat(deadLettersOnceCommitted(sink)).isEmpty();
   }
@@ -96,7 +96,7 @@ class RebalanceTest extends TaskFixture {
     put(sink, refused);
 
     assertThat(seeks).containsExactly(Map.entry(partition(0), 5L));
-    OffsetAndMetadata next = sink.preCommit(delivered).get(partition(0));
+    OffsetAndMetadata next = wouldCommit(sink, delivered).get(partition(0));
     assertThat(next.offset()).isEqualTo(5);
     assertThat(Note.of(next).covers(refused)).isTrue();
     // Nor was it sent: it would be found now, and its offset would be free.
@@ -104,7 +104,7 @@ class RebalanceTest extends TaskFixture {
     for (int round = 0; round < 10; round++) {
       Thread.sleep(50);
       put(sink);
-      assertThat(sink.preCommit(delivered).get(partition(0)).offset()).isEqualTo(5);
+      assertThat(wouldCommit(sink, delivered).get(partition(0)).offset()).isEqualTo(5);
     }
   }
 

@@ -1,15 +1,13 @@
 package io.tidemark.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.cluster.KeyHash;
 import io.tidemark.connect.RefusalNotes.Note;
-import io.tidemark.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -43,7 +41,7 @@ class RefusalNotesTest {
   @Test
   void aNoteOfAnyNumberOfRecordsFitsInAnOffsetsMetadata() {
     Note note = noteOf(records(20_000, 1_000));
-    var limit = new SendLimit(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MAX_VALUE);
+    var limit = new SendLimit(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
 
     OffsetAndMetadata both = limit.addedTo(OLD.addedTo(note.at(0, 1)));
 
@@ -70,7 +68,7 @@ class RefusalNotesTest {
     Note note = noteOf(refused);
     Map<TopicPartition, Note> more = new HashMap<>();
     Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
-    var notes = new RefusalNotes(kafka, List.of());
+    var notes = new RefusalNotes(kafka, 0);
     for (int number = 0; number < 1_024; number++) {
       var partition = new TopicPartition("events", number);
       notes.delivered(partition, 0);
@@ -87,7 +85,7 @@ class RefusalNotesTest {
       notes.add(Map.of(partition, note));
     }
     notes.raiseLimits(more.keySet(), 5);
-    kafka.commit(notes.keptIn(next));
+    notes.tryToCommit(next);
 
     for (OffsetAndMetadata committed : kafka.committed.values()) {
       assertThat(refused).allMatch(Note.of(committed)::covers);
@@ -100,7 +98,7 @@ class RefusalNotesTest {
   void aRecordOfADeletedTopicCommitsNoOffsetBeyondTheNewOnesStart() {
     var kafka = new SmallBatches();
     kafka.committed.put(PARTITION, new OffsetAndMetadata(300));
-    var notes = new RefusalNotes(kafka, List.of());
+    var notes = new RefusalNotes(kafka, 0);
     assertThat(notes.knows(Set.of(PARTITION))).isTrue();
     notes.delivered(PARTITION, 300);
 
@@ -116,17 +114,17 @@ class RefusalNotesTest {
   @Test
   void anOffsetThatHasLandedOnANewTopicIsTakenBackBeforeItsFirstRecordIsSent() {
     var kafka = new SmallBatches();
-    var notes = new RefusalNotes(kafka, List.of());
+    var notes = new RefusalNotes(kafka, 0);
     notes.delivered(PARTITION, 0);
     notes.raiseLimits(Set.of(PARTITION), 5);
-    kafka.commit(notes.keptIn(Map.of(PARTITION, new OffsetAndMetadata(300))));
+    notes.tryToCommit(Map.of(PARTITION, new OffsetAndMetadata(300)));
 
     notes.delivered(PARTITION, 0);
     notes.raiseLimits(Set.of(PARTITION), 5);
     assertThat(kafka.committed.get(PARTITION).offset()).isZero();
 
     // From then on it keeps what the worker commits.
-    kafka.commit(notes.keptIn(Map.of(PARTITION, new OffsetAndMetadata(20))));
+    notes.tryToCommit(Map.of(PARTITION, new OffsetAndMetadata(20)));
     notes.delivered(PARTITION, 20);
     notes.raiseLimits(Set.of(PARTITION), 6);
     assertThat(kafka.committed.get(PARTITION).offset()).isEqualTo(20);
@@ -138,8 +136,7 @@ class RefusalNotesTest {
         List.of(
             (kafka, notes) -> notes.raiseLimits(Set.of(PARTITION), 5),
             (kafka, notes) -> notes.add(Map.of(PARTITION, noteOf(records(301, 1_000)))),
-            (kafka, notes) ->
-                kafka.commit(notes.keptIn(Map.of(PARTITION, new OffsetAndMetadata(300)))));
+            (kafka, notes) -> notes.tryToCommit(Map.of(PARTITION, new OffsetAndMetadata(300))));
     for (var commit : commits) {
       var kafka = new SmallBatches();
       kafka.committed.put(PARTITION, new OffsetAndMetadata(300));
@@ -156,7 +153,7 @@ class RefusalNotesTest {
       kafka.beforeCommit = () -> {};
 
       // The worker crashes now. So does the next, once it has committed where it stands.
-      kafka.commit(open(kafka).keptIn(Map.of(PARTITION, new OffsetAndMetadata(300))));
+      open(kafka).tryToCommit(Map.of(PARTITION, new OffsetAndMetadata(300)));
       RefusalNotes next = open(kafka);
       assertThat(next.startsOver(PARTITION)).isTrue();
 
@@ -175,7 +172,7 @@ class RefusalNotesTest {
     for (OffsetAndMetadata committed :
         List.of(
             plain,
-            SendLimit.first(List.of(), 5, 0).addedTo(plain),
+            SendLimit.first(0, 5).addedTo(plain),
             OLD.addedTo(plain),
             new TopicId("mirrored", "other").addedTo(plain))) {
       var kafka = new SmallBatches();
@@ -183,7 +180,8 @@ class RefusalNotesTest {
       RefusalNotes notes = open(kafka);
 
       assertThat(notes.startsOver(PARTITION)).isFalse();
-      assertThat(TopicId.of(notes.keptIn(Map.of(PARTITION, plain)).get(PARTITION))).isEqualTo(OLD);
+      notes.tryToCommit(Map.of(PARTITION, plain));
+      assertThat(TopicId.of(kafka.committed.get(PARTITION))).isEqualTo(OLD);
     }
   }
 
@@ -198,62 +196,58 @@ class RefusalNotesTest {
     assertThat(notes.startsOver(PARTITION)).isTrue();
   }
 
-  /** The worker would retry that commit for a minute, and read nothing meanwhile. */
   @Test
-  void theWorkerIsGivenNoCommitThatHasADeletedTopicButTheOthersAreCommitted() {
+  void aDeletedTopicIsLeftOutOfACommit() {
     var kafka = new SmallBatches();
     var other = new TopicPartition("other", 0);
     RefusalNotes notes = open(kafka);
     notes.opened(other);
-    var next = Map.of(PARTITION, new OffsetAndMetadata(7), other, new OffsetAndMetadata(3));
-    assertThat(notes.keptIn(next)).containsOnlyKeys(PARTITION, other);
-    assertThat(kafka.committed).isEmpty();
 
     kafka.deleted = Set.of(other);
-    assertThat(notes.keptIn(next)).isEmpty();
+    notes.tryToCommit(Map.of(PARTITION, new OffsetAndMetadata(7), other, new OffsetAndMetadata(3)));
+
     assertThat(kafka.committed).containsOnlyKeys(PARTITION);
     assertThat(kafka.committed.get(PARTITION).offset()).isEqualTo(7);
     assertThat(TopicId.of(kafka.committed.get(PARTITION))).isEqualTo(OLD);
-
-    // If it threw, the worker would go back to offsets of its own choice.
-    kafka.beforeCommit =
-        () -> {
-          throw new RecordTooLargeException();
-        };
-    assertThat(notes.keptIn(next)).isEmpty();
   }
 
-  /** The fake stands for a consumer whose metadata is older than the deletion. */
+  /** If it threw, the worker would go back to offsets of its own choice. */
   @Test
-  @Tag("slow")
-  void theWorkerIsGivenNoCommitThatHasATopicOfWhoseDeletionTheConsumerHasNotHeard() {
+  void aCommitThatHasATopicOfWhoseDeletionTheConsumerHasNotHeardIsGivenUp() {
     var kafka = new SmallBatches();
-    var other = new TopicPartition("other", 0);
     RefusalNotes notes = open(kafka);
-    notes.opened(other);
-    var next = Map.of(PARTITION, new OffsetAndMetadata(7), other, new OffsetAndMetadata(3));
-    assertThat(notes.keptIn(next)).containsOnlyKeys(PARTITION, other);
 
-    kafka.deletedUnheard = Set.of(other);
-    assertThatThrownBy(() -> kafka.commit(next)).isInstanceOf(TimeoutException.class);
-    var forTheWorker = notes.keptIn(next);
+    kafka.deletedUnheard = Set.of(PARTITION);
+    notes.tryToCommit(Map.of(PARTITION, new OffsetAndMetadata(7)));
 
-    KnownBug.expectFailure(
-        "sink-stalls-when-another-topic-is-deleted", () -> assertThat(forTheWorker).isEmpty());
+    assertThat(kafka.committed).isEmpty();
+  }
+
+  @Test
+  void aLimitWithAFourthNumberIsThatOfATaskThatFiledByArrival() {
+    long hash = KeyHash.hash("till");
+    SendLimit stored = SendLimit.of(new OffsetAndMetadata(0, "tidemark sent " + hash + " 9 5 300"));
+
+    assertThat(stored.seenWith(SendLimit.hash(List.of("till"), FilingTime.ARRIVAL)))
+        .isEqualTo(new SendLimit(hash, 9, 5));
+    assertThat(
+            stored
+                .seenWith(SendLimit.hash(List.of("till"), FilingTime.RECORD))
+                .otherSettingsUntilMicros())
+        .isEqualTo(9);
   }
 
   /** As a new task does. */
   private static RefusalNotes open(SmallBatches kafka) {
     kafka.position = kafka.committed.getOrDefault(PARTITION, new OffsetAndMetadata(0)).offset();
-    var notes = new RefusalNotes(kafka, List.of());
+    var notes = new RefusalNotes(kafka, 0);
     notes.opened(PARTITION);
     assertThat(notes.knows(Set.of(PARTITION))).isTrue();
     return notes;
   }
 
   /** A group's coordinator with Kafka's default {@code message.max.bytes}. */
-  private static final class SmallBatches implements KafkaOffsets {
-    final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
+  private static final class SmallBatches extends FakeOffsets {
     Runnable beforeCommit = () -> {};
     TopicId topic = OLD;
     Set<TopicPartition> deleted = Set.of();
@@ -276,32 +270,6 @@ class RefusalNotesTest {
         throw new RecordTooLargeException();
       }
       committed.putAll(offsets);
-    }
-
-    @Override
-    public Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
-      return committed;
-    }
-
-    @Override
-    public String clusterId() {
-      return "kafka";
-    }
-
-    @Override
-    public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions) {
-      return new CompletableFuture<>();
-    }
-
-    @Override
-    public CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
-        Set<TopicPartition> partitions) {
-      return new CompletableFuture<>();
-    }
-
-    @Override
-    public long endOffset(TopicPartition partition) {
-      return 0;
     }
 
     @Override

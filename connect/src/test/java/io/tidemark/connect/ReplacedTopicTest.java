@@ -82,11 +82,11 @@ class ReplacedTopicTest {
             TidemarkSinkConnector.class.getName(),
             "topics",
             topic,
+            "tidemark.time",
+            "arrival",
             "tidemark.nodes",
             cluster.address(0));
-    while (!kafka.tryToAdd(topic, sink)) {
-      Thread.sleep(100);
-    }
+    kafka.add(topic, sink);
   }
 
   private static OffsetAndMetadata awaitCommit(Admin admin, String topic, long offset)

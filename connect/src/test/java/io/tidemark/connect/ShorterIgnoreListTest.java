@@ -1,6 +1,5 @@
 package io.tidemark.connect;
 
-import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.event.Event;
@@ -30,19 +29,16 @@ class ShorterIgnoreListTest extends TaskFixture {
         .startsWith("malformed: An event has no member 'till'.");
   }
 
-  /** They are malformed, too late, too early or too uncertain by the fields that are read again. */
+  /** By the fields that are read again, the task refuses two, and the node the third. */
   @Test
   void recordsThatCountAreNoDeadLettersWhateverTheyAreNowRefusedFor() throws Exception {
     startCluster(1);
     SinkRecord[] poll = {
-      record(0, now(), Map.of("kind", "signal", "amount", 5)),
-      record(0, now(), Map.of("kind", "signal", "device", "caf\u00e9")),
-      record(0, now(), Map.of("kind", "signal", "sent", now() - 900 * SECOND)),
-      record(0, now(), Map.of("kind", "signal", "earliest", now(), "latest", now() + 9 * SECOND)),
-      stampedOffBy(-900 * SECOND),
-      stampedOffBy(900 * SECOND)
+      withTill(),
+      record(0, now(), Map.of("kind", "signal", "device", 7)),
+      record(0, now(), Map.of("kind", "signal", "device", "caf\u00e9"))
     };
-    put(sink(0, Map.of("tidemark.ignore", "amount,device,sent,earliest,latest"), 0), poll);
+    put(sink(0, Map.of("tidemark.ignore", "till,device"), 0), poll);
 
     EventsTask after = sink(0, Map.of(), 0);
     put(after, poll);
@@ -66,7 +62,7 @@ class ShorterIgnoreListTest extends TaskFixture {
     put(after, record);
     pollForAWhile(after);
 
-    Event copy = EventRecords.toEvent(record, client().layout().settings(), List.of("till"));
+    Event copy = eventOf(record, List.of("till"));
     assertThat(client().send(copy).get()).isInstanceOf(Receipt.Saved.class);
 
     assertThat(deadLettersOnceCommitted(after)).isEmpty();

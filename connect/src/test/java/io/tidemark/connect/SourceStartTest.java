@@ -45,7 +45,7 @@ class SourceStartTest {
       }
       cluster.kill(2);
 
-      FinalsTask source = new FinalsTask();
+      FinalsTask source = new FinalsTask((reader, partition, stored) -> {});
       source.initialize(stub(SourceTaskContext.class, stub(OffsetStorageReader.class, null)));
       source.start(Map.of("name", "test", "topic", "finals", "tidemark.nodes", cluster.address(0)));
       try {
@@ -154,7 +154,7 @@ class SourceStartTest {
   }
 
   private static FinalsTask source(LocalCluster cluster, Map<String, ?> offset) {
-    FinalsTask source = new FinalsTask();
+    FinalsTask source = new FinalsTask((reader, partition, stored) -> {});
     source.initialize(stub(SourceTaskContext.class, stub(OffsetStorageReader.class, offset)));
     source.start(Map.of("name", "test", "topic", "finals", "tidemark.nodes", cluster.address(0)));
     return source;

@@ -54,11 +54,6 @@ class StreamProgressTest {
             }
 
             @Override
-            public long endOffset(TopicPartition partition) {
-              return 0;
-            }
-
-            @Override
             public long position(TopicPartition partition) {
               return positions.get(partition);
             }

@@ -46,7 +46,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The tasks on a real cluster with tokens. The test plays the worker, and so chooses each poll. */
+/**
+ * The tasks on a real cluster with tokens. The test plays the worker, and so chooses each poll.
+ * Unless it says otherwise, sinks file by arrival, so that it can mix records that nodes stamp with
+ * stamped ones.
+ */
 @Timeout(180)
 abstract class TaskFixture {
   static final Map<String, String> HOLD = Map.of("tidemark.hold.ms", "500");
@@ -81,7 +85,10 @@ abstract class TaskFixture {
   /** Runs once, when Kafka has taken a commit and before its answer comes. */
   Runnable afterNextCommit = () -> {};
 
-  final KafkaOffsets offsets =
+  /** While it is set, commits go here and not to Kafka. */
+  private Map<TopicPartition, OffsetAndMetadata> intercepted;
+
+  private final KafkaOffsets offsets =
       new KafkaOffsets() {
         @Override
         public String clusterId() {
@@ -107,17 +114,12 @@ abstract class TaskFixture {
         }
 
         @Override
-        public long endOffset(TopicPartition partition) {
-          return offset;
-        }
-
-        @Override
         public long position(TopicPartition partition) {
           return position;
         }
 
         @Override
-        public Set<TopicPartition> owned(Set<TopicPartition> polled) {
+        public Set<TopicPartition> owned() {
           return owned;
         }
 
@@ -133,6 +135,10 @@ abstract class TaskFixture {
 
         @Override
         public void commit(Map<TopicPartition, OffsetAndMetadata> next) {
+          if (intercepted != null) {
+            intercepted.putAll(next);
+            return;
+          }
           if (isThrownOut) {
             throw new CommitFailedException();
           }
@@ -292,6 +298,10 @@ abstract class TaskFixture {
     values.put("tidemark.authority", cluster.file().security().authority().toString());
     values.put("errors.deadletterqueue.topic.name", "dead");
     values.put("consumer.override.isolation.level", "read_committed");
+    values.put("consumer.override.session.timeout.ms", "10000");
+    values.put("consumer.override.default.api.timeout.ms", "10000");
+    values.put("tidemark.max.pause.ms", "10000");
+    values.put("tidemark.time", "arrival");
     values.putAll(more);
     return values;
   }
@@ -304,7 +314,7 @@ abstract class TaskFixture {
         };
     var connector = new TidemarkSinkConnector();
     connector.start(settings(more));
-    EventsTask task = new EventsTask((context, options) -> offsets, 0);
+    EventsTask task = FakeWorker.sink(offsets);
     task.initialize(
         (SinkTaskContext)
             Proxy.newProxyInstance(
@@ -314,7 +324,9 @@ abstract class TaskFixture {
                   if (method.getName().equals("offset")) {
                     seeks.put(arguments[0], arguments[1]);
                   }
-                  return method.getName().equals("errantRecordReporter") ? reporter : null;
+                  return method.getName().equals("errantRecordReporter")
+                      ? FakeWorker.watchable(reporter)
+                      : null;
                 }));
     stops.add(task::stop);
     task.start(connector.taskConfigs(number + 1).get(number));
@@ -345,8 +357,23 @@ abstract class TaskFixture {
     return deadLetters;
   }
 
-  static boolean mayCommit(EventsTask sink, Map<TopicPartition, OffsetAndMetadata> all) {
-    Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>(sink.preCommit(new HashMap<>(all)));
+  /** What the task commits when the worker asks. Kafka does not get it, as in a crash. */
+  Map<TopicPartition, OffsetAndMetadata> wouldCommit(
+      EventsTask sink, Map<TopicPartition, OffsetAndMetadata> all) {
+    Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
+    intercepted = next;
+    assertThat(sink.preCommit(all)).isEmpty();
+    intercepted = null;
+    return next;
+  }
+
+  Event eventOf(SinkRecord record, List<String> ignored) {
+    return EventRecords.toEvent(record, client().layout().settings(), ignored, FilingTime.ARRIVAL);
+  }
+
+  boolean mayCommit(EventsTask sink, Map<TopicPartition, OffsetAndMetadata> all) {
+    Map<TopicPartition, OffsetAndMetadata> next =
+        new HashMap<>(wouldCommit(sink, new HashMap<>(all)));
     boolean hasNoNotes = next.values().stream().map(Note::of).allMatch(Note.NONE::equals);
     next.replaceAll((partition, noted) -> new OffsetAndMetadata(noted.offset()));
     return hasNoNotes && next.equals(all);

@@ -1,0 +1,22 @@
+package io.tidemark.connect;
+
+import java.lang.reflect.Field;
+import org.apache.kafka.connect.errors.ConnectException;
+
+/** Reads a worker's private fields. A task that misses one fails, and never runs without it. */
+final class WorkerFields {
+  private WorkerFields() {}
+
+  static Object field(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
+  }
+
+  static ConnectException unsupported(String hidden, Throwable cause) {
+    return new ConnectException(
+        "This version of Kafka Connect does not show %s, so records could be lost. Run the connector on workers of Kafka 4.4.0. The brokers need not change."
+            .formatted(hidden),
+        cause);
+  }
+}
