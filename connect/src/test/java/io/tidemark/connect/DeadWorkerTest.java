@@ -36,7 +36,7 @@ class DeadWorkerTest {
       kafka.add("in", Payments.sink(cluster, "events"));
       assertThat(kafka.awaitTask("in", "RUNNING")).contains(kafka.workerAddress(1));
       try (var payments = new Payments(kafka)) {
-        // By then some records are final, and their offsets are not committed.
+        // By then the hold is moving, and some records are final.
         Thread.sleep(18_000);
         kafka.killWorker(1);
         kafka.awaitTask("in", kafka.workerAddress(0));
