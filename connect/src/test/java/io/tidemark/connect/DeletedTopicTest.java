@@ -29,6 +29,8 @@ class DeletedTopicTest {
       kafka.awaitTask("in", "RUNNING");
       try (var payments = new Payments(kafka)) {
         Thread.sleep(3_000);
+        payments.keepTheTaskFromPolling(4_000);
+        Thread.sleep(500);
         admin.deleteTopics(List.of("doomed")).all().get();
         kafka.restartTask("in");
         Thread.sleep(3_000);

@@ -64,6 +64,14 @@ final class Payments implements AutoCloseable {
     producer.send(new ProducerRecord<>("events", null, millis, "m42", value)).get();
   }
 
+  /** Writes another merchant's record from the near future, for whose time the task will wait. */
+  void keepTheTaskFromPolling(long millis) throws Exception {
+    long due = System.currentTimeMillis() + millis;
+    producer
+        .send(new ProducerRecord<>("events", null, due, "other", "{\"kind\": \"signal\"}"))
+        .get();
+  }
+
   void stopAndAssertOneInEachWindow(LocalCluster cluster) throws Exception {
     isOver = true;
     long end = run.get();
