@@ -466,11 +466,13 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-drops-part-of-a-record](bugs/sink-drops-part-of-a-record.md): The Kafka sink dropped what followed a record's first JSON value, and counted a member that was given twice
 - [sink-fast-clocks-pass-backlog](bugs/sink-fast-clocks-pass-backlog.md): Two polls of records from fast clocks moved the Kafka sink's hold past a backlog
 - [sink-fence-commits-old-offset-on-new-topic](bugs/sink-fence-commits-old-offset-on-new-topic.md): The Kafka sink committed an old topic's offset on the topic that was made again, and skipped records
+- [sink-files-backlog-by-arrival](bugs/sink-files-backlog-by-arrival.md): With its defaults, the Kafka sink misfiled a backlog, and lost records behind a dead worker
 - [sink-first-topic-has-no-hold](bugs/sink-first-topic-has-no-hold.md): A Kafka sink's task without partitions had no hold, so a new one lost its first records
 - [sink-future-stamp-moves-hold](bugs/sink-future-stamp-moves-hold.md): One record from a fast clock made the Kafka sink refuse its backlog
 - [sink-gives-producers-no-4s](bugs/sink-gives-producers-no-4s.md): After an outage of Kafka, the first producer that was back moved the sink's hold past what the others had kept
 - [sink-heap-too-small-to-catch-up](bugs/sink-heap-too-small-to-catch-up.md): A Kafka sink whose heap was too small never caught up after an outage
 - [sink-hold-follows-workers-clock](bugs/sink-hold-follows-workers-clock.md): On a worker with a fast clock, the Kafka sink's hold held nothing back
+- [sink-hold-of-deleted-topic-stalls-finals](bugs/sink-hold-of-deleted-topic-stalls-finals.md): The hold of a deleted topic stopped all finals for a horizon
 - [sink-hold-passes-added-partition](bugs/sink-hold-passes-added-partition.md): The Kafka sink's holds passed a new partition before any task had it
 - [sink-idle-task-misses-others-holds](bugs/sink-idle-task-misses-others-holds.md): A new partition lost its first records if it went to an idle task in another region
 - [sink-ids-collide-between-topics](bugs/sink-ids-collide-between-topics.md): The Kafka sink made one event of two records in the same place
@@ -490,6 +492,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-rebalance-refuses-held-records](bugs/sink-rebalance-refuses-held-records.md): A partition that moved to another task left its hold behind
 - [sink-refuses-good-record-by-low-bits](bugs/sink-refuses-good-record-by-low-bits.md): The Kafka sink refused good records for digits in other fields
 - [sink-restart-passes-unread-partitions](bugs/sink-restart-passes-unread-partitions.md): The Kafka sink moved its hold past partitions that it had not read yet
+- [sink-schema-changes-amount](bugs/sink-schema-changes-amount.md): Under a JSON schema, the Kafka sink counted 5.7 as 5
 - [sink-skips-start-of-new-topic-after-rebalance](bugs/sink-skips-start-of-new-topic-after-rebalance.md): The Kafka sink skipped the first poll of a topic that was made again, if a rebalance came just then
 - [sink-stalls-when-another-topic-is-deleted](bugs/sink-stalls-when-another-topic-is-deleted.md): Deleting one of a Kafka sink's topics stopped it for a minute
 - [sink-stays-on-node-that-refuses](bugs/sink-stays-on-node-that-refuses.md): The Kafka sink stayed on a node that took its holds but refused its records

@@ -25,3 +25,5 @@ That was no mistake: a copy without a stamp is saved within a horizon of its `se
 **Tests.** `EventRecordsTest.timesOfTheSameMomentMakeTheSameEventUnderEveryList`, and `EarlierCopiesTest`, which counts look-ups and not seconds.
 
 **Cost.** A sink that ignores `sent` may find a record late up to 1 s sooner. Stop it cleanly before the upgrade, since such records' times change. A backlog whose other times lie between the cluster's start and a horizon ago still needs its look-ups: 5,700 a second.
+
+**Since then** the list [can no longer name a time](../event-time-behind-kafka.md), and the code and tests for a record with several times are gone.

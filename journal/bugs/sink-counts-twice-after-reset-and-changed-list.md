@@ -18,3 +18,5 @@ and 48,084 of a fresh backlog of 120,000 became dead letters. That was worse tha
 **Cost.** One more question to Kafka for each partition's first records. Measured as on that page, a task without a limit took 19,300 records a second of an ordinary backlog, and 19,500 with an ignored `sent` of 0.
 With `sent` 3 s fast it took 16,500, and 14,300 with one that was 5 s slow and ignored. All records counted.
 But if most records have an unused time between the cluster's start and a horizon ago, the first backlog is looked up, at 5,700 a second where it was about 25,000. A large one may then grow late: raise `tasks.max`.
+
+**Since then** the list [can no longer name a time](../event-time-behind-kafka.md), and the code and tests for a record with several times are gone.

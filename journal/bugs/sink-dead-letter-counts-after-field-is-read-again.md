@@ -19,3 +19,5 @@ and `aRecordIsNoDeadLetterIfACopyWithoutItsFieldArrivesAfterItsLookUp`. `Changed
 A malformed record waits for the task's first reading of a clock. The limit takes [more commits](sink-copy-follows-dead-letter-after-clock-step.md).
 
 **What it can't do.** Resetting the offsets removes the limit. Saved copies are still found then, but one that is on its way under another list is not waited for. Nor does the task see what a transform has changed.
+
+**Since then** the list [can no longer name a time](../event-time-behind-kafka.md), and the code and tests for a record with several times are gone.

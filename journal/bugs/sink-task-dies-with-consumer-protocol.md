@@ -9,6 +9,6 @@
 **Fix.** The task refuses to start with any protocol but `classic`, which is Kafka's default, and names the setting. So it fails at once, and not at some later rebalance.
 To avoid Kafka's bug, the task would have to make every commit itself, or write to the worker's private fields.
 
-**Test.** `GroupProtocolTest`.
+**Test.** `WorkerSettingsTest`.
 
 **Cost.** The sink can't use that protocol. On a worker that sets it for all, add `consumer.override.group.protocol=classic`.
