@@ -90,4 +90,5 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [promise-check.md](promise-check.md) | How did each promise fare after those fixes? |
 | [suspects/](suspects/) | What became of each doubt that reading the code had raised? |
 | [settings-at-both-ends.md](settings-at-both-ends.md) | Does every setting work at both ends of its range? |
+| [event-time-behind-kafka.md](event-time-behind-kafka.md) | By which time does the Kafka sink file a record, and which outages does it outlast? |
 | [kafka-under-faults.md](kafka-under-faults.md) | Does the Kafka sink count each record once, while workers and nodes fail? |
