@@ -125,7 +125,10 @@ class LanesWithoutEventsTest {
     boot(Map.of("horizon", "2s"), 0, 1, 2, 3);
     world.machines().forEach(machine -> machine.crash());
     world.runFor(5 * SECOND);
-    cluster.empty(Set.of(0, 1, 2));
+    // A new cluster is founded, and node 3 dies before any lane has begun.
+    world.machines().forEach(machine -> machine.disk().wipe());
+    world.found();
+    List.of(0, 1, 2).forEach(node -> world.machine(node).start());
     world.runFor(8 * SECOND);
 
     List<DiskLoss> answers = cluster.tellAll(Set.of(3), Declaration.DRY_RUN);
