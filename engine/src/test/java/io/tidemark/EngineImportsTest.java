@@ -33,6 +33,17 @@ class EngineImportsTest {
   }
 
   @Test
+  void answersReadAPartitionOnlyThroughItsView() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.tidemark.owner.answers")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(".*[.](PartitionState|WindowState|IdTable|PagePool|PageSlot)")
+        .check(CLASSES);
+  }
+
+  @Test
   void theOwnersPartsImportOneWay() {
     slices().matching("io.tidemark.owner.(*)").should().beFreeOfCycles().check(CLASSES);
     noClasses()

@@ -208,7 +208,7 @@ class PostponedEventsTest {
               ReachableBytes.sum(
                   shard(fixture),
                   each ->
-                      each instanceof WindowState one && one.startMicros >= frontier(fixture)
+                      each instanceof WindowState one && one.startMicros() >= frontier(fixture)
                           ? 1
                           : 0))
           .isLessThan(WINDOWS / 10);

@@ -3,8 +3,8 @@ package io.tidemark.owner.answers;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.pairs.WindowRecount;
-import io.tidemark.owner.state.PartitionState;
-import io.tidemark.owner.state.WindowState;
+import io.tidemark.owner.state.PartitionView;
+import io.tidemark.owner.state.WindowView;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
@@ -35,13 +35,13 @@ final class ChangeAnswers {
   private static final int TICK_MASK = 0xFFF;
 
   private final PendingQueries pendingQueries;
-  private final PartitionState state;
+  private final PartitionView state;
   private final Loop loop;
   private final int self;
   private final long incarnation;
 
   ChangeAnswers(
-      PendingQueries pendingQueries, PartitionState state, Loop loop, int self, long incarnation) {
+      PendingQueries pendingQueries, PartitionView state, Loop loop, int self, long incarnation) {
     this.pendingQueries = pendingQueries;
     this.state = state;
     this.loop = loop;
@@ -78,7 +78,7 @@ final class ChangeAnswers {
         pendingQueries,
         pending,
         state,
-        changed(since).stream().map(window -> window.startMicros).toList(),
+        changed(since).stream().map(window -> window.startMicros()).toList(),
         new WindowRecount.Wanted(query.keys(), query.withPairs(), true),
         all -> {
           List<ResultBlock> blocks =
@@ -89,18 +89,19 @@ final class ChangeAnswers {
   }
 
   private void totalsOnly(PendingQuery pending, KeyFilter keys, long since) {
-    List<WindowState> changed = changed(since);
+    List<WindowView> changed = changed(since);
     finish(
         pending, totalsOf(changed, since, keys), token(), state.version(), rowsRead(changed, keys));
   }
 
-  private List<ResultBlock> totalsOf(List<WindowState> windows, long since, KeyFilter keys) {
+  private List<ResultBlock> totalsOf(List<WindowView> windows, long since, KeyFilter keys) {
     List<ResultBlock> blocks = new ArrayList<>();
-    for (WindowState window : windows) {
+    for (WindowView window : windows) {
       byte[] bytes = window.totals().encodeChanges(since, keys, WindowTotals.PairWriter.NONE);
       if (bytes.length > 0) {
         blocks.add(
-            new ResultBlock(state.partition, window.startMicros, Stage.PROVISIONAL, false, bytes));
+            new ResultBlock(
+                state.partition(), window.startMicros(), Stage.PROVISIONAL, false, bytes));
       }
     }
     return blocks;
@@ -108,7 +109,7 @@ final class ChangeAnswers {
 
   private void withPairs(PendingQuery pending, KeyFilter keys, long since) {
     record Snapshot(ResultBlock totals, PageScope scope) {}
-    List<WindowState> changed = changed(since);
+    List<WindowView> changed = changed(since);
     long bytes =
         changed.stream().mapToLong(window -> WindowAnswers.bytesToAnswer(window, keys)).sum();
     if (pendingQueries.putOffIfLong(pending, bytes, 0)) {
@@ -141,7 +142,7 @@ final class ChangeAnswers {
             ResultBlock totals = window.totals();
             blocks.add(
                 new WindowRecount(
-                        state.settings, archive, totals.window(), window.scope().pages(archive))
+                        state.settings(), archive, totals.window(), window.scope().pages(archive))
                     .withPairs(totals, joinBytes));
           }
           return blocks;
@@ -158,19 +159,19 @@ final class ChangeAnswers {
     }
   }
 
-  private static long rowsRead(List<WindowState> windows, KeyFilter keys) {
+  private static long rowsRead(List<WindowView> windows, KeyFilter keys) {
     return windows.stream().mapToLong(window -> window.totals().rowsRead(keys)).sum();
   }
 
   /** In order. After a long stall only the newest windows fit in one answer. */
-  private List<WindowState> changed(long since) {
-    ArrayDeque<WindowState> changed = new ArrayDeque<>();
+  private List<WindowView> changed(long since) {
+    ArrayDeque<WindowView> changed = new ArrayDeque<>();
     long bytes = 0;
-    for (WindowState window :
-        state.windows.tailMap(state.provisionalFromMicros(), true).descendingMap().values()) {
+    for (WindowView window :
+        state.windows().tailMap(state.provisionalFromMicros(), true).descendingMap().values()) {
       if (window.version() > since
-          && window.startMicros >= state.oldestMicros()
-          && state.isExactFor(window.startMicros)
+          && window.startMicros() >= state.oldestMicros()
+          && state.isExactFor(window.startMicros())
           && bytes < ENOUGH_BYTES) {
         changed.push(window);
         bytes += window.totals().memoryBytes();
@@ -183,9 +184,9 @@ final class ChangeAnswers {
     if (state.lacksKeys()) {
       return RECOUNT_PAUSE_MICROS;
     }
-    Map.Entry<Long, WindowState> lastFull =
-        state.windows.lowerEntry(state.totalsFinalBeforeMicros());
-    int pages = query.withPairs() && lastFull != null ? lastFull.getValue().pages.size() : 0;
+    Map.Entry<Long, WindowView> lastFull =
+        state.windows().lowerEntry(state.totalsFinalBeforeMicros());
+    int pages = query.withPairs() && lastFull != null ? lastFull.getValue().pageCount() : 0;
     return Math.min(Timing.REFRESH_MICROS, PAUSE_MICROS + pages * PAUSE_MICROS_PER_PAGE);
   }
 

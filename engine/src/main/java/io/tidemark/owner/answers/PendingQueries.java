@@ -9,7 +9,7 @@ import io.tidemark.host.ThresholdWaiters;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageView;
-import io.tidemark.owner.state.PartitionState;
+import io.tidemark.owner.state.PartitionView;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.ShardJobs;
 import io.tidemark.query.Answer;
@@ -87,7 +87,7 @@ public final class PendingQueries {
   final ThresholdWaiters version;
 
   private final ShardContext context;
-  private final PartitionState state;
+  private final PartitionView state;
   private final ShardJobs jobs;
   private final Consumer<DamagedException> onDamage;
   private final Set<PendingQuery> open = new LinkedHashSet<>();
@@ -108,7 +108,7 @@ public final class PendingQueries {
 
   public PendingQueries(
       ShardContext context,
-      PartitionState state,
+      PartitionView state,
       ShardJobs jobs,
       long incarnation,
       Consumer<DamagedException> onDamage) {
@@ -372,7 +372,7 @@ public final class PendingQueries {
     if (query instanceof Query.Pairs || !showsTooFew(query.window())) {
       return false;
     }
-    if (!putOffUntil(pending, frontier, query.window() + state.settings.windowMicros())) {
+    if (!putOffUntil(pending, frontier, query.window() + state.settings().windowMicros())) {
       pending.answer(POSTPONED);
     }
     return true;
@@ -380,10 +380,10 @@ public final class PendingQueries {
 
   /** Whether a provisional answer about the window might leave out events that have come. */
   boolean showsTooFew(long window) {
-    long end = window + state.settings.windowMicros();
+    long end = window + state.settings().windowMicros();
     return !state.answersFromFinals(window)
         && state.frontier() < end
-        && (state.postponedFromMicros() <= end + state.influence.neighboursMicros()
+        && (state.postponedFromMicros() <= end + state.influence().neighboursMicros()
             || state.skips(window));
   }
 
@@ -527,12 +527,12 @@ public final class PendingQueries {
   boolean rejects(PendingQuery pending, long window) {
     if (window <= Micros.BEGINNING
         || window >= Micros.NEVER
-        || state.settings.windowOf(window) != window) {
+        || state.settings().windowOf(window) != window) {
       pending.answer(
           new Answer.Invalid(
               window
                   + " is not the start of a window. Use a multiple of "
-                  + state.settings.windowMicros()
+                  + state.settings().windowMicros()
                   + "."));
     }
     return pending.hasEnded() || lacks(pending, window);

@@ -2,7 +2,7 @@ package io.tidemark.owner.answers;
 
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.pairs.WindowRecount;
-import io.tidemark.owner.state.PartitionState;
+import io.tidemark.owner.state.PartitionView;
 import io.tidemark.query.Answer;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /**
  * Lists the results of open windows from their pages. That is slow, but the totals of a window that
- * {@linkplain PartitionState#lacksKeys(long) lacks keys} would give a list with some left out.
+ * {@linkplain PartitionView#lacksKeys(long) lacks keys} would give a list with some left out.
  */
 final class RecountedWindows {
   private static final long MOST_ROW_BYTES = 192;
@@ -31,7 +31,7 @@ final class RecountedWindows {
   static void list(
       PendingQueries pendingQueries,
       PendingQuery pending,
-      PartitionState state,
+      PartitionView state,
       List<Long> starts,
       WindowRecount.Wanted wanted,
       Consumer<List<ResultBlock>> done) {
@@ -63,7 +63,7 @@ final class RecountedWindows {
           for (int i = 0; i < starts.size(); i++) {
             Optional<byte[]> bytes =
                 new WindowRecount(
-                        state.settings, archive, starts.get(i), scopes.get(i).pages(archive))
+                        state.settings(), archive, starts.get(i), scopes.get(i).pages(archive))
                     .ofMany(wanted, joinBytes, leftBytes);
             if (bytes.isEmpty()) {
               return Optional.empty();
@@ -71,7 +71,7 @@ final class RecountedWindows {
             leftBytes -= bytes.get().length;
             blocks.add(
                 new ResultBlock(
-                    state.partition, starts.get(i), stages.get(i), wanted.pairs(), bytes.get()));
+                    state.partition(), starts.get(i), stages.get(i), wanted.pairs(), bytes.get()));
           }
           return Optional.of(blocks);
         },

@@ -123,7 +123,7 @@ public final class Deduplicator {
         }
         while (next < end
             && exact != null
-            && batch.events.earliest[next] < state.expiredBeforeMicros) {
+            && batch.events.earliest[next] < state.marks.expiredBeforeMicros()) {
           takeIdOnly(next++);
         }
         while (next < end) {
@@ -183,7 +183,8 @@ public final class Deduplicator {
     if (pageless == null
         || pagelessCount == EventPage.MAX_EVENTS
         || pageless.locator(0) < state.pages.firstLocator()) {
-      pageless = state.pages.openWithoutPage(state.expiredBeforeMicros - state.influence.window());
+      pageless =
+          state.pages.openWithoutPage(state.marks.expiredBeforeMicros() - state.influence.window());
       pagelessCount = 0;
     }
     long identity = batch.tableIdentities[arrival];
@@ -296,7 +297,7 @@ public final class Deduplicator {
       int index = PageSlot.indexOf(matches.getLong(i));
       if (there != null
           && there.page == null
-          && there.window >= state.expiredBeforeMicros
+          && there.window >= state.marks.expiredBeforeMicros()
           && index < there.count
           && !isTooOld(there, copy)
           && there.startsAny(copy.earliest() - 2 * repeats, copy.earliest() + repeats)) {
@@ -370,7 +371,7 @@ public final class Deduplicator {
           && copies.get(i + 1).earliest() - kept.earliest() <= state.influence.repeatsMicros()) {
         state.ids.remove(identity, middle.slot().locator(middle.index()));
         // A job may be storing the marks of a closed window.
-        if (middle.earliest() >= state.settledBeforeMicros) {
+        if (middle.earliest() >= state.marks.settledBeforeMicros()) {
           middle.slot().marks.set(middle.index(), CopyFlags.FORGOTTEN);
         }
       } else {

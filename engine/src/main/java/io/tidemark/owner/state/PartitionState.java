@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -36,11 +37,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A partition's recent windows and copies, and how far they have come. The marks are in order:
- * {@code expiredBeforeMicros <= releasedBeforeMicros <= storedBeforeMicros <= finalBeforeMicros <=
- * talliedBeforeMicros <= frontier <= settledBeforeMicros}.
+ * A partition's recent windows and copies, and {@linkplain PartitionMarks how far they have come}.
  */
-public final class PartitionState {
+public final class PartitionState implements PartitionView {
   /** However small the budget, totals may take this much. */
   private static final long MIN_TOTALS_BYTES = 64 << 10;
 
@@ -59,63 +58,13 @@ public final class PartitionState {
   public final PagePool pages = new PagePool(this::damaged);
   public final TableHash hash;
   public final IdTable ids;
+  final PartitionMarks marks = new PartitionMarks();
 
   /** Only those that some event touches, from {@link #listedFromMicros} on. */
-  public final TreeMap<Long, WindowState> windows = new TreeMap<>();
+  final TreeMap<Long, WindowState> windows = new TreeMap<>();
 
-  /**
-   * Every copy with a lower {@code earliest} is here, and it is settled whether it counts. Windows
-   * become final by this, and so do lists of pairs and look-ups, which need no totals.
-   */
-  long settledBeforeMicros = Micros.BEGINNING;
-
-  /**
-   * The same, but it stays before the end of a window that {@linkplain WindowState#lacksKeys lacks
-   * keys}, until that is final. So no answer takes such totals for final ones. It goes back when
-   * windows are parked.
-   */
-  private long talliedBeforeMicros = Micros.BEGINNING;
-
-  /**
-   * The furthest that {@link #talliedBeforeMicros} has come. Totals are final by this, so parking
-   * takes none back. A window before it that {@link #lacksKeys(long)} is read from its pages.
-   */
-  long frontier = Micros.BEGINNING;
-
-  /** No copy that waits among the {@link PostponedEvents} has a lower {@code earliest}. */
-  long postponedFromMicros = Micros.NEVER;
-
-  long finalBeforeMicros = Micros.BEGINNING;
-  long storedBeforeMicros = Micros.BEGINNING;
-
-  /** The finals of earlier windows are only in the archive. */
-  long releasedBeforeMicros = Micros.BEGINNING;
-
-  /** The pages of earlier windows are known only to the archive. */
-  long expiredBeforeMicros = Micros.BEGINNING;
-
-  /** Earlier windows have left {@link #windows} for lack of memory, though their ids are known. */
-  private long unlistedBeforeMicros = Micros.BEGINNING;
-
-  /**
-   * Earlier windows were stored or <i>parked</i>: all their copies had come, but not all that pair
-   * with them, and there was no room to wait. A parked window is {@link #skipped}. Its pages stay
-   * in the spill files until they expire, and only {@link #pages} lists them.
-   */
-  long parkedBeforeMicros = Micros.BEGINNING;
-
-  /** This node's {@code keep} has passed the earlier windows, though their files may remain. */
-  private long keptFromMicros = Micros.BEGINNING;
-
-  /**
-   * The first window that this partition state can compute. It has not seen two horizons of ids
-   * before the earlier ones, so those serve only to recognize repeats. Their results are read from
-   * the archive, once they have been copied there.
-   */
-  long exactFromMicros = Micros.BEGINNING;
-
-  /** Its feeds have left out some earlier events. */
-  private long missesBeforeMicros = Micros.BEGINNING;
+  private final NavigableMap<Long, WindowView> readOnlyWindows =
+      Collections.unmodifiableNavigableMap(windows);
 
   /** The archive, if this state's windows are appended to it, and queries may read it. */
   Optional<Catalog> archive = Optional.empty();
@@ -152,16 +101,10 @@ public final class PartitionState {
   /** The {@link WindowState#lastLatest} of each skipped window that has authorizations. */
   private final Long2LongOpenHashMap skippedLastLatest = new Long2LongOpenHashMap();
 
-  /**
-   * While any window is skipped, this is an earlier one that is open and lacks keys. So neither
-   * {@link #talliedBeforeMicros} nor the finals can pass a skipped window.
-   */
-  private long guardMicros = Micros.NEVER;
-
   private long totalsLimitBytes = Long.MAX_VALUE;
 
   /** The ends of the open windows that lack keys. */
-  private final TreeSet<Long> incompleteEnds = new TreeSet<>();
+  private final TreeSet<Long> endsLackingKeys = new TreeSet<>();
 
   /** In a preview: for a few times, a locator below which all copies precede that time. */
   private final TreeMap<Long, Long> givenUpLocators = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
@@ -193,41 +136,44 @@ public final class PartitionState {
     onDamage.accept(damage);
   }
 
+  @Override
   public long finalBeforeMicros() {
-    return finalBeforeMicros;
+    return marks.finalBeforeMicros();
   }
 
-  /**
-   * Earlier windows were removed by this node's present {@code keep}, or on every member. A window
-   * counts as removed as soon as a neighbour is, whose events its pairs may need.
-   */
+  @Override
   public long oldestMicros() {
     long removedBefore =
         archive.map(one -> one.coverage().removed().position()).orElse(Micros.BEGINNING);
     return removedBefore == Micros.BEGINNING
-        ? keptFromMicros
-        : Math.max(keptFromMicros, influence.roundUp(removedBefore) + influence.marginMicros());
+        ? marks.keptFromMicros()
+        : Math.max(
+            marks.keptFromMicros(), influence.roundUp(removedBefore) + influence.marginMicros());
   }
 
+  @Override
   public long storedBeforeMicros() {
-    return storedBeforeMicros;
+    return marks.storedBeforeMicros();
   }
 
+  @Override
   public long frontier() {
-    return frontier;
+    return marks.frontier();
   }
 
+  @Override
   public long version() {
     return version;
   }
 
+  @Override
   public long expiredBeforeMicros() {
-    return expiredBeforeMicros;
+    return marks.expiredBeforeMicros();
   }
 
-  /** Queries learn the pages and digests of earlier windows from the archive. */
+  @Override
   public long listedFromMicros() {
-    return Math.max(expiredBeforeMicros, unlistedBeforeMicros);
+    return Math.max(marks.expiredBeforeMicros(), marks.unlistedBeforeMicros());
   }
 
   /** What the windows and their pages' slots take on the heap, without events or results. */
@@ -248,17 +194,19 @@ public final class PartitionState {
     long marginMicros = influence.marginMicros();
     long keptMicros = marginMicros / settings.windowMicros() > mostWindows ? 0 : marginMicros;
     long until =
-        Math.min(untilMicros, Math.min(releasedBeforeMicros, storedBeforeMicros - keptMicros));
+        Math.min(
+            untilMicros,
+            Math.min(marks.releasedBeforeMicros(), marks.storedBeforeMicros() - keptMicros));
     if (listingBytes() > Math.min(limitBytes, MAX_LISTING_BYTES) && until > listedFromMicros()) {
       windows.headMap(until).clear();
-      unlistedBeforeMicros = until;
+      marks.unlistBefore(until);
     }
     return pages.beginSpill(pooledBeforeMicros());
   }
 
   /** The slots of earlier windows never change, and {@link #windows} may lack them. */
   long pooledBeforeMicros() {
-    return Math.max(unlistedBeforeMicros, parkedBeforeMicros);
+    return Math.max(marks.unlistedBeforeMicros(), marks.parkedBeforeMicros());
   }
 
   /** The pages of a range of windows before {@link #pooledBeforeMicros}. */
@@ -272,8 +220,8 @@ public final class PartitionState {
 
   /** The oldest open windows that can be parked, if there is no room and they take half of it. */
   List<WindowState> windowsToPark() {
-    long from = Math.max(finalBeforeMicros, parkedBeforeMicros);
-    long until = settings.windowOf(settledBeforeMicros);
+    long from = Math.max(marks.finalBeforeMicros(), marks.parkedBeforeMicros());
+    long until = settings.windowOf(marks.settledBeforeMicros());
     long count = Math.max(1, mostWindows / 2);
     if (heldWindows() < mostWindows || (until - from) / settings.windowMicros() < count) {
       return List.of();
@@ -297,20 +245,20 @@ public final class PartitionState {
       if (window.lastLatest > Micros.BEGINNING) {
         skippedLastLatest.put(window.startMicros, window.lastLatest);
       }
-      if (window.startMicros == guardMicros) {
-        guardMicros = Micros.NEVER;
+      if (window.startMicros == marks.guardMicros()) {
+        marks.guard(Micros.NEVER);
       }
-      parkedBeforeMicros = window.endMicros;
+      marks.parkBefore(window.endMicros);
     }
     skipped =
         skipped.with(
             new Ranges(
                 oldest.stream().map(one -> new Range(one.startMicros, one.endMicros)).toList()));
-    guardSkipped();
-    settleBefore(settledBeforeMicros);
+    guardSkipped(marks.finalBeforeMicros());
+    settleBefore(marks.settledBeforeMicros());
   }
 
-  /** Whether a copy that may have this identity is marked as dropped, but may yet count. */
+  @Override
   public boolean withholdsCopyOf(long tableIdentity) {
     for (long locator : ids.find(tableIdentity)) {
       if (withheld.contains(locator)) {
@@ -320,22 +268,28 @@ public final class PartitionState {
     return false;
   }
 
-  /** Whether any open window {@linkplain WindowState#lacksKeys does}. */
+  @Override
   public boolean lacksKeys() {
-    return !incompleteEnds.isEmpty();
+    return !endsLackingKeys.isEmpty();
   }
 
-  /** Whether only its pages can tell an open window's totals, as for one that is parked. */
+  @Override
   public boolean lacksKeys(long startMicros) {
     WindowState window = windows.get(startMicros);
     return window == null ? skipped.contains(startMicros) : window.lacksKeys;
   }
 
   public void settleBefore(long timeMicros) {
-    settledBeforeMicros = timeMicros;
-    talliedBeforeMicros =
-        incompleteEnds.isEmpty() ? timeMicros : Math.min(timeMicros, incompleteEnds.first() - 1);
-    frontier = Math.min(timeMicros, Math.max(frontier, talliedBeforeMicros));
+    marks.settleBefore(timeMicros, lacksKeysUntilMicros());
+  }
+
+  /** No open window may lie before that time. */
+  void finishBefore(long timeMicros) {
+    marks.finishBefore(timeMicros, lacksKeysUntilMicros());
+  }
+
+  private long lacksKeysUntilMicros() {
+    return endsLackingKeys.isEmpty() ? Micros.NEVER : endsLackingKeys.first();
   }
 
   /** What its pages and ids take on the heap. */
@@ -343,16 +297,17 @@ public final class PartitionState {
     return pages.memoryBytes() + ids.heapBytes();
   }
 
+  @Override
   public long settledBeforeMicros() {
-    return settledBeforeMicros;
+    return marks.settledBeforeMicros();
   }
 
-  /** This state may lack copies from then on that its shard was given. Usually {@code NEVER}. */
+  @Override
   public long postponedFromMicros() {
-    return postponedFromMicros;
+    return marks.postponedFromMicros();
   }
 
-  /** Whether events touch a window that has no state yet. */
+  @Override
   public boolean skips(long window) {
     return skipped.contains(window) && !windows.containsKey(window);
   }
@@ -372,15 +327,15 @@ public final class PartitionState {
   }
 
   private void forgetStored() {
-    while (!unstored.isEmpty() && unstored.firstLong() < storedBeforeMicros) {
+    while (!unstored.isEmpty() && unstored.firstLong() < marks.storedBeforeMicros()) {
       unstored.dequeueLong();
     }
   }
 
   /** The first window that is not final, or has something to store. */
   long firstUnstoredMicros() {
-    Long next = windows.ceilingKey(storedBeforeMicros);
-    return next == null ? finalBeforeMicros : Math.min(next, finalBeforeMicros);
+    Long next = windows.ceilingKey(marks.storedBeforeMicros());
+    return next == null ? marks.finalBeforeMicros() : Math.min(next, marks.finalBeforeMicros());
   }
 
   void limitTotals(long bytes) {
@@ -388,10 +343,10 @@ public final class PartitionState {
   }
 
   public void removeBefore(long window) {
-    keptFromMicros = Math.max(keptFromMicros, window);
+    marks.removeBefore(window);
   }
 
-  /** No query needs the pages of earlier windows. */
+  @Override
   public long neededFromMicros() {
     return Math.max(Micros.BEGINNING, oldestMicros() - influence.marginMicros());
   }
@@ -410,84 +365,68 @@ public final class PartitionState {
    * has not stored become a gap.
    */
   public void missEventsBefore(long timeMicros, long firstWindow) {
-    missesBeforeMicros = Math.max(missesBeforeMicros, timeMicros);
-    exactFromMicros = Math.max(exactFromMicros, firstWindow);
+    marks.missEventsBefore(timeMicros, firstWindow);
   }
 
-  /** Of earlier copies, this partition state may have been given only some, or none. */
+  @Override
   public long fedFromMicros() {
-    return Math.max(exactFromMicros - influence.warmUpMicros(), missesBeforeMicros);
+    return Math.max(marks.exactFromMicros() - influence.warmUpMicros(), marks.missesBeforeMicros());
   }
 
+  @Override
   public long exactFromMicros() {
-    return exactFromMicros;
+    return marks.exactFromMicros();
   }
 
-  /**
-   * Whether what this state holds of a window may go into an answer. If not, it was fed that window
-   * only for its ids, and may take a repeat for a first copy. However far the frontier has come,
-   * only the archive can then say what counts there.
-   */
+  @Override
   public boolean isExactFor(long window) {
-    return window >= exactFromMicros;
+    return window >= marks.exactFromMicros();
   }
 
-  /** Whether a window is answered for by its finals, and not by its running totals. */
+  @Override
   public boolean answersFromFinals(long window) {
-    return !isExactFor(window) || window < finalBeforeMicros;
+    return !isExactFor(window) || window < marks.finalBeforeMicros();
   }
 
-  /** The results of earlier windows must be read from the archive. */
+  @Override
   public long inMemoryFromMicros() {
-    return Math.max(releasedBeforeMicros, exactFromMicros);
+    return Math.max(marks.releasedBeforeMicros(), marks.exactFromMicros());
   }
 
-  /** The windows that neither the archive nor this state can answer for. */
+  @Override
   public Ranges gaps() {
     return archive
         .map(Catalog::coverage)
-        .map(stored -> stored.gaps().with(stored.end().position(), exactFromMicros))
+        .map(stored -> stored.gaps().with(stored.end().position(), marks.exactFromMicros()))
         .orElse(Ranges.NONE);
-  }
-
-  /** Has it go on after the windows before that time, as if it had stored and forgotten them. */
-  void startAt(long timeMicros) {
-    settleBefore(timeMicros);
-    finalBeforeMicros = timeMicros;
-    storedBeforeMicros = timeMicros;
-    releasedBeforeMicros = timeMicros;
-    expiredBeforeMicros = timeMicros;
   }
 
   /** Has a new state begin with the events that it needs to compute that window and later ones. */
   public void warmUpFor(long window) {
-    exactFromMicros = window;
-    startAt(fedFromMicros());
+    marks.missEventsBefore(Micros.BEGINNING, window);
+    marks.startAt(fedFromMicros(), fedFromMicros());
   }
 
-  /** The totals of earlier windows are final, and need not be counted from pages. */
+  @Override
   public long totalsFinalBeforeMicros() {
-    return Math.max(finalBeforeMicros, settings.windowOf(talliedBeforeMicros));
+    return Math.max(marks.finalBeforeMicros(), settings.windowOf(marks.talliedBeforeMicros()));
   }
 
-  /** The totals of earlier windows are final, though some may be parked. */
+  @Override
   public long provisionalFromMicros() {
-    return Math.max(finalBeforeMicros, settings.windowOf(frontier));
+    return Math.max(marks.finalBeforeMicros(), settings.windowOf(marks.frontier()));
   }
 
-  /** What to call the results of a window that has no finals yet. */
+  @Override
   public Stage stageOfOpen(long window) {
     return window < provisionalFromMicros() ? Stage.TOTALS_FINAL : Stage.PROVISIONAL;
   }
 
-  /**
-   * Whether every copy that bears on a window's pairs is here. That it is final is not enough: a
-   * restart keeps its finals, but may lose the next window's signals until they are fed again.
-   */
+  @Override
   public boolean hasAllThatDecides(long startMicros) {
     WindowState window = windows.get(startMicros);
     return (window != null && window.finals != null && isExactFor(startMicros))
-        || settledBeforeMicros
+        || marks.settledBeforeMicros()
             > startMicros + settings.windowMicros() + influence.neighboursMicros();
   }
 
@@ -517,7 +456,7 @@ public final class PartitionState {
       openWindows++;
       if (skipped.contains(startMicros)) {
         window.lacksKeys = true;
-        incompleteEnds.add(window.endMicros);
+        endsLackingKeys.add(window.endMicros);
       }
       if (skippedLastLatest.containsKey(startMicros)) {
         window.lastLatest = skippedLastLatest.remove(startMicros);
@@ -551,7 +490,7 @@ public final class PartitionState {
   /** Counts, or with a weight of -1 no longer counts, a copy that is already kept. */
   void recount(Event copy, int weight) {
     // A preview may have given up the copy's windows while a check of it was being read.
-    if (copy.savedStamp().latest() >= expiredBeforeMicros) {
+    if (copy.savedStamp().latest() >= marks.expiredBeforeMicros()) {
       tally(DecodedBatch.of(copy, hash), 0, 1, weight);
     }
   }
@@ -564,7 +503,8 @@ public final class PartitionState {
       throw new IllegalStateException(
           "A saved stamp is wider than max_uncertainty, which no node allows. Run the audit.");
     }
-    long first = Math.max(earliest, Math.max(finalBeforeMicros, expiredBeforeMicros));
+    long first =
+        Math.max(earliest, Math.max(marks.finalBeforeMicros(), marks.expiredBeforeMicros()));
     if (isTooWide(latest - first)) {
       // The window in which it is filed must know how long to wait for its pairs.
       long filed = settings.windowOf(Math.max(first, Stamp.midpoint(earliest, latest)));
@@ -579,7 +519,7 @@ public final class PartitionState {
         tally(window, batch, from, to, weight);
       }
       skipped = skipped.with(start, settings.windowOf(latest) + settings.windowMicros());
-      guardSkipped();
+      guardSkipped(marks.finalBeforeMicros());
       return;
     }
     WindowState window = null;
@@ -595,7 +535,7 @@ public final class PartitionState {
     window.tally(batch, from, to, weight, version, totalsBytes <= totalsLimitBytes);
     totalsBytes += window.totals().memoryBytes() - before;
     if (window.lacksKeys && !lackedKeys) {
-      incompleteEnds.add(window.endMicros);
+      endsLackingKeys.add(window.endMicros);
     }
   }
 
@@ -609,12 +549,12 @@ public final class PartitionState {
   }
 
   /** Makes the first skipped window, unless the guard is still open and lies before it. */
-  private void guardSkipped() {
+  private void guardSkipped(long finalBefore) {
     if (skipped.isEmpty()) {
       return;
     }
-    long openFrom = Math.max(finalBeforeMicros, expiredBeforeMicros);
-    long guard = guardMicros >= openFrom ? guardMicros : Micros.NEVER;
+    long openFrom = Math.max(finalBefore, marks.expiredBeforeMicros());
+    long guard = marks.guardMicros() >= openFrom ? marks.guardMicros() : Micros.NEVER;
     long start = skipped.firstFrom(openFrom);
     while (start < guard && windows.containsKey(start)) {
       start = skipped.firstFrom(start + settings.windowMicros());
@@ -622,7 +562,7 @@ public final class PartitionState {
     if (start < guard) {
       guard = lookUp(start).startMicros;
     }
-    guardMicros = guard;
+    marks.guard(guard);
     skipped = guard == Micros.NEVER ? Ranges.NONE : skipped.within(guard, Micros.NEVER);
   }
 
@@ -641,18 +581,18 @@ public final class PartitionState {
     spareTotals = isLarge || window.totals().isOversized() ? null : window.totals;
     dropTotals(window);
     window.finals = finals;
-    finalBeforeMicros = window.endMicros;
+
     forgetStored();
     unstored.enqueue(window.startMicros);
-    guardSkipped();
-    settleBefore(settledBeforeMicros);
+    guardSkipped(window.endMicros);
+    finishBefore(window.endMicros);
   }
 
   private void dropTotals(WindowState window) {
     if (window.totals != null) {
       totalsBytes -= window.totals.memoryBytes();
       openWindows--;
-      incompleteEnds.remove(window.endMicros);
+      endsLackingKeys.remove(window.endMicros);
       window.totals = null;
     }
   }
@@ -673,7 +613,7 @@ public final class PartitionState {
    */
   public void giveUpBefore(long timeMicros) {
     givesUp = true;
-    if (timeMicros <= expiredBeforeMicros) {
+    if (timeMicros <= marks.expiredBeforeMicros()) {
       return;
     }
     long forgottenBefore = givenUpLocators.floorKey(timeMicros - influence.repeatsMicros());
@@ -684,7 +624,7 @@ public final class PartitionState {
     givenUpLocators.put(timeMicros + Math.floorMod(-timeMicros, stepMicros), pages.firstLocator());
   }
 
-  /** Whether this is a preview's state, and has only the id of a copy that may be this one. */
+  @Override
   public boolean hasGivenUpCopyOf(long tableIdentity) {
     return givesUp && ids.findAll(tableIdentity).longStream().anyMatch(this::hasGivenUp);
   }
@@ -692,7 +632,7 @@ public final class PartitionState {
   /** For a preview: whether only the id is left of the copy under this locator. */
   boolean hasGivenUp(long locator) {
     PageSlot slot = pages.findOnHeap(locator);
-    return slot == null || slot.window < expiredBeforeMicros;
+    return slot == null || slot.window < marks.expiredBeforeMicros();
   }
 
   /**
@@ -715,7 +655,7 @@ public final class PartitionState {
 
   /** Forgets all about earlier windows. */
   public void expireBefore(long timeMicros) {
-    if (timeMicros <= expiredBeforeMicros) {
+    if (timeMicros <= marks.expiredBeforeMicros()) {
       return;
     }
     Map<Long, WindowState> expired = windows.headMap(timeMicros);
@@ -725,9 +665,9 @@ public final class PartitionState {
     }
     expired.clear();
     skippedLastLatest.keySet().removeIf((long start) -> start < timeMicros);
-    expiredBeforeMicros = timeMicros;
-    guardSkipped();
-    releasedBeforeMicros = Math.max(releasedBeforeMicros, timeMicros);
+    marks.expireBefore(timeMicros);
+    guardSkipped(marks.finalBeforeMicros());
+
     pages.expireBefore(timeMicros);
     ids.shrink();
     if (windows.isEmpty()) {
@@ -736,19 +676,18 @@ public final class PartitionState {
     }
   }
 
-  /**
-   * The pages that may hold a stamp that touches the time from {@code fromMicros} to {@code
-   * toMicros}.
-   */
+  @Override
   public PageScope scope(long fromMicros, long toMicros) {
     long first = settings.windowOf(fromMicros - settings.maxUncertaintyMicros());
     // A partition state that stores nothing has nothing to look for in the archive.
     long unneededBefore =
-        Math.min(unlistedBeforeMicros, storedBeforeMicros - influence.marginMicros());
-    long knownFrom = Math.min(Math.max(expiredBeforeMicros, unneededBefore), storedBeforeMicros);
+        Math.min(
+            marks.unlistedBeforeMicros(), marks.storedBeforeMicros() - influence.marginMicros());
+    long knownFrom =
+        Math.min(Math.max(marks.expiredBeforeMicros(), unneededBefore), marks.storedBeforeMicros());
     if (fromMicros - settings.maxUncertaintyMicros()
-        < exactFromMicros - influence.neighboursMicros()) {
-      knownFrom = Math.max(knownFrom, exactFromMicros);
+        < marks.exactFromMicros() - influence.neighboursMicros()) {
+      knownFrom = Math.max(knownFrom, marks.exactFromMicros());
     }
     long start = Math.max(first, knownFrom);
     long until = Math.max(start, Math.max(first, toMicros) + 1);
@@ -765,7 +704,7 @@ public final class PartitionState {
         first, Math.min(toMicros + 1, knownFrom), pooled(start, pooledUntil), views);
   }
 
-  /** What the pages of these views take that have since been evicted, and so are in no budget. */
+  @Override
   public long evictedBytes(List<PageView> views) {
     Set<EventPage> kept = Collections.newSetFromMap(new IdentityHashMap<>());
     views.stream()
@@ -781,7 +720,7 @@ public final class PartitionState {
         .sum();
   }
 
-  /** The pages that may bear on a window's pairs. */
+  @Override
   public PageScope scopeOf(long window) {
     long margin = settings.maxUncertaintyMicros() + settings.withinMicros();
     return scope(window - margin, window + settings.windowMicros() + margin);
@@ -798,5 +737,48 @@ public final class PartitionState {
       bytes += window.finals == null ? 0 : window.finals.heapBytes();
     }
     return bytes;
+  }
+
+  @Override
+  public List<Candidate> candidates(long tableIdentity) {
+    List<Candidate> candidates = new ArrayList<>();
+    for (long locator : ids.find(tableIdentity)) {
+      PageSlot slot = pages.find(locator);
+      if (slot == null) {
+        // The shard has been closed, and its queries answered.
+        break;
+      }
+      int index = PageSlot.indexOf(locator);
+      if (slot.window >= marks.expiredBeforeMicros() && index < slot.count()) {
+        boolean counts = slot.marks.counts(index) && isExactFor(slot.window);
+        candidates.add(new Candidate(slot.view(), index, counts));
+      }
+    }
+    return candidates;
+  }
+
+  @Override
+  public Settings settings() {
+    return settings;
+  }
+
+  @Override
+  public InfluenceBounds influence() {
+    return influence;
+  }
+
+  @Override
+  public int partition() {
+    return partition;
+  }
+
+  @Override
+  public long tableIdentity(Event event) {
+    return EventPage.tableIdentity(SavedCopy.cursorAt(event), hash);
+  }
+
+  @Override
+  public NavigableMap<Long, WindowView> windows() {
+    return readOnlyWindows;
   }
 }

@@ -100,7 +100,7 @@ public final class PostponedEvents {
     long roomMicros = mostWindows / 2 * windowMicros;
     needBefore(endMicros + Math.min(reachMicros, roomMicros) + stepMicros);
     if (reachMicros > roomMicros && state.windowsToPark().isEmpty()) {
-      needBefore(Math.min(endMicros + reachMicros, state.settledBeforeMicros) + stepMicros);
+      needBefore(Math.min(endMicros + reachMicros, state.marks.settledBeforeMicros()) + stepMicros);
     }
   }
 
@@ -121,7 +121,7 @@ public final class PostponedEvents {
 
   /** Keeps a stretch for later, or returns false if it is to be taken now. */
   boolean keeps(DecodedBatch batch, int from, int to) {
-    if (state.heldWindows() < mostWindows && state.postponedFromMicros == Micros.NEVER) {
+    if (state.heldWindows() < mostWindows && state.marks.postponedFromMicros() == Micros.NEVER) {
       return false;
     }
     long earliest = batch.events.earliest[from];
@@ -138,7 +138,7 @@ public final class PostponedEvents {
     batch.copyTo(bucket.filling, from, to);
     heldBytes += bucket.filling.size();
     bucket.fromMicros = Math.min(bucket.fromMicros, earliest);
-    state.postponedFromMicros = Math.min(state.postponedFromMicros, earliest);
+    state.marks.postponeFrom(Math.min(state.marks.postponedFromMicros(), earliest));
     return true;
   }
 
@@ -198,8 +198,8 @@ public final class PostponedEvents {
   private void dropIfEmpty(long startMicros, Bucket bucket) {
     if (bucket.last == null && bucket.filling.size() + bucket.unwritten.size() == 0) {
       buckets.remove(startMicros);
-      state.postponedFromMicros =
-          buckets.values().stream().mapToLong(one -> one.fromMicros).min().orElse(Micros.NEVER);
+      state.marks.postponeFrom(
+          buckets.values().stream().mapToLong(one -> one.fromMicros).min().orElse(Micros.NEVER));
     }
   }
 

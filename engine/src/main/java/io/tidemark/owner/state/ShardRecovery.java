@@ -87,7 +87,7 @@ public final class ShardRecovery {
     PartitionState empty = newState();
 
     empty.warmUpFor(Math.max(end, neededFromMicros));
-    return new Recovered(empty, newAuthor, sync() ? empty.storedBeforeMicros : Micros.BEGINNING);
+    return new Recovered(empty, newAuthor, sync() ? empty.storedBeforeMicros() : Micros.BEGINNING);
   }
 
   /** An earlier try may have spilled ids. */
@@ -111,11 +111,10 @@ public final class ShardRecovery {
   }
 
   private void read(PartitionState state, Archive archive, long endMicros) throws DamagedException {
-    state.startAt(endMicros);
-    state.expiredBeforeMicros =
-        Math.max(Micros.BEGINNING, endMicros - state.influence.rememberedMicros());
+    state.marks.startAt(
+        endMicros, Math.max(Micros.BEGINNING, endMicros - state.influence.rememberedMicros()));
     Author author = newAuthor;
-    for (long next = state.expiredBeforeMicros; next < endMicros; ) {
+    for (long next = state.marks.expiredBeforeMicros(); next < endMicros; ) {
       StoredWindow stored = archive.firstFrom(next);
       if (author.equals(newAuthor) && stored.author().node() == newAuthor.node()) {
         author = stored.author();
@@ -144,7 +143,7 @@ public final class ShardRecovery {
         }
         matches.clear();
       }
-      if (page.latest[i] >= state.finalBeforeMicros && view.marks().counts(i)) {
+      if (page.latest[i] >= state.marks.finalBeforeMicros() && view.marks().counts(i)) {
         state.recount(page.event(i), 1);
       }
     }

@@ -71,9 +71,9 @@ public final class Snapshot {
    */
   public Snapshot(PartitionState state, long incarnation, long fromMicros, long frontierMicros) {
     this.influence = state.influence;
-    this.postponedFromMicros = state.postponedFromMicros;
+    this.postponedFromMicros = state.marks.postponedFromMicros();
     this.frontierMicros = Math.min(frontierMicros, postponedFromMicros);
-    this.archivedBeforeMicros = state.expiredBeforeMicros;
+    this.archivedBeforeMicros = state.marks.expiredBeforeMicros();
     this.archived = state.archive.map(one -> one.coverage().present()).orElse(Ranges.NONE);
     this.fedFromMicros = state.fedFromMicros();
     this.incarnation = incarnation;
@@ -96,7 +96,7 @@ public final class Snapshot {
     PartitionState state = context.newState();
     state.archive = Optional.of(context.catalog);
     long end = context.catalog.coverage().end().position();
-    state.startAt(end);
+    state.marks.startAt(end, end);
     return new Snapshot(state, 0, end, end);
   }
 

@@ -97,14 +97,14 @@ public final class WindowFinalizer {
   }
 
   private void countNext() {
-    Map.Entry<Long, WindowState> next = state.windows.ceilingEntry(state.finalBeforeMicros);
+    Map.Entry<Long, WindowState> next = state.windows.ceilingEntry(state.marks.finalBeforeMicros());
     while (next != null && isComplete(next.getValue()) && !state.isExactFor(next.getKey())) {
       state.finish(next.getValue(), WindowFinals.none(state.partition, next.getKey()));
       partly = null;
-      next = state.windows.ceilingEntry(state.finalBeforeMicros);
+      next = state.windows.ceilingEntry(state.marks.finalBeforeMicros());
     }
-    state.finalBeforeMicros =
-        Math.min(state.totalsFinalBeforeMicros(), next == null ? Micros.NEVER : next.getKey());
+    state.finishBefore(
+        Math.min(state.totalsFinalBeforeMicros(), next == null ? Micros.NEVER : next.getKey()));
     if (next != null && !isComplete(next.getValue())) {
       park();
       return;
@@ -148,7 +148,8 @@ public final class WindowFinalizer {
 
   /** Makes room for the copies that the next window's pairs wait for, if there is none. */
   private void park() {
-    if (state.firstUnstoredMicros() < state.finalBeforeMicros || loop.nowMicros() < retryAtMicros) {
+    if (state.firstUnstoredMicros() < state.marks.finalBeforeMicros()
+        || loop.nowMicros() < retryAtMicros) {
       return;
     }
     List<WindowState> windows = state.windowsToPark();
@@ -262,7 +263,7 @@ public final class WindowFinalizer {
    */
   private boolean mustStoreFirst(WindowState window) {
     return window.lacksKeys
-        && state.resultBytes(state.storedBeforeMicros, state.finalBeforeMicros)
+        && state.resultBytes(state.marks.storedBeforeMicros(), state.marks.finalBeforeMicros())
             > waitingFinalsBytes();
   }
 
@@ -271,42 +272,44 @@ public final class WindowFinalizer {
   }
 
   private boolean isComplete(WindowState window) {
-    return state.settledBeforeMicros >= window.endMicros
-        && state.settledBeforeMicros > window.lastLatest + state.settings.withinMicros();
+    return state.marks.settledBeforeMicros() >= window.endMicros
+        && state.marks.settledBeforeMicros() > window.lastLatest + state.settings.withinMicros();
   }
 
   private void storeNext() {
-    Map.Entry<Long, WindowState> next = state.windows.ceilingEntry(state.storedBeforeMicros);
-    if (next != null && next.getKey() < state.finalBeforeMicros) {
+    Map.Entry<Long, WindowState> next =
+        state.windows.ceilingEntry(state.marks.storedBeforeMicros());
+    if (next != null && next.getKey() < state.marks.finalBeforeMicros()) {
       WindowState window = next.getValue();
       window.filling = null;
       window.pages.removeIf(slot -> slot.count == 0 && state.pages.evict(slot) != null);
       store(requireNonNull(window.finals), window.pages);
-    } else if (state.finalBeforeMicros - state.storedBeforeMicros
+    } else if (state.marks.finalBeforeMicros() - state.marks.storedBeforeMicros()
             >= state.influence.storePeriodMicros()
-        || isStillToStore(state.exactFromMicros)
+        || isStillToStore(state.marks.exactFromMicros())
         || isStillToStore(storeByMicros)) {
-      long last = state.finalBeforeMicros - state.settings.windowMicros();
+      long last = state.marks.finalBeforeMicros() - state.settings.windowMicros();
       store(WindowFinals.none(state.partition, last), List.of());
     }
   }
 
   private boolean isStillToStore(long timeMicros) {
-    return state.storedBeforeMicros < timeMicros && timeMicros <= state.finalBeforeMicros;
+    return state.marks.storedBeforeMicros() < timeMicros
+        && timeMicros <= state.marks.finalBeforeMicros();
   }
 
   /** A window is written in one go if the next is final too, since the shard is behind then. */
   private void store(WindowFinals finals, List<PageSlot> slots) {
     long end = finals.window() + state.settings.windowMicros();
-    int slices = state.finalBeforeMicros > end ? 1 : SLICES;
+    int slices = state.marks.finalBeforeMicros() > end ? 1 : SLICES;
     if (slices > 1 && loop.nowMicros() < nextSliceAtMicros) {
       return;
     }
     PageScope.Unlisted parked =
-        state.pooled(finals.window(), Math.min(end, state.parkedBeforeMicros));
+        state.pooled(finals.window(), Math.min(end, state.marks.parkedBeforeMicros()));
     List<PageView> views = slots.stream().map(PageSlot::view).toList();
-    long from = state.storedBeforeMicros;
-    long exactFrom = state.exactFromMicros;
+    long from = state.marks.storedBeforeMicros();
+    long exactFrom = state.marks.exactFromMicros();
     long pauseMicros = Math.min(state.settings.windowMicros(), Micros.SECOND) / 10;
     long startedAtMicros = loop.nowMicros();
     storing = true;
@@ -328,7 +331,7 @@ public final class WindowFinalizer {
             diskFull = false;
             nextSliceAtMicros = Long.MIN_VALUE;
             syncedBeforeMicros = Math.max(syncedBeforeMicros, stored.syncedBeforeMicros());
-            state.storedBeforeMicros = end;
+            state.marks.storeBefore(end);
           } else if (outcome instanceof ArchiveWriter.Outcome.Unfinished) {
             nextSliceAtMicros = startedAtMicros + pauseMicros;
             loop.schedule(Math.max(0, nextSliceAtMicros - loop.nowMicros()), onProgress);
@@ -357,13 +360,13 @@ public final class WindowFinalizer {
   /** The frontier, unless a window that it passed a while ago is still being counted. */
   public long workedBeforeMicros() {
     long due =
-        state.finalBeforeMicros
+        state.marks.finalBeforeMicros()
             + state.settings.windowMicros()
             + state.settings.maxUncertaintyMicros()
             + state.settings.withinMicros();
     return counting || partly != null
-        ? Math.min(state.settledBeforeMicros, due)
-        : state.settledBeforeMicros;
+        ? Math.min(state.marks.settledBeforeMicros(), due)
+        : state.marks.settledBeforeMicros();
   }
 
   public long syncedBeforeMicros() {

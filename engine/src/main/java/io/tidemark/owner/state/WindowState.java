@@ -14,18 +14,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard holds of one window: its totals, and the copies whose {@code earliest} is in it. */
-public final class WindowState {
-  public final long startMicros;
+public final class WindowState implements WindowView {
+  final long startMicros;
   final long endMicros;
-  public final List<PageSlot> pages = new ArrayList<>(2);
+  final List<PageSlot> pages = new ArrayList<>(2);
 
   /** Null once the window is final. */
   @Nullable WindowTotals totals;
 
-  /** Set once the window is final, and dropped again a little after it has been stored. */
   @Nullable WindowFinals finals;
 
-  /** The checksum of the finals, if this process computed them. It outlasts them in memory. */
   long digest;
 
   /** The page that is being filled, if any. */
@@ -39,7 +37,6 @@ public final class WindowState {
 
   long lastLatest = Micros.BEGINNING;
 
-  /** The partition state's version when the totals last changed. */
   long version;
 
   /**
@@ -53,27 +50,41 @@ public final class WindowState {
     this.endMicros = endMicros;
   }
 
+  @Override
   public @Nullable WindowFinals finals() {
     return finals;
   }
 
+  @Override
   public long digest() {
     return digest;
   }
 
+  @Override
   public WindowTotals totals() {
     return requireNonNull(totals, "The window is final.");
   }
 
+  @Override
   public long version() {
     return version;
+  }
+
+  @Override
+  public long startMicros() {
+    return startMicros;
+  }
+
+  @Override
+  public int pageCount() {
+    return pages.size();
   }
 
   public boolean lacksKeys() {
     return lacksKeys;
   }
 
-  /** Whether its totals may lack any of these keys. */
+  @Override
   public boolean mayLack(KeyFilter keys) {
     return lacksKeys && (keys.shares() > 0 || !keys.keys().stream().allMatch(totals()::has));
   }

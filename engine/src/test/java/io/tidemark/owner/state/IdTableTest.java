@@ -47,7 +47,7 @@ class IdTableTest {
                 (identity, locator) ->
                     assertThat(state.ids.find(identity).toLongArray())
                         .isEqualTo(
-                            window < state.expiredBeforeMicros
+                            window < state.marks.expiredBeforeMicros()
                                 ? new long[0]
                                 : new long[] {locator})));
   }
