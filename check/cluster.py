@@ -205,11 +205,24 @@ class Cluster:
         if self.data(name).exists():  # a node that died young may not have made it yet
             shutil.rmtree(self.data(name))
 
-    def audit_findings(self):
-        """What the audit finds, in words. None if it does not list all of that."""
-        report = json.loads(self.command("audit", "--json", timeout=1800).stdout.splitlines()[-1])
-        details = [finding["detail"] for finding in report["findings"]]
-        return details if report["differences"] == 0 and report["damage"] == len(details) else None
+    def audit_report(self):
+        return json.loads(self.command("audit", "--json", timeout=1800).stdout.splitlines()[-1])
+
+    def incomplete(self):
+        """The spans of incomplete windows, which all members must name alike once they are ready."""
+        def agreed():
+            states = [self.status(node) for node in self.names]
+            return all(each.get("ready") and each["incomplete"] == states[0]["incomplete"] for each in states) and states[0]
+
+        if not (status := web.eventually(agreed, 90)):
+            raise Trouble("The members are not ready, or name different windows as incomplete.")
+        return status["incomplete"]
+
+    def outlast_incomplete(self):
+        """Returns them, once no new stamp can lie in one. The last may end two horizons after a loss."""
+        spans = self.incomplete()
+        web.sleep_until(max((span["until"] + web.SECOND for span in spans), default=0))
+        return spans
 
     def audit(self, sieve=None):
         """(exit code, what it said, saved copies, replayed results). The copies pass through the command `sieve`, and are read lazily."""

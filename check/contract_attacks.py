@@ -17,7 +17,7 @@ from contract_cli import exits, save_everywhere, unchanged
 from faults import ALERT_LAG, PATIENCE, STALL
 from gone import names_as_at_risk
 from polls import HELLO, MAGIC, frame, number, read_frame
-from rules import is_final
+from rules import is_final, is_named
 from visitor import same
 from web import MS, SECOND, now
 
@@ -149,23 +149,19 @@ def final_count(v, copy, wait=None):
     return reply.body["totals"]["count"] if reply.status == 200 and reply.body["totals"]["status"] == "final" else None
 
 
-def only_these_differ(v, named, others):
-    """After a loss is accepted, each event outside the named lanes and times is in the logs, and counts on all its owners and in a replay."""
+def all_are_kept(v, copies, spans):
+    """After a loss is accepted, each of these events is in the logs, and counts on all its owners and in a replay."""
     cluster = v.cluster
     yield same("whole again", cluster.await_whole(), True)
-    _, _, records, results = cluster.audit()
+    code, said, records, results = cluster.audit()
+    yield code == 0, said
     logged, replayed = {(each["key"], each["earliest"]) for each in records}, {(each["key"], each["window"]): each["totals"]["count"] for each in results}
-    for copy in others:
-        yield (copy["key"], copy["earliest"]) in logged and replayed.get((copy["key"], copy["window"])) == 1, ("lost, and not named", copy)
+    for copy in copies:
+        yield (copy["key"], copy["earliest"]) in logged and replayed.get((copy["key"], copy["window"])) == 1, ("lost", copy)
         replies = [v.get("windows", copy["window"], "keys", copy["key"], node=node, local="true", wait="20s") for node in cluster.names]
         given = [(reply.body["totals"]["status"], reply.body["totals"]["count"]) for reply in replies if reply.status == 200]
-        yield len(given) >= v.rules.replicas and set(given) == {("final", 1)}, ("the owners' finals", given, copy)
-    if named:
-        findings = json.loads(cluster.command("audit", "--json").stdout.splitlines()[-1])["findings"]  # only the first hundred
-        yield same("differences of other keys", {each["key"] for each in findings if each.get("key")} - {copy["key"] for copy in named}, set())
-        for span in (("--to", v.rules.start(min(copy["earliest"] for copy in named))), ("--from", v.rules.start(max(copy["latest"] for copy in named)) + v.rules.window)):
-            report = json.loads(cluster.command("audit", "--json", *span).stdout.splitlines()[-1])
-            yield report["differences"] == 0 < report["finals_compared"], (span, report)
+        status = "incomplete" if is_named(spans, copy["window"], "totals") else "final"
+        yield len(given) >= v.rules.replicas and set(given) == {(status, 1)}, ("the owners' results", given, copy)
 
 
 def two_rolled_back(v):
@@ -186,6 +182,9 @@ def two_rolled_back(v):
     beside = {node: save_on_many_keys(v, node, 10) for node in cluster.names if node not in (home, third)}
     v.turns = iter(lambda: v.random.choice([node for node in cluster.names if node != third]), None)
     yield same("finals before the rollback", {final_count(v, copy, "20s") for copy in before + sum(beside.values(), [])}, {1})
+    salvageable = [copy for copy in before if any(
+        v.get("windows", copy["window"], "keys", copy["key"], node=node, local="true", wait="20s").status == 200
+        for node in cluster.names if node not in (*pair, third))]
     cluster.kill(pair)
     for node in pair:
         cluster.wipe(node)
@@ -198,13 +197,10 @@ def two_rolled_back(v):
         later += [copy for node in (home, v.random.choice(cluster.names)) for copy in save_on_many_keys(v, node, 5)]
         time.sleep(0.2)
     yield from ((final_count(v, copy) in (1, None), ("a final without", copy)) for copy in before + later)
-    given_up, named = [], []
     if any("has gone back" in str(cluster.status(node).get("not_ready")) for node in cluster.names):
         yield exits("the audit of a lane that has gone back", cluster.command("audit"), 1)
         yield exits("--gone without --accept-loss", refused := cluster.command("members remove", "--gone", *pair), 1)
         given_up = [copy for copy in before if names_as_at_risk(refused.stdout + refused.stderr, home, copy["window"], v.rules.window)]
-        named = given_up + [copy for node, copies in beside.items() for copy in copies
-                            if names_as_at_risk(refused.stdout + refused.stderr, node, copy["window"], v.rules.window)]
         yield not any(names_as_at_risk(refused.stdout + refused.stderr, node, copy["window"], v.rules.window) for node in cluster.names for copy in earlier), (
             f"It names a time long before the backups: {refused.stdout} {refused.stderr}")
         yield given_up == before, f"It must name the time of the lost events, {before[0]['window']}: {refused.stdout} {refused.stderr}"
@@ -213,13 +209,10 @@ def two_rolled_back(v):
         logged = {record["key"] for record in cluster.audit()[2]}
         yield same("lost without a word", [copy["key"] for copy in before if copy["key"] not in logged], [])
     yield same("ready again", cluster.await_ready(), True)
+    spans = cluster.outlast_incomplete()
+    yield not any(is_named(spans, copy["window"], "pairs") for copy in earlier), ("incomplete long before the backups", spans)
     later += [copy for node in cluster.names for copy in save_on_many_keys(v, node)]
-    yield from ((final_count(v, copy, "20s") == 1, ("saved after the rollback, and not counted", copy)) for copy in later)
-    yield from ((final_count(v, copy) in (1, None), ("a final that changed", copy)) for copy in before if copy not in given_up)
-    yield exits("the audit, in which finals that counted a lost event differ", cluster.command("audit"), int(bool(given_up)))
-    others = [copy for copy in sum(beside.values(), []) if copy not in named]
-    yield bool(others), "No event of the same time is in a lane that was not named."
-    yield from only_these_differ(v, named, earlier + others + later)
+    yield from all_are_kept(v, earlier + salvageable + sum(beside.values(), []) + later, spans)
 
 
 def all_holders_lost(v):
@@ -242,6 +235,7 @@ def all_holders_lost(v):
     yield same("it names the lane", home in refused.stdout + refused.stderr, True)
     yield exits("--accept-loss", cluster.command("members remove", "--gone", "--accept-loss", *lost, timeout=180), 0)
     yield same("ready again", cluster.await_ready(), True)
+    cluster.outlast_incomplete()
     later = [copy for node in cluster.names for copy in save_on_many_keys(v, node, 10)]
     yield same("new finals", {final_count(v, copy, "20s") for copy in later}, {1})
     yield same("whole again", cluster.await_whole(), True)

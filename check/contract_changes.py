@@ -6,7 +6,8 @@ import web
 from clocks import YEAR_MS
 from cluster import Cluster, tidemark
 from contract_cli import exits, last_line, save_everywhere, unchanged
-from rules import is_final
+from gone import MARGIN
+from rules import is_final, is_named
 from visitor import outcome, problem, same
 from web import MS, SECOND, now
 
@@ -96,6 +97,7 @@ def two_gone(v):
     cluster, results = v.cluster, save_everywhere(v)
     gone = [v.node, next(node for node in cluster.holders()[v.node] if node != v.node)]
     rest = [node for node in cluster.names if node not in gone]
+    web.sleep_until(now() + MARGIN * SECOND)  # so that no lost signal can reach their pairs
     cluster.kill(gone)
     for node in gone:
         cluster.wipe(node)
@@ -108,6 +110,7 @@ def two_gone(v):
     yield reply.status != 200 or reply.body["totals"]["status"] != "final", ("a final without the lane", reply)
     yield exits("--accept-loss", cluster.command("members remove", "--gone", *gone, "--accept-loss"), 0)
     yield same("the members", (cluster.names, cluster.await_whole()), (rest, True))
+    yield is_named(spans := cluster.outlast_incomplete(), window, "totals"), (window, spans)
     yield from unchanged(v, "after the loss was accepted", results + save_everywhere(v))
     yield exits("audit", cluster.command("audit"), 0)
 

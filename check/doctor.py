@@ -104,16 +104,16 @@ def never_in_doubt(history):
     return lambda line: stamped_by_node(line) and identity(line["events"][0]) not in doubtful
 
 
-def never_withheld(history):
-    """A look-up that needs a withheld window may rightly be called lost."""
-    return lambda line: saved(line) and not history.needs_unpaired(line)
+def call_gone(line):
+    line.update(status=410, body={"status": 410, "code": "removed", "detail": "Forged."})
 
 
-def call_lost(history):
-    """With windows that may really be withheld, if there are any."""
-    window = next(filter(history.may_withhold, history.given_up), history.cluster["first_window"])
-    detail = f"Forged: the windows from {window} up to {window + history.rules.window}."
-    return lambda line: line.update(status=410, body={"status": 410, "code": "lost", "detail": detail})
+def call(status):
+    return lambda line: line["body"]["totals"].update(status=status)
+
+
+def after_loss(history):
+    return lambda line: saved(line) and history.must_be_incomplete(line["window"], "totals", line["began"])
 
 
 def miscount_flood(figure, amount):
@@ -189,8 +189,8 @@ FORGERIES = [
     (63, "kept a stand-in for ever", *fails("work returns")),
     (64, "never became whole", *fails("whole")),
     (64, "deleted a window", "window", lambda line: line.get("settled"), lambda line: line.update(status=410)),
-    (64, "called a saved event lost", "event", WithHistory(never_withheld), WithHistory(call_lost)),
-    (64, "called a key's result lost", "result", saved, WithHistory(call_lost)),
+    (64, "called a saved event lost", "event", saved, call_gone),
+    (64, "called a key's result lost", "result", saved, call_gone),
     (65, "let a replaced process run on", *ruins("woke", code=None)),
     (65, "let a replaced process save", "post", lambda line: line.get("replaced"), saves_after_all),
     (66, "crashed on SIGTERM", *ruins("terminated", code=143)),
@@ -226,6 +226,8 @@ FORGERIES = [
     (80, "lost its way after a restore", *fails("outlives a restore")),
     (81, "took a healthy node for gone", *fails("refuses --gone")),
     (82, "gave up the only copies without a word", *fails("guards history")),
+    (9, "called a window incomplete with no loss", "result", final, call("incomplete")),
+    (83, "called an incomplete window final", "result", WithHistory(after_loss), call("final")),
     (83, "stayed stalled after --accept-loss", *fails("forced")),
     (84, "waited for ever for dead regions", *fails("outlives half")),
     (85, "wrote over what it could not read", *fails("keeps unreadable data")),

@@ -24,9 +24,9 @@ DISKS = ["its own", "an empty", "an old"]
 class Faults:
     def __init__(self, cluster, client, random, linger):
         self.cluster, self.client, self.random, self.linger = cluster, client, random, linger
+        self.first_loss_at = None  # when the disks failed whose loss was first accepted
         self.rules, self.probes = Rules(cluster.settings), itertools.count()
         self.born = now()
-        self.given_up = set()  # the windows that --accept-loss has named, or whose pairs reach that far
         self.note_placement()
 
     def run(self, name, method, *arguments):

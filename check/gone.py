@@ -1,6 +1,5 @@
 """What `members remove --gone` must refuse, and the stalls that an operator must be able to end with it."""
 import itertools
-import math
 import re
 import signal
 import subprocess
@@ -11,11 +10,13 @@ import members
 import web
 from cluster import Trouble
 from faults import PATIENCE, STALL
+from rules import is_named
 
 LONGEST = 3 * PATIENCE  # seconds for one command
 BETWEEN_LOSSES = 2  # seconds; long enough for the third holder to have all that was saved, and too short for a stand-in to be called
 RECENT = 109  # seconds of a lane's past that stand-ins copy at once with the default settings, by docs/history.md
 BEYOND_RECENT = 45  # seconds; that span ends at the stored windows, which lag, and stand-ins round it up to whole files
+MARGIN = 5  # seconds; how far a frontier lags, and a stamp, its pairs and a clock's error reach, in whole windows
 TIME = r"\d{4}-\d\d-\d\dT[\d:.]+Z"
 
 
@@ -129,23 +130,15 @@ def names_as_at_risk(said, home, window, length):
     return any((start or end) and micros(start, 0) < window + length and window <= micros(end, window) for start, end in spans)
 
 
-def exact_micros(text):
-    return round(datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp() * web.SECOND)
-
-
-def withheld_from(said):
-    """The times from which a refusal says that (results, look-ups) may be withheld. Infinite if it does not say."""
-    found = re.search(rf"as far back as (?:the beginning|({TIME})), and look-ups and lists of pairs as far back as (?:the beginning|({TIME}))", said)
-    return [exact_micros(text) if text else 0 for text in found.groups()] if found else [math.inf, math.inf]
-
-
-def reaching(said, rules):
-    """The windows that end by a lane's named time, but so near it that their pairs may have had a lost signal; and whether the refusal names them all."""
-    times = map(exact_micros, re.findall(rf"from ({TIME}) on", said))
-    reach = (rules.max_uncertainty + 1) // 2 + rules.within
-    windows = sorted({window for at in times for window in range(rules.start(at - reach), rules.start(at), rules.window)})
-    named = [window for window in windows if window >= withheld_from(said)[0]]
-    return named, named == windows
+def note_incomplete(faults, what, failed_at, accepted_at):
+    """Only the windows from the failure until two horizons after the command may have become incomplete."""
+    spans, rules = faults.cluster.incomplete(), faults.rules
+    first = (faults.first_loss_at or failed_at) - MARGIN * web.SECOND
+    last = web.now() + 2 * rules.horizon + MARGIN * web.SECOND
+    faults.saw(what, all(first <= span["from"] and span["until"] <= last for span in spans), ["incomplete only near the loss", first, last, spans])
+    faults.first_loss_at = faults.first_loss_at or failed_at
+    faults.client.note("given up", spans=spans, began=accepted_at)
+    faults.cluster.outlast_incomplete()
 
 
 def only_copies(faults):
@@ -169,7 +162,7 @@ def half_of_the_regions(faults):
     cluster, before, lanes, regions = faults.cluster, faults.cluster.nodes(), faults.holders().values(), faults.cluster.regions().values()
     halves = [sum(half, []) for half in itertools.combinations(regions, len(regions) // 2)]
     victims = faults.random.choice([half for half in halves if not any(set(holders) <= set(half) for holders in lanes)])
-    rest = faults.others(victims)
+    rest, failed_at = faults.others(victims), web.now()
     kill_in_turn(faults, victims)
     faults.power_cut()
     for node in victims:
@@ -177,11 +170,14 @@ def half_of_the_regions(faults):
     cluster.start(rest)
     web.eventually(lambda: all(map(cluster.status, rest)), 3 * PATIENCE)
     code, said = declare(faults, victims)
-    if code == 1 and "--accept-loss" in said:
+    accepted_at = web.now() if code == 1 and "--accept-loss" in said else None
+    if accepted_at:
         code, said = declare(faults, victims, "--accept-loss")
     faults.saw("outlives half", code == 0, [victims, code, said[-600:]])
     if code != 0:
         raise Trouble(f"--gone {victims} ended with {code}.")
+    if accepted_at:
+        note_incomplete(faults, "outlives half", failed_at, accepted_at)
     members.agree(faults, before, rest)
     all_serve(faults, "outlives half", rest, victims)
     members.top_up(faults)
@@ -209,12 +205,11 @@ def accept_loss(faults, machines_first):
     """Two holders of a lane lose their disks, and are replaced by empty machines, before or after the operator accepts the loss.
 
     The second dies a little after the first. So the third has every saved event, and each must be in every answer as ever.
-    But the cluster can't know that. In the times that the command names, it may refuse to say that there was nothing.
-    It may also withhold a window whose pairs can reach into those times, and must name that too.
+    But the cluster can't know that, so it must call the time without a majority incomplete.
     """
     cluster, before = faults.cluster, faults.cluster.nodes()
     names, victims = cluster.names, faults.random.sample(faults.holders()[faults.one()[0]], 2)
-    saving, began = len(names) > faults.rules.replicas, web.now() - PATIENCE * web.SECOND
+    saving, failed_at = len(names) > faults.rules.replicas, web.now()
     cluster.signal(victims[:1], signal.SIGKILL)
     time.sleep(BETWEEN_LOSSES)
     cluster.signal(victims[1:], signal.SIGKILL)
@@ -229,18 +224,15 @@ def accept_loss(faults, machines_first):
     faults.saw("waits to be forced", code == 1 and "--accept-loss" in said, [victims, code, said[-600:]])
     faults.stalls("waits to be forced", running, saving)
     accepted = web.now()
-    refusal, command = said, cluster.begin("members remove", "--gone", "--accept-loss", *victims)
+    command = cluster.begin("members remove", "--gone", "--accept-loss", *victims)
     if not machines_first:
         faults.stalls("waits to be forced", running, saving)
         cluster.start(victims)
     code, said = finish(command)
-    windows = range(faults.rules.start(began), web.now(), faults.rules.window)
-    named = [window for window in windows if any(names_as_at_risk(refusal, home, window, faults.rules.window) for home in names)]
-    unpaired, all_named = reaching(refusal, faults.rules)
-    faults.saw("waits to be forced", all_named, ["it must name the earlier windows that may be withheld", refusal[-600:]])
-    faults.given_up.update(named, unpaired)
-    faults.client.note("given up", windows=named, unpaired=unpaired, began=accepted, lookups_from=min(withheld_from(refusal)[1], web.now()))
     faults.saw("forced", code == 0, [victims, code, said[-600:]])
     faults.saw("forced", cluster.names == names, ["the empty machines stay members", cluster.names])
+    note_incomplete(faults, "forced", failed_at, accepted)
+    second_lost = faults.rules.start(failed_at + BETWEEN_LOSSES * web.SECOND) + faults.rules.window
+    faults.saw("forced", is_named(cluster.incomplete(), second_lost, "totals"), ["it must be incomplete", second_lost])
     all_serve(faults, "forced", cluster.names, said[-600:])
     none_removed(faults, before)

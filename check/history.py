@@ -1,10 +1,9 @@
 """A recorded history, sorted into what the promises ask about."""
-import re
 from collections import Counter, defaultdict, namedtuple
 from functools import cached_property
 
 from flood import is_flood
-from rules import LOST_WINDOWS, Rules, Truth, identity, saved_copy
+from rules import Rules, Truth, identity, is_named, saved_copy
 
 Copy = namedtuple("Copy", "post event receipt")
 NO_RECEIPT = {"status": "unknown"}
@@ -95,36 +94,13 @@ class History:
         single = self.answered("result") + [line for line in self.of["streamed"] if "totals" in line["body"]]
         return [(line, line["body"]) for line in single] + [(line, r) for line in self.answered("window") for r in line["body"]]
 
-    @cached_property
-    def given_up(self):
-        """{a window that `--accept-loss` named: the keys that have an event in it}"""
-        keys = {window: set() for line in self.of["given up"] for window in line["windows"]}
-        filed = [(event["key"], self.rules.reference.window_of(event)) for events in self.truth.counted.values() for event in events]
-        filed += [(r["key"], r["window"]) for line, r in self.flooded if line["type"] == "audit" and r["totals"]["count"] + r["totals"]["signals"]]
-        for key, window in filed:
-            keys.get(window, set()).add(key)
-        return keys
+    def may_be_incomplete(self, window, part, at):
+        """Whether an `--accept-loss` that had begun by then has named it."""
+        return any(loss["began"] < at and is_named(loss["spans"], window, part) for loss in self.of["given up"])
 
-    @cached_property
-    def unpaired(self):
-        """The windows whose pairs can reach a time that `--accept-loss` named."""
-        return {window for line in self.of["given up"] for window in line.get("unpaired", ())}
-
-    def needs_unpaired(self, lookup):
-        """Whether a saved copy of its event lies in such a window, or may pair with an event there, by a command that had begun and named its time."""
-        reach, window_of = self.rules.max_uncertainty // 2 + self.rules.within, self.rules.reference.window_of
-        return any(window in loss["unpaired"] for loss in self.of["given up"] if loss["began"] < lookup["at"]
-                   for copy in self.truth.counted[identity(lookup["event"])] if window_of(copy) >= loss["lookups_from"]
-                   for window in ([window_of(copy)] if copy["kind"] == "signal" else self.rules.touched(copy, reach)))
-
-    def may_withhold(self, window, key=None):
-        """Whether it is such a window, or `--accept-loss` named it, and no event of that key, or of any, lies in it."""
-        return window in self.unpaired or window in self.given_up and not (key in self.given_up[window] if key else self.given_up[window])
-
-    def may_withhold_all(self, text):
-        """The same for the windows that a text calls lost."""
-        lost = re.search(LOST_WINDOWS, text)
-        return bool(lost) and int(lost[1]) < int(lost[2]) and all(map(self.may_withhold, range(int(lost[1]), int(lost[2]), self.rules.window)))
+    def must_be_incomplete(self, window, part, asked_at):
+        """Whether one that had ended by then has."""
+        return any(loss["at"] < asked_at and is_named(loss["spans"], window, part) for loss in self.of["given up"])
 
     def clock_is_good(self, post):
         return not any(post["node"] in bad["nodes"] and post["began"] <= bad["at"] and bad["began"] <= post["at"]

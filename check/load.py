@@ -2,7 +2,6 @@
 import itertools
 import json
 import random
-import re
 import threading
 import time
 import traceback
@@ -11,7 +10,7 @@ from collections import deque
 import flood
 import web
 from client import Client
-from rules import LOST_WINDOWS, STATE_CODES, Rules
+from rules import STATE_CODES, Rules
 from spellings import twins
 from web import MS, SECOND, now
 
@@ -175,12 +174,10 @@ class Role:
             for event_id, result in web.stream(self.client.urls[node], target, last_id, 2, stall):
                 if result and "code" in result:
                     self.client.note("ended", name=self.name, node=node, status=result.get("status"), body=result)
-                    if result["code"] == "lost":
-                        start, until = map(int, re.search(LOST_WINDOWS, result["detail"]).groups())
-                        self.client.note("skipped lost", name=self.name, start=start, until=until, detail=result["detail"])
-                        target, last_id = web.path("results", from_=until, key=keys, provisional=provisional), None
                     break
-                if result:
+                if result and "until" in result:
+                    self.client.note("streamed span", name=self.name, node=node, span=result)
+                elif result:
                     self.client.note("streamed", name=self.name, node=node, id=event_id, body=result)
                 last_id = event_id or last_id
                 if event_id and result and result["key"] == LAST:

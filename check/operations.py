@@ -1,10 +1,11 @@
 """What the documents and --help promise an operator, beyond the contract's own commands."""
 import json
-import re
 from collections.abc import Iterator
 
 import web
 from contract_cli import exits, last_line, save_everywhere, unchanged
+from gone import MARGIN
+from rules import is_named
 from visitor import Visitor, same
 from web import SECOND, now
 
@@ -88,6 +89,7 @@ def founding(v: Visitor) -> Iterator[tuple[bool, object]]:
 
 def accepted_loss(v):
     cluster, results = v.cluster, save_everywhere(v)
+    web.sleep_until(now() + MARGIN * SECOND)  # so that no lost signal can reach their pairs
     cluster.must("down")
     down = v.rules.start(now() + SECOND)  # a whole window in which no node runs
     web.sleep_until(down + 2 * SECOND)
@@ -95,7 +97,7 @@ def accepted_loss(v):
         cluster.wipe(node)
     cluster.start(cluster.names)
     web.eventually(lambda: all(map(cluster.status, cluster.names)))
-    gone, started = ("members remove", "--gone", *cluster.names[:2]), v.rules.start(now())
+    gone = "members remove", "--gone", *cluster.names[:2]
     web.sleep_until(now() + 2 * SECOND)
     yield exits("--gone without --accept-loss", cluster.command(*gone), 1)  # and it must change nothing
     web.sleep_until(now() + 5 * SECOND)
@@ -107,13 +109,11 @@ def accepted_loss(v):
     yield exits("--accept-loss", cluster.command(*gone, "--accept-loss"), 0)
     yield same("nodes that came back empty stay members", cluster.names, names)
     web.eventually(lambda: all(cluster.status(node).get("whole") for node in cluster.names))
+    spans = cluster.outlast_incomplete()
     yield from unchanged(v, "after the loss was accepted", results + save_everywhere(v))
-    # The survivor can't know that the others saved nothing while it was down, so that time is lost, and nothing else.
-    yield exits("audit since the start", since := cluster.command("audit", "--json", "--from", started), 0)
-    yield last_line(since)["finals_compared"] > 0, since
-    yield exits("audit", whole := cluster.command("audit", "--json"), 1)
-    report = last_line(whole)
-    yield report["differences"] == 0 < report["finals_compared"] and report["damage"] == len(report["findings"]), report
-    for finding in report["findings"]:
-        lost = re.search(r"after an accepted loss.* from (\d+) up to (\d+)", finding["detail"])
-        yield bool(lost) and max(each["window"] for each in results) < int(lost[1]) <= down < int(lost[2]) <= started, finding
+    # The survivor can't know that the others saved nothing while it was down.
+    yield is_named(spans, down, "totals"), (down, spans)
+    yield same("an idle key at that time", v.get("windows", down, "keys", "idle").body["totals"]["status"], "incomplete")
+    yield exits("audit", audit := cluster.command("audit", "--json"), 0)
+    yield last_line(audit)["finals_compared"] > 0, audit
+    yield same("what the audit calls incomplete", last_line(audit)["incomplete"], spans)

@@ -5,7 +5,6 @@ Each yields (kept, what was seen) once for each piece of evidence.
 import bisect
 import itertools
 import math
-import re
 from collections import Counter, defaultdict
 
 import catalogue
@@ -14,7 +13,7 @@ import polls
 from clocks import LIE_MS
 from history import frozen
 from load import LAST
-from rules import STATE_CODES, identity, is_final, saved_copy, values
+from rules import SETTLED, STATE_CODES, identity, is_final, is_named, is_settled, saved_copy, values
 from web import MS, SECOND
 
 PROMISES = {}
@@ -53,7 +52,7 @@ def nothing_else_saved(history):
 @promise(3, "Every final is what the saved events give: one window each, once")
 def finals_are_right(history):
     for line, result in history.results:
-        if result["totals"]["status"] == "final":
+        if result["totals"]["status"] in SETTLED:
             asked = all(line.get(name, result[name]) == result[name] for name in ("key", "window"))
             yield asked and history.truth.agrees(result), (line["node"], line["at"], result, history.truth.result(result["key"], result["window"]))
 
@@ -120,7 +119,7 @@ def provisional_until_final(history):
     for line, result in history.results:
         totals, pairs = result["totals"], result["pairs"]
         sane = totals["sum_low"] <= totals["sum"] <= totals["sum_high"] and pairs["certain"] <= pairs["likely"] <= pairs["possible"]
-        if totals["status"] == "final":
+        if totals["status"] in SETTLED:
             # More liars than `clock_faults` move every node's time, and so its frontier, by as much as they lie.
             end = result["window"] + history.rules.window
             misled = any(lie["too_many"] and lie["wrong_by"] > 0 and lie["began"] <= line["at"] <= lie["at"] for lie in history.of["lie"])
@@ -129,12 +128,15 @@ def provisional_until_final(history):
             timely = totals["status"] == pairs["status"] == "provisional"
         real = totals["count"] + totals["signals"] <= len(filed[result["key"], result["window"]])
         yield sane and timely and real, (line["node"], line["at"], result)
+        for part in ("totals", "pairs"):
+            if result[part]["status"] == "incomplete":
+                yield history.may_be_incomplete(result["window"], part, line["at"]), ("incomplete, with no loss", line["node"], line["at"], result)
 
 
 @promise(10, "Every pair can be listed, in order and in pages, from any mix of nodes")
 def pairs_are_listed(history):
     for line in history.of["pairs"]:
-        if all(page["status"] == "final" for page in line["pages"]):
+        if all(page["status"] in SETTLED for page in line["pages"]):
             listed = [pair for page in line["pages"] for pair in page["pairs"]]
             small = all(len(page["pairs"]) <= line["limit"] for page in line["pages"])
             yield small and listed == history.truth.pairs(line["key"], line["window"], **line["query"]), line
@@ -151,9 +153,7 @@ def digests_are_honest(history):
 @promise(12, "A window is never silently partial, and the whole past can be read")
 def windows_are_whole(history):
     for line in history.of["window"]:
-        final = line["status"] == 200 and all(map(is_final, line["body"]))
-        if line["status"] == 503 and history.may_withhold(line["window"]):
-            continue
+        final = line["status"] == 200 and all(map(is_settled, line["body"]))
         if line.get("settled") or final and line["body"]:
             keys = sorted(result["key"] for result in line["body"]) if final else None
             due = sorted(history.truth.keys[line["window"]])
@@ -173,7 +173,7 @@ def lookups_are_right(history):
                 right = right and (found["kind"] == "signal" or values(line["body"]["pairs"]) == history.truth.own_pairs(found))
             yield right, (line, history.truth.counted[identity(found)])
         elif line.get("settled"):
-            yield line["status"] == 410 and history.needs_unpaired(line), line
+            yield False, line
 
 
 @promise(14, "A subscriber misses and repeats no final, wherever it resumes")
@@ -183,13 +183,10 @@ def streams_are_exact(history):
     for subscriber in history.of["subscribed"]:
         name, keys = subscriber["name"], subscriber["keys"]
         lines = [line for line in history.of["streamed"] if line["name"] == name]
-        yield from (("totals" in line["body"] and is_final(line["body"]) == bool(line["id"]), line) for line in lines)
+        yield from (("totals" in line["body"] and is_settled(line["body"]) == bool(line["id"]), line) for line in lines)
         order = [(line["body"]["key"], line["body"]["window"]) for line in lines if line["id"]]
         due = {(key, window) for window in windows for key in history.truth.keys[window] if not keys or key in keys}
         got = Counter(final for final in order if final[1] in windows)
-        skips = [line for line in history.of["skipped lost"] if line["name"] == name]
-        yield from ((history.may_withhold_all(line["detail"]), line) for line in skips)
-        due -= {final for final in due - set(got) if any(line["start"] <= final[1] < line["until"] for line in skips)}
         yield from ((got[final] == 1 and final in due, (name, final, f"came {got[final]} times")) for final in due | set(got))
         orders += [] if keys else [[final for final in order if final[0] != LAST]]
     yield from ((order == orders[0], "two subscribers saw different orders") for order in orders[1:])
@@ -202,10 +199,9 @@ def owners_are_independent(history):
         if line["local"] and line["status"] == 200:
             yield line["body"]["computed_by"] == line["node"], line
         if line.get("settled"):
-            answers[line["key"], line["window"]].append(line["status"] == 200 and is_final(line["body"]) or line["status"])
+            answers[line["key"], line["window"]].append(line["status"] == 200 and is_settled(line["body"]) or line["status"])
     for asked, got in answers.items():
-        said = 503 if 503 in got and history.may_withhold(asked[1], asked[0]) else True
-        yield Counter(got) == +Counter({said: history.rules.replicas, 421: len(got) - history.rules.replicas}), (asked, got)
+        yield Counter(got) == +Counter({True: history.rules.replicas, 421: len(got) - history.rules.replicas}), (asked, got)
 
 
 @promise(16, "Nothing is saved behind a frontier that any node has announced")
@@ -264,16 +260,10 @@ def failures_are_problems(history):
 
 @promise(24, "The audit finds nothing, and its replay gives the same results")
 def replay_agrees(history):
-    findings = history.audit.get("findings")
-
-    def is_loss(finding):
-        if lacking := re.search(r"its finals for (\d+) windows with results, from (\d+) to (\d+)", finding):
-            count, first, last = map(int, lacking.groups())  # one finding spans all of a partition's losses
-            return {first, last} <= history.unpaired and count <= sum(first <= window <= last for window in history.unpaired)
-        return "after an accepted loss" in finding and history.may_withhold_all(finding)
-
-    only_losses = findings and all(map(is_loss, findings))
-    yield history.audit["code"] == (1 if only_losses else 0), findings or history.audit["said"]
+    report = history.audit["report"]
+    yield history.audit["code"] == 0, report or history.audit["said"]
+    for loss in history.of["given up"][-1:]:
+        yield report["incomplete"] == loss["spans"], (report["incomplete"], loss)
     replayed = {(result["key"], result["window"]): result for result in history.audit["results"]}
     for key, window in set(replayed) | {(key, window) for window, keys in history.truth.keys.items() for key in keys}:
         yield replayed.get((key, window)) == history.truth.result(key, window), (key, window, replayed.get((key, window)))
@@ -289,7 +279,7 @@ def flood_is_agreed(history):
     replayed = {(r["key"], r["window"]): r for line, r in history.flooded if line["type"] == "audit"}
     streamed, first = defaultdict(Counter), {}
     for line, result in history.flooded:
-        if line["type"] != "audit" and is_final(result):
+        if line["type"] != "audit" and is_settled(result):
             name = result["key"], result["window"]
             digest = first.setdefault(name, result["pairs"]["digest"])
             right = name in replayed and all(values(result[part]) == replayed[name][part] for part in ("totals", "pairs"))
@@ -297,10 +287,9 @@ def flood_is_agreed(history):
             streamed[line.get("name")][name] += 1
     due = Counter(name for name in replayed if name[1] <= history.of["end"][0]["last_window"]) if history.of["end"] else Counter()
     for name in (line["name"] for line in history.of["subscribed"] if not line["keys"]):
-        skips = [range(line["start"], line["until"]) for line in history.of["skipped lost"] if line["name"] == name]  # 14 judges them
         for final in due:
             came = streamed[name][final]
-            yield came == 1 or not came and any(final[1] in skip for skip in skips), (name, final, f"came {came} times")
+            yield came == 1, (name, final, f"came {came} times")
 
 
 @promise(77, "Under a flood, each saved event counts once, and no refused one counts at all")
@@ -386,15 +375,11 @@ def work_returns(history):
 
 @promise(64, "After every fault all nodes become whole, and nothing is removed before `keep` says so")
 def history_stays(history):
-    """After an accepted loss, `lost` may end a stream, or answer the look-up of an event that was not saved, or whose window is withheld."""
     yield from seen(history, "whole")
-    logged = set(map(identity, history.logged))
     for kind in ("result", "window", "page", "event", "ended"):
         for line in history.of[kind]:
             if line["status"] == 410:
-                may_be_lost = kind == "ended" or kind == "event" and (identity(line["event"]) not in logged or history.needs_unpaired(line))
-                lost = may_be_lost and line["body"].get("code") == "lost" and history.may_withhold_all(line["body"]["detail"])
-                yield history.had_short_keep(line) or lost, line
+                yield history.had_short_keep(line), line
 
 
 def never_heard(history):
@@ -541,10 +526,20 @@ def guards_history(history):
     return seen(history, "guards history")
 
 
-@promise(83, "A lane that has lost two disks waits for `--accept-loss`, and then for `replicas` voters")
+@promise(83, "A lane that has lost two disks waits for `--accept-loss`, and then for `replicas` voters. That time is incomplete")
 def forces_only_when_told(history):
     yield from seen(history, "waits to be forced", "forced")
     yield from members_agree(history, catalogue.FORCED | catalogue.FORCED_EARLY)
+    for (line, result), part in itertools.product(history.results, ("totals", "pairs")):
+        if history.must_be_incomplete(result["window"], part, line.get("began", result["window"])):
+            yield result[part]["status"] != "final", (line["node"], line["at"], result)
+    for line in history.of["event"]:
+        if line["status"] == 404 and history.must_be_incomplete(line["event"].get("sent", line["began"]), "totals", line["began"]):
+            yield line["body"]["code"] == "incomplete" and not line["body"]["final"], line
+    for subscriber, loss in itertools.product(history.of["subscribed"], history.of["given up"]):
+        told = [line["span"] for line in history.of["streamed span"] if line["name"] == subscriber["name"]]
+        for window in range(history.rules.start(loss["at"]), max(span["until"] for span in loss["spans"]), history.rules.window):
+            yield is_named(told, window, "totals"), (subscriber["name"], "was not told of", window)
 
 
 @promise(84, "With half of the regions gone, the rest can restart and go on, on the operator's word")

@@ -8,7 +8,7 @@ from cluster import ROOT
 
 UNITS = {"": 1, "us": 1, "ms": 1_000, "s": 1_000_000, "m": 60_000_000, "h": 3_600_000_000, "d": 86_400_000_000}
 STATE_CODES = {"clock-untrusted", "overloaded", "disk-full", "unavailable"}
-LOST_WINDOWS = r"windows from (\d+) up to (\d+)"  # as a stream and the audit name them
+SETTLED = ("final", "incomplete")
 
 
 def micros(text):
@@ -33,6 +33,15 @@ def values(part):
 
 def is_final(result):
     return result["totals"]["status"] == result["pairs"]["status"] == "final"
+
+
+def is_settled(result):
+    return result["totals"]["status"] in SETTLED and result["pairs"]["status"] in SETTLED
+
+
+def is_named(spans, window, part):
+    """Whether spans of incomplete windows, as status, streams and the audit give them, name that part of the window."""
+    return any(span["from"] <= window < span["until"] and span[part]["status"] == "incomplete" for span in spans)
 
 
 class Rules:
@@ -91,6 +100,6 @@ class Truth:
         return {grade: len(self.pairs(key, window, grade, event["id"])) for grade in self.rules.reference.GRADES}
 
     def agrees(self, result):
-        """Whether each part of a result that is called final is right."""
+        """Whether each part of a result that is not provisional is right. No trial loses a saved event, so incomplete ones must be too."""
         right = self.result(result["key"], result["window"])
-        return all(values(result[part]) == right[part] for part in ("totals", "pairs") if result[part]["status"] == "final")
+        return all(values(result[part]) == right[part] for part in ("totals", "pairs") if result[part]["status"] in SETTLED)

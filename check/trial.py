@@ -31,9 +31,9 @@ def record(cluster, folder, seed, rate, flood_rate, faults, linger):
         process.start()
     client = Client(cluster.folder, folder / "main.part")
     client.note("cluster", names=cluster.names, settings=cluster.settings, seed=seed, first_window=plan.first_window, faults=faults)
+    injector = Faults(cluster, client, pick, linger)
     try:
         time.sleep(4 + linger)
-        injector = Faults(cluster, client, pick, linger)
         for name in pick.sample(faults, len(faults)):
             print(f"  {time.strftime('%T')} {name}", flush=True)
             injector.run(name, *catalogue.FAULTS[name])
@@ -42,7 +42,7 @@ def record(cluster, folder, seed, rate, flood_rate, faults, linger):
         for name in processes.keys() - {"s"}:
             processes[name].join()
         injector.settle()
-        sweep(client, rules, pick, plan.first_window, end(client, rules), injector.given_up)
+        sweep(client, rules, pick, plan.first_window, end(client, rules))
         processes["s"].join(60)
         if not set(faults) & set(catalogue.FORCED | catalogue.FORCED_EARLY):  # a node that missed a forced change keeps its files
             files.note_keepers(injector)
@@ -59,8 +59,8 @@ def record(cluster, folder, seed, rate, flood_rate, faults, linger):
     records, logged = flood.settle(doubts, records)
     for batch in doubts:
         client.note("settled", **{field: batch[field] for field in ("name", "amount", "confirmed", "possible")}, logged=logged[batch["name"]])
-    findings = cluster.audit_findings() if code == 1 else []
-    client.note("audit", code=code, said=said, findings=findings, records=records, results=results)
+    report = cluster.audit_report() if code == 1 or injector.first_loss_at else {}
+    client.note("audit", code=code, said=said, report=report, records=records, results=results)
     return merge(folder)
 
 
@@ -75,13 +75,13 @@ def end(client, rules):
     return last_window
 
 
-def sweep(client, rules, pick, first_window, last_window, given_up):
-    """Reads the whole past from the mended cluster. Now every answer must come, and be final, but for some in the windows `given_up`."""
+def sweep(client, rules, pick, first_window, last_window):
+    """Reads the whole past from the mended cluster. Now every answer must come, and none be provisional."""
     settled = {"wait": "60s", "timeout": 70, "settled": True}
     windows, nodes = range(first_window, last_window + 1, rules.window), itertools.cycle(client.names)
 
     def read(window, key):
-        if client.window(next(nodes), window, **settled | ({"wait": "5s"} if window in given_up else {})).status != 200 and window not in given_up:
+        if client.window(next(nodes), window, **settled).status != 200:
             raise Trouble(f"The mended cluster has no answer for window {window}.")
         for node in client.names:
             client.result(node, key, window, local="true", **settled)
