@@ -43,13 +43,14 @@ public record IncompleteWindows(Windows everywhere, Map<Integer, Windows> byPart
      */
     public static Windows affectedBy(Ranges times, Settings settings) {
       long neighboursMicros = 2 * settings.maxUncertaintyMicros() + settings.withinMicros();
+      long reachMicros = settings.withinMicros() + (settings.maxUncertaintyMicros() + 1) / 2;
       Ranges totals = Ranges.NONE;
       Ranges pairs = Ranges.NONE;
       for (Range range : times.within(Range.ALL).list()) {
         long lastMicros = range.until() - 1 + 2 * settings.horizonMicros() + neighboursMicros;
         long until = settings.windowOf(lastMicros) + settings.windowMicros();
         totals = totals.with(settings.windowOf(range.from()), until);
-        pairs = pairs.with(settings.windowOf(range.from() - neighboursMicros), until);
+        pairs = pairs.with(settings.windowOf(range.from() - reachMicros), until);
       }
       return new Windows(totals, pairs).within(Micros.BEGINNING, Micros.NEVER);
     }

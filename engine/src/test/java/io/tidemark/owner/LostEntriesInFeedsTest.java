@@ -1,7 +1,9 @@
 package io.tidemark.owner;
 
 import static io.tidemark.owner.EventFixtures.KEY;
+import static io.tidemark.owner.EventFixtures.authorization;
 import static io.tidemark.owner.EventFixtures.ms;
+import static io.tidemark.owner.EventFixtures.signal;
 import static io.tidemark.owner.EventFixtures.steady;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +19,7 @@ import io.tidemark.result.Result;
 import io.tidemark.result.Status;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,6 +64,32 @@ class LostEntriesInFeedsTest {
         Answer.Missing.class);
     assertWindow(240, Status.INCOMPLETE, 0);
     assertWindow(320, Status.FINAL, 1);
+  }
+
+  /** The shard is fed the windows before its first only for their ids, and without that signal. */
+  @Test
+  void aLookUpJustBeforeTheIncompleteWindowsCountsASignalThatOnlyTheArchiveHas() {
+    Event lostSignal = signal("s", 99_990, 99_990);
+    OwnerFixture owner =
+        new OwnerFixture(List.of(authorization("a", 1, 99_985, 99_985), lostSignal));
+    owner.removedBefore = ms(0);
+    owner.settle(ms(100_000));
+    owner.machine.kill();
+    owner.lose(lostSignal);
+    Windows incomplete = Windows.affectedBy(Ranges.of(ms(100_500), ms(101_000)), owner.settings);
+    owner.losses =
+        new AcceptedLosses(
+            new IncompleteWindows(incomplete, Map.of()), Ranges.of(ms(99_000), ms(101_000)));
+    owner.machine.start();
+    assertThat(owner.feed().from).as("a gap makes it start empty").isLessThan(ms(99_000));
+    owner.settle(ms(105_000));
+
+    Query find =
+        new Query.FindEvent(owner.partitionOf(KEY), KEY, Kind.AUTHORIZATION, "a", ms(99_985));
+    Answer.Found found = owner.ask(find, Answer.Found.class);
+
+    assertThat(found.status()).isEqualTo(Status.FINAL);
+    assertThat(found.pairs().certain()).isOne();
   }
 
   private void startAfterLoss(Ranges inNoArchive, boolean skipsAhead) {

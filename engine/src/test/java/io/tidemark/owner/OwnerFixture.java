@@ -136,6 +136,11 @@ final class OwnerFixture implements Clock {
     settle(frontier, frontier);
   }
 
+  /** No feed that is opened from now on brings it. */
+  void lose(Event event) {
+    saved.remove(event);
+  }
+
   int partitionOf(String key) {
     return world.layout().partitionOf(key);
   }
