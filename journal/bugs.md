@@ -369,7 +369,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [look-up-of-event-left-in-lanes](bugs/look-up-of-event-left-in-lanes.md): The look-up of a saved event that an owner has left in the lanes gives 503
 - [lookup-404-after-late-repeat](bugs/lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
 - [lookup-gives-another-event](bugs/lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
-- [loss-withholds-windows-before-it](bugs/loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names (partly open)
+- [loss-withholds-windows-before-it](bugs/loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names
 - [lost-event-read-as-zero-in-open-window](bugs/lost-event-read-as-zero-in-open-window.md): After an accepted loss, a key whose event was lost was a final zero if its window was still open
 - [lost-lane-read-as-final-zeros](bugs/lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
 - [lost-signal-pairs-on-one-owner](bugs/lost-signal-pairs-on-one-owner.md): After `--accept-loss`, a lost signal paired with later events on some owners only
@@ -573,7 +573,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [whole-without-the-oldest-windows-neighbours](bugs/whole-without-the-oldest-windows-neighbours.md): A node was whole while it lacked the windows just before the oldest kept one
 - [whole-without-the-only-finals-of-lost-times](bugs/whole-without-the-only-finals-of-lost-times.md): After `--accept-loss`, nodes were `whole` without the finals of those times
 - [wide-stamp-exhausts-heap](bugs/wide-stamp-exhausts-heap.md): With a wide `max_uncertainty` and a short window, one event exhausted the heap
-- [window-called-lost-is-passed-later](bugs/window-called-lost-is-passed-later.md): A window that was called lost for good was later passed by a stream of finals (open)
+- [window-called-lost-is-passed-later](bugs/window-called-lost-is-passed-later.md): A window that was called lost for good was later passed by a stream of finals
 - [window-of-the-cut-is-final-zero](bugs/window-of-the-cut-is-final-zero.md): After an accepted loss, the window of the cut was a final zero, and a wide surviving event was withheld
 - [wrong-clocks-deny-saved-event](bugs/wrong-clocks-deny-saved-event.md): Wrong clocks could make a look-up deny a saved event
 - [wrong-final-from-paused-stand-in](bugs/wrong-final-from-paused-stand-in.md): A stand-in that had been paused gave a second, wrong final

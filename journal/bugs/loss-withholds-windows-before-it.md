@@ -1,4 +1,4 @@
-# An accepted loss withheld windows that end before the times it names (partly open)
+# An accepted loss withheld windows that end before the times it names
 
 **How it showed.** Three nodes are stopped just after a final, and two lose their disks. After `--accept-loss`, the last windows before the survivor's frontier gave 503 for good, unless it had stored their finals.
 All their events survive, and the command did not name their times, so this broke P80. No answer was wrong.
@@ -21,3 +21,5 @@ Serving them needs an archive, and answers, that have totals and no pairs. That 
 
 **Cost.** A window with a stamp that comes within `within` of the named times is still withheld whole, in that stamp's partition, though its totals are known: an archive can't hold totals without pairs.
 A node that has such a gap is `whole` only after a recomputation at each start. With `within=45s` and `window=500ms` a tester saw that take 25 to 29 s, and a stream end with `lost` 38 times, once for each run of such windows. The loss has a new field, in the disk and peer formats.
+
+**Closed later.** No window is withheld or called lost any more ([why](../incomplete.md)). Such a window has final totals and incomplete pairs. `IncompleteAnswersTest` states the present rule.

@@ -1,4 +1,4 @@
-# A window that was called lost for good was later passed by a stream of finals (open)
+# A window that was called lost for good was later passed by a stream of finals
 
 **How it shows.** Five simulated nodes, with `window=100ms`, `within=300ms` and `horizon=1s`. After an accepted loss, a reader was told `lost` for one window of a partition, the first of the doubtful ones.
 Later an owner's finals for that partition went past that window, with no error. The run stops there, so it does not say whether those finals were right.
@@ -10,3 +10,5 @@ Later an owner's finals for that partition went past that window, with no error.
 **Not fixed.** No fix was tried.
 
 **Test.** `SimulationTest.noStreamPassesAWindowThatWasCalledLost` is expected to fail.
+
+**Closed later.** No window is withheld or called lost any more ([why](../incomplete.md)). Owners had decided it by the latest stamp that they had seen in the window, which included a repeat only if that came before its first copy. `IncompleteAnswersTest` states the present rule.
