@@ -42,10 +42,10 @@ final class RowConverter {
     }
     try {
       EventDraft draft = draft(row, number);
-      String fault = draft.fault(settings);
+      String fault = draft.fault(settings.authorizationKind(), settings.signalKind());
       return fault != null
           ? new InputRow.Faulty(row.line(), draft.id(), fault)
-          : new InputRow.Sound(row.line(), draft.toEvent(settings), fieldValues(row));
+          : new InputRow.Sound(row.line(), draft.toEvent(settings.signalKind()), fieldValues(row));
     } catch (BadCell e) {
       return new InputRow.Faulty(row.line(), id(row, number), String.valueOf(e.getMessage()));
     }

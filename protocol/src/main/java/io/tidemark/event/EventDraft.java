@@ -2,7 +2,6 @@ package io.tidemark.event;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.cluster.Settings;
 import io.tidemark.time.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +19,12 @@ public record EventDraft(
     @Nullable Long latest) {
 
   /** Why this is no event, or null. It does not judge any member's own range. */
-  public @Nullable String fault(Settings settings) {
-    boolean isSignal = settings.signalKind().equals(kind);
+  public @Nullable String fault(String authorizationKind, String signalKind) {
+    boolean isSignal = signalKind.equals(kind);
     if (id == null || key == null || kind == null) {
       return "'%s' is missing.".formatted(id == null ? "id" : key == null ? "key" : "kind");
-    } else if (!isSignal && !kind.equals(settings.authorizationKind())) {
-      return "'kind' must be '%s' or '%s'."
-          .formatted(settings.authorizationKind(), settings.signalKind());
+    } else if (!isSignal && !kind.equals(authorizationKind)) {
+      return "'kind' must be '%s' or '%s'.".formatted(authorizationKind, signalKind);
     } else if (isSignal && amount != null) {
       return "An event of kind '" + kind + "' has no 'amount'. Leave it out.";
     } else if (!isSignal && amount == null) {
@@ -40,11 +38,11 @@ public record EventDraft(
   }
 
   /** Only for a draft without a {@link #fault}. */
-  public Event toEvent(Settings settings) {
+  public Event toEvent(String signalKind) {
     return new Event(
         requireNonNull(id),
         requireNonNull(key),
-        settings.signalKind().equals(kind) ? Kind.SIGNAL : Kind.AUTHORIZATION,
+        signalKind.equals(kind) ? Kind.SIGNAL : Kind.AUTHORIZATION,
         amount == null ? 0 : amount,
         device,
         sent,

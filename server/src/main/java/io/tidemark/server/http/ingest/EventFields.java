@@ -56,12 +56,14 @@ final class EventFields {
 
   /** Why this is no event, or null. The engine judges amounts and times. */
   @Nullable String fault() {
-    return fault != null ? fault : draft().fault(settings);
+    return fault != null
+        ? fault
+        : draft().fault(settings.authorizationKind(), settings.signalKind());
   }
 
   /** Only for fields without a {@link #fault}. */
   Event toEvent() {
-    return draft().toEvent(settings);
+    return draft().toEvent(settings.signalKind());
   }
 
   private EventDraft draft() {
