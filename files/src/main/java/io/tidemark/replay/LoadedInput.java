@@ -36,12 +36,13 @@ final class LoadedInput {
   /** Several threads may each load a part at once. */
   void load(int thread, EventReader reader) throws IOException {
     var times = new LongSummaryStatistics();
+    Shuffle.Inlet inlet = copies.inlet(thread);
     var encoded = new SortKey();
     List<String> found = new ArrayList<>();
     for (InputRow row; found.size() < MAX_FAULTS && (row = reader.next()) != null; ) {
       if (row instanceof InputRow.Sound sound && sound.event().stamp() != null) {
         times.accept(sound.event().stamp().midpoint());
-        copies.add(thread, CopyRows.encode(sound, encoded));
+        inlet.add(CopyRows.encode(sound, encoded));
       } else {
         found.add(
             "Line "

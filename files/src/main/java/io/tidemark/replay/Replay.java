@@ -12,10 +12,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +70,7 @@ public final class Replay implements AutoCloseable {
             workers,
             "Sorting",
             (thread, rows) ->
-                copies.countOnce(rows, new StepRows.Maker(catalog.views(), steps, thread)));
+                copies.countOnce(rows, new StepRows.Maker(catalog.views(), steps.inlet(thread))));
     return new Events(steps, description, copies.repeats());
   }
 
@@ -94,40 +95,30 @@ public final class Replay implements AutoCloseable {
     public ReplayReport run(@Nullable OutputStream rows, @Nullable OutputStream alerts)
         throws IOException {
       ResultLines lines = new ResultLines(catalog, rows, alerts);
-      List<ExternalSorter> results = new ArrayList<>();
-      List<List<KeySweep>> sweeps = new ArrayList<>();
-      while (sweeps.size() < resources.threads()) {
-        var mine =
-            new ExternalSorter(resources.scratch(), resources.sortBytes() / resources.threads());
-        results.add(mine);
-        sweeps.add(
-            catalog.views().stream()
-                .map(view -> new KeySweep(view, resources, lines, mine))
-                .toList());
-      }
+      Map<Integer, ExternalSorter> results = new ConcurrentHashMap<>();
+      Map<Integer, ReplayReport.ViewSummary> summaries = new ConcurrentSkipListMap<>();
+      long shareBytes = resources.sortBytes() / resources.threads();
       steps.drain(
           workers,
           "Computing",
           (thread, sorted) -> {
+            ExternalSorter mine =
+                results.computeIfAbsent(
+                    thread, unused -> new ExternalSorter(resources.scratch(), shareBytes));
+            List<KeySweep> sweeps =
+                catalog.views().stream()
+                    .map(view -> new KeySweep(view, resources, lines, mine))
+                    .toList();
             for (StepRows keys = new StepRows(sorted, catalog); keys.nextKey(); ) {
-              sweeps.get(thread).get(keys.viewIndex()).sweep(keys);
+              sweeps.get(keys.viewIndex()).sweep(keys);
+            }
+            for (int view = 0; view < sweeps.size(); view++) {
+              summaries.merge(view, sweeps.get(view).summary(), ReplayReport.ViewSummary::plus);
             }
           });
-      lines.write(results, workers);
-      return new ReplayReport(
-          input,
-          repeats,
-          IntStream.range(0, catalog.views().size())
-              .mapToObj(view -> summary(sweeps, view))
-              .toList());
+      lines.write(List.copyOf(results.values()), workers);
+      return new ReplayReport(input, repeats, List.copyOf(summaries.values()));
     }
-  }
-
-  private static ReplayReport.ViewSummary summary(List<List<KeySweep>> byThread, int view) {
-    return byThread.stream()
-        .map(sweeps -> sweeps.get(view).summary())
-        .reduce(ReplayReport.ViewSummary::plus)
-        .orElseThrow();
   }
 
   private LoadedInput load(InputFile file, InputMapping mapping) throws IOException {

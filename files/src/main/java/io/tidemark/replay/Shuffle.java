@@ -4,11 +4,14 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidemark.sort.ExternalSorter;
 import io.tidemark.sort.SortKey;
+import io.tidemark.wire.LittleEndian;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,20 +28,27 @@ final class Shuffle {
   private static final int ROWS_PER_REPORT = 4096;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-  private final List<List<ExternalSorter>> byPartition;
+  /** One thread's way in. */
+  static final class Inlet {
+    private final ExternalSorter[] byPartition;
+
+    private Inlet(ReplayResources resources) {
+      byPartition = new ExternalSorter[resources.threads() * PARTITIONS_PER_THREAD];
+      long budgetBytes = resources.sortBytes() / byPartition.length / resources.threads();
+      Arrays.setAll(byPartition, unused -> new ExternalSorter(resources.scratch(), budgetBytes));
+    }
+
+    void add(SortKey row) throws IOException {
+      long hash = LittleEndian.getLong(row.tail().array(), 0) & 0xFFFF_FFFFL;
+      byPartition[(int) ((hash * byPartition.length) >>> Integer.SIZE)].add(row);
+    }
+  }
+
+  private final ReplayResources resources;
+  private final Map<Integer, Inlet> inlets = new ConcurrentHashMap<>();
 
   Shuffle(ReplayResources resources) {
-    int threads = resources.threads();
-    int partitions = threads * PARTITIONS_PER_THREAD;
-    long budgetBytes = resources.sortBytes() / partitions / threads;
-    byPartition =
-        Stream.generate(
-                () ->
-                    Stream.generate(() -> new ExternalSorter(resources.scratch(), budgetBytes))
-                        .limit(threads)
-                        .toList())
-            .limit(partitions)
-            .toList();
+    this.resources = resources;
   }
 
   /** The fields from here to {@link #endGroup} name the row's group. */
@@ -65,13 +75,9 @@ final class Shuffle {
         && Arrays.equals(row, 0, length, other, 0, length);
   }
 
-  void add(int thread, SortKey row) throws IOException {
-    int hash = ByteBuffer.wrap(row.tail().array()).getInt(0);
-    byPartition.get(Math.floorMod(hash, partitions())).get(thread).add(row);
-  }
-
-  int partitions() {
-    return byPartition.size();
+  /** Each thread makes its own, so that no two write to the same cache line. */
+  Inlet inlet(int thread) {
+    return inlets.computeIfAbsent(thread, unused -> new Inlet(resources));
   }
 
   interface PartitionTask {
@@ -80,11 +86,15 @@ final class Shuffle {
 
   /** Takes out every partition, the largest first. */
   void drain(Workers workers, String stage, PartitionTask task) throws IOException {
-    var largestFirst =
-        byPartition.stream().sorted((a, b) -> Long.compare(rowsIn(b), rowsIn(a))).toList();
-    workers.begin(stage, byPartition.stream().mapToLong(Shuffle::rowsIn).sum());
+    List<List<ExternalSorter>> largestFirst =
+        IntStream.range(0, resources.threads() * PARTITIONS_PER_THREAD)
+            .mapToObj(
+                index -> inlets.values().stream().map(inlet -> inlet.byPartition[index]).toList())
+            .sorted((a, b) -> Long.compare(rowsIn(b), rowsIn(a)))
+            .toList();
+    workers.begin(stage, largestFirst.stream().mapToLong(Shuffle::rowsIn).sum());
     workers.run(
-        partitions(),
+        largestFirst.size(),
         (thread, rank) ->
             task.run(thread, reporting(ExternalSorter.sorted(largestFirst.get(rank)), workers)));
   }

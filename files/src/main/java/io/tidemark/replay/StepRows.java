@@ -25,14 +25,12 @@ final class StepRows {
   /** Makes one thread's rows. */
   static final class Maker implements CopyRows.Counted {
     private final List<View> views;
-    private final Shuffle steps;
-    private final int thread;
+    private final Shuffle.Inlet steps;
     private final SortKey out = new SortKey();
 
-    Maker(List<View> views, Shuffle steps, int thread) {
+    Maker(List<View> views, Shuffle.Inlet steps) {
       this.views = views;
       this.steps = steps;
-      this.thread = thread;
     }
 
     @Override
@@ -64,7 +62,7 @@ final class StepRows {
       Partial partial = new Partial();
       partial.add(view, row, hop.roles(stamp, start, end));
       partial.write(Shuffle.endGroup(out).number(end).tail());
-      steps.add(thread, out);
+      steps.add(out);
       return end;
     }
   }
