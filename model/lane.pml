@@ -69,23 +69,6 @@
 #ifndef OVERLAP /* 1: a disk may be lost before every node has been whole since the last loss */
 #define OVERLAP 0
 #endif
-#ifndef FORCE /* 1: the operator may accept the loss, at any time */
-#define FORCE 0
-#endif
-/*
- * 1: the last loss comes after the forced change, once every node has been whole again. Its backup
- * is from after the other losses, and term 1 lasts until the change, which makes the search far smaller.
- */
-#ifndef AFTER_FORCE
-#define AFTER_FORCE 0
-#endif
-
-#ifdef WITHOUT_ACCEPTED_LOSS
-#define GENERATIONS 2
-#else
-#define GENERATIONS (1 + FORCE)
-#endif
-
 #define NOBODY 7
 #define bit(n) (1 << (n))
 #define has(s, n) ((s) >> (n) & 1)
@@ -116,10 +99,8 @@
 #else
 #define quorum(p, s) (majority(s, P[p].disk.holders) && (P[p].disk.next == 0 || majority(s, P[p].disk.next)))
 #endif
-#define rank(p) (P[p].disk.generation * 128 + P[p].disk.stamp * 16 + P[p].disk.version)
+#define rank(p) (P[p].disk.stamp * 16 + P[p].disk.version)
 #define newer(p, q) (rank(p) > rank(q))
-/* Its configuration was forced, and has had no leader yet. */
-#define justForced(p) (P[p].disk.generation > 0 && P[p].disk.stamp == 0)
 
 /*
  * An incarnation is a number and, as its nonce, the serial number of the process that claimed it.
@@ -162,7 +143,6 @@ typedef Disk {
   unsigned blank : 1;
   unsigned holders : 5;
   unsigned next : 5;
-  unsigned generation : 1;
   unsigned stamp : 3; /* the configuration's term */
   unsigned version : 3;
   byte log[ENTRIES];
@@ -175,7 +155,6 @@ typedef Process {
   unsigned role : 3;
   unsigned heard : 5; /* who has answered its start; later, who has voted; for a leader, its learners */
   unsigned blanks : 5; /* who has said that it is blank */
-  unsigned told : 5; /* who has said what it knows, since the operator accepted the loss */
   unsigned floor : 5;
   unsigned spent : 1; /* it may have led in this term already */
   unsigned relearnt : 1;
@@ -193,8 +172,6 @@ typedef Process {
 Process P[PROCESSES];
 byte owner[TERMS + 1];
 byte starts, restarts, losses, changes;
-bool lossAccepted;
-byte named; /* the nodes that the operator named in accepting the loss */
 #if KEEPS_BACKUPS
 Disk backup[BACKUPS];
 byte backupOf[BACKUPS] = NOBODY;
@@ -204,13 +181,8 @@ byte backupOf[BACKUPS] = NOBODY;
 
 /* What the assumption and the checks remember. No step of the protocol reads these. */
 byte awaited; /* the nodes that have not been whole since the last loss */
-byte unsound; /* the nodes that have lost their disks, and have not been whole since */
-bool forced;
-bool historyEnded; /* the lane was forced when it had no quorum of sound disks */
-byte committed[GENERATIONS * ENTRIES];
-byte committedIn[GENERATIONS * ENTRIES]; /* the earliest generation and term in which it was */
-#define history(p, number) ((historyEnded -> P[p].disk.generation * ENTRIES : 0) + number)
-#define era(p) (P[p].disk.generation * 8 + P[p].disk.term)
+byte committed[ENTRIES];
+byte committedIn[ENTRIES]; /* the earliest term in which it was */
 
 hidden byte i, j, n, set, newest, incoming;
 
@@ -219,10 +191,9 @@ hidden byte i, j, n, set, newest, incoming;
 /* Invariant 1: two entries with one number are never both committed. Process p is the leader. */
 inline commit(p, upTo) {
   for (j : 0 .. upTo - 1) {
-    set = history(p, j);
-    assert(committed[set] == 0 || committed[set] == P[p].disk.log[j]);
-    committedIn[set] = (committed[set] == 0 || era(p) < committedIn[set] -> era(p) : committedIn[set]);
-    committed[set] = P[p].disk.log[j]
+    assert(committed[j] == 0 || committed[j] == P[p].disk.log[j]);
+    committedIn[j] = (committed[j] == 0 || P[p].disk.term < committedIn[j] -> P[p].disk.term : committedIn[j]);
+    committed[j] = P[p].disk.log[j]
   }
 }
 
@@ -243,7 +214,7 @@ inline findNewestConfiguration() {
 /* The assumption waits for each node to be whole once. It waits for an absent one until it is removed. */
 inline noteWhole(p) {
   if
-  :: p < NODES && isWhole(p) -> awaited = awaited & ~bit(p); unsound = unsound & ~bit(p)
+  :: p < NODES && isWhole(p) -> awaited = awaited & ~bit(p)
   :: else
   fi
 }
@@ -388,12 +359,6 @@ inline learnConfiguration(p, from) {
   :: newer(from, p) ->
      P[p].disk.holders = P[from].disk.holders; P[p].disk.next = P[from].disk.next;
      P[p].disk.stamp = P[from].disk.stamp; P[p].disk.version = P[from].disk.version;
-     if
-     :: P[from].disk.generation > P[p].disk.generation ->
-        P[p].disk.generation = P[from].disk.generation; P[p].told = 0;
-        if :: !isVoter(p) -> dropLog(P[p].disk) :: else fi
-     :: else
-     fi;
      configurationChanged(p)
   :: else
   fi
@@ -463,12 +428,6 @@ inline findSettled(p) {
 #define mayHaveLostEntries(p, s) (majority(s, P[p].disk.holders) || \
   majority(s, P[p].disk.next) && has(s | ~voters(p), owner[P[p].disk.stamp]))
 
-#ifdef WITHOUT_FIXED_FORCER
-#define mayForce(p) (lossAccepted && P[p].disk.generation == 0 && !has(named, P[p].node))
-#else
-#define mayForce(p) (lossAccepted && !(AFTER_FORCE && losses == LOSSES) && P[p].disk.generation == 0 && self(p) == lowest(EVERY_NODE & ~named))
-#endif
-
 /* An old disk may show a majority as gone that has long come back. Any of them would say so. */
 #ifdef WITHOUT_HEARING_SOME
 #define hasHeardAll(p) ((voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0)
@@ -486,12 +445,12 @@ inline admitIfHeard(p) {
 #endif
   n = n && (isVoter(p) && !P[p].asLearner || passesHomePoll(p));
 #ifndef WITHOUT_STRANDING
-  n = n && !(P[p].disk.blank && !justForced(p) && mayHaveLostEntries(p, set));
+  n = n && !(P[p].disk.blank && mayHaveLostEntries(p, set));
 #endif
   if
   :: n ->
      P[p].role = FOLLOWER; P[p].heard = 0; P[p].relearnt = true; P[p].asLearner = false;
-     P[p].blanks = (mayForce(p) -> P[p].blanks : 0);
+     P[p].blanks = 0;
      P[p].disk.blank = P[p].disk.blank && P[p].floor != 0;
 #ifndef WITHOUT_SPENT_TERM
      P[p].spent = (owner[P[p].disk.term] == P[p].node)
@@ -605,11 +564,10 @@ inline hear(p, q) {
   claimIfDiscovered(p);
   if :: !takesPart(p) && !isVoter(p) && !isReplaced(p) -> fenceEarlierProcess(p) :: else fi;
   if
-  :: replyCounts(p, q) && (P[p].role == STARTING && P[p].disk.blank && takesPart(q) || mayForce(p)) ->
+  :: replyCounts(p, q) && P[p].role == STARTING && P[p].disk.blank && takesPart(q) ->
      P[p].blanks = P[p].blanks & ~self(q) | P[q].disk.blank << P[q].node
   :: else
   fi;
-  if :: mayForce(p) && replyCounts(p, q) -> P[p].told = P[p].told | self(q) :: else fi;
   if
   :: P[p].role == RELEARNING && !isVoter(p) && replyCounts(p, q) && !supersedes(own(p), P[q].disk.known[P[p].node]) ->
      P[p].heard = P[p].heard | self(q);
@@ -647,14 +605,14 @@ inline takeEntry(p, q) {
 inline copyDisk(to, from) {
   to.term = from.term; to.length = from.length; to.blank = from.blank;
   to.holders = from.holders; to.next = from.next;
-  to.generation = from.generation; to.stamp = from.stamp; to.version = from.version;
+  to.stamp = from.stamp; to.version = from.version;
   for (j : 0 .. ENTRIES - 1) { to.log[j] = from.log[j] }
   for (j : 0 .. NODES - 1) { to.known[j] = from.known[j] }
   skip
 }
 
 inline emptyDisk(copy) {
-  copy.term = 0; copy.blank = true; copy.holders = 0; copy.next = 0; copy.generation = 0; copy.stamp = 0; copy.version = 0;
+  copy.term = 0; copy.blank = true; copy.holders = 0; copy.next = 0; copy.stamp = 0; copy.version = 0;
   for (j : 0 .. NODES - 1) { copy.known[j] = 0 }
   dropLog(copy)
 }
@@ -666,7 +624,7 @@ inline firstDisk(copy, m) {
 }
 
 inline stop(p) {
-  P[p].role = ABSENT; P[p].heard = 0; P[p].blanks = 0; P[p].told = 0; P[p].floor = 0;
+  P[p].role = ABSENT; P[p].heard = 0; P[p].blanks = 0; P[p].floor = 0;
   P[p].spent = false; P[p].relearnt = false; P[p].asLearner = false; stopLeading(p)
 }
 
@@ -689,7 +647,7 @@ inline start(p) {
 inline keepRunning(old, p) {
   copyDisk(P[old].disk, P[p].disk);
   P[old].node = p; P[old].serial = P[p].serial; P[old].role = P[p].role;
-  P[old].heard = P[p].heard; P[old].blanks = P[p].blanks; P[old].told = P[p].told;
+  P[old].heard = P[p].heard; P[old].blanks = P[p].blanks;
   P[old].floor = P[p].floor; P[old].spent = P[p].spent; P[old].relearnt = P[p].relearnt;
   P[old].asLearner = P[p].asLearner;
   P[old].inherited = P[p].inherited; P[old].barrier = P[p].barrier; P[old].installed = P[p].installed;
@@ -709,7 +667,6 @@ inline loseDisk(p) {
 #endif
   :: else -> emptyDisk(P[p].disk)
   fi;
-  unsound = (GENERATIONS > 1 -> unsound | bit(p) : 0);
   awaited = (losses + 1 < LOSSES && !OVERLAP -> EVERY_NODE : 0);
   if :: !has(GONE, losses) -> start(p) :: else fi;
   losses++;
@@ -719,42 +676,6 @@ inline loseDisk(p) {
 
 #define absentBit(m) (m < NODES -> (P[m % NODES].role == ABSENT) << m : 0)
 #define absent (absentBit(0) | absentBit(1) | absentBit(2) | absentBit(3) | absentBit(4))
-
-/* Process p makes the next generation's configuration, with these holders. */
-inline force(p, newHolders) {
-  /* Invariant 3: a generation has one forced configuration. */
-  assert(!forced);
-  findNewestConfiguration();
-  awaited = (AFTER_FORCE -> EVERY_NODE : awaited);
-  forced = true; historyEnded = !quorum(newest, EVERY_NODE & ~unsound);
-  P[p].disk.holders = newHolders; P[p].disk.next = 0;
-  P[p].disk.generation = 1; P[p].disk.stamp = 0; P[p].disk.version = 1; P[p].told = 0;
-  configurationChanged(p);
-  claimIfDiscovered(p)
-}
-
-/* Sets `set` to the survivors, and n to the node whose turn it is to force the lane. */
-inline findSurvivors(p) {
-  set = lost(p) | named & ~P[p].told; set = voters(p) & ~set;
-  n = EVERY_NODE & ~named;
-#if defined(WITHOUT_FIXED_FORCER) || defined(WITHOUT_ACCEPTED_LOSS)
-  n = ((set & P[p].disk.holders) != 0 -> set & P[p].disk.holders : (set != 0 -> set : n));
-#endif
-  n = lowest(n)
-}
-
-#ifdef WITHOUT_ASKING_ALL
-#define hasAskedAll(p) true
-#else
-#define hasAskedAll(p) ((P[p].told | self(p) | named) == EVERY_NODE)
-#endif
-
-/* The first leader of a forced configuration needs all its voters. */
-#ifdef WITHOUT_UNANIMOUS_START
-#define elects(s, p) quorum(p, s)
-#else
-#define elects(s, p) (justForced(p) -> (voters(p) & ~(s)) == 0 : quorum(p, s))
-#endif
 
 #define HEAR(q) :: d_step { q < PROCESSES && alive(p) && alive(q % PROCESSES) && P[p].node != P[q % PROCESSES].node \
                             && !wouldStop(p, q % PROCESSES) -> \
@@ -767,7 +688,6 @@ inline findSurvivors(p) {
 
 /* A term gets its owner when it is first used. */
 #define FENCE(t, m) :: d_step { t <= TERMS && m < NODES && admitted(p) && t > P[p].disk.term && has(voters(p), m) \
-                                && (forced || !AFTER_FORCE) \
                                 && (owner[t % (TERMS + 1)] == m || owner[t % (TERMS + 1)] == NOBODY) -> \
                                 owner[t % (TERMS + 1)] = m; fence(p, t) }
 #define FENCES(t) FENCE(t, 0) FENCE(t, 1) FENCE(t, 2) FENCE(t, 3) FENCE(t, 4)
@@ -793,7 +713,6 @@ inline findSurvivors(p) {
                             awaited = awaited | (awaited != 0 && p < NODES -> bit(p) : 0) }
 
 #define BACK_UP(loss) :: d_step { has(RESTORED, loss) && losses <= loss && p < NODES && alive(p) && mayStrike(loss, p) \
-                                  && (losses == loss || !AFTER_FORCE) \
                                   && backupOf[place(loss, RESTORED)] == NOBODY -> \
                                   n = place(loss, RESTORED); backupOf[n] = p; copyDisk(backup[n], P[p].disk) }
 #if KEEPS_BACKUPS
@@ -839,9 +758,9 @@ proctype Node(byte p) {
 
   /* It leads. */
   :: d_step {
-       isCandidate(p) && backs(p, p) && isVoter(p) && elects(P[p].heard | self(p), p) ->
+       isCandidate(p) && backs(p, p) && isVoter(p) && quorum(p, P[p].heard | self(p)) ->
        P[p].role = LEADER; P[p].spent = true; P[p].heard = 0; P[p].inherited = P[p].disk.length;
-#if (CHANGES || GENERATIONS > 1) && !defined(WITHOUT_STAMP)
+#if CHANGES && !defined(WITHOUT_STAMP)
        P[p].disk.stamp = P[p].disk.term;
 #endif
        install(p)
@@ -867,13 +786,12 @@ proctype Node(byte p) {
   :: d_step { p < NODES && alive(p) && restarts < RESTARTS && has(RESTARTING, p) -> restarts++; stop(p); start(p) }
 
   :: d_step {
-       p < NODES && alive(p) && losses < LOSSES && mayStrike(losses, p) && awaited == 0 && hasBackup(p) &&
-       forced == (AFTER_FORCE && losses == LOSSES - 1) ->
+       p < NODES && alive(p) && losses < LOSSES && mayStrike(losses, p) && awaited == 0 && hasBackup(p) ->
        loseDisk(p)
      }
 
 #if GONE
-  /* A mark or a forced configuration may be all that a start was waiting for. */
+  /* A mark may be all that a start was waiting for. */
   :: d_step { P[p].role == STARTING -> admitIfHeard(p); noteWhole(p) }
 
   /* An absent node comes back empty, unless it has been removed. */
@@ -893,45 +811,14 @@ proctype Node(byte p) {
   /* An absent node that is marked no longer keeps the others from being whole. */
   :: d_step { p < NODES && alive(p) && awaited != 0 && (awaited & ~gone(p)) == 0 -> awaited = 0 }
 #endif
-
-#if FORCE
-  /* The operator accepts the loss, and names the absent nodes, or the emptied ones as well. */
-  :: d_step { p < 2 && losses == LOSSES - AFTER_FORCE && !lossAccepted -> lossAccepted = true; named = (p == 0 -> absent : unsound) }
-
-  /*
-   * It forces the lane. The holders are the survivors, itself, and then any other nodes. Of those, the
-   * code prefers one whose log is ahead of the survivors'. That only loses fewer entries.
-   */
-  :: d_step {
-       mayForce(p) && alive(p) && hasAskedAll(p) ->
-       findSurvivors(p);
-       if
-       :: n == self(p) && P[p].disk.version > 0 && !quorum(p, set) ->
-          set = set | self(p);
-          for (j : 0 .. NODES - 1) { set = set | (count(set) < count(FOUNDERS) && alive(j) -> bit(j) : 0) }
-          if :: count(set) == count(FOUNDERS) -> force(p, set) :: else fi
-       :: else
-       fi
-     }
-#endif
-
-#ifdef WITHOUT_ACCEPTED_LOSS
-  /* A mark alone forces a lane that seems to have lost its quorum, but no entries. */
-  :: d_step {
-       admitted(p) && P[p].disk.generation == 0 && gone(p) != 0 ->
-       set = lost(p); i = mayHaveLostEntries(p, set); findSurvivors(p);
-       if :: n == self(p) && !i && !quorum(p, set) && count(set) <= 2 -> force(p, set) :: else fi
-     }
-#endif
   od
 }
 
-/* Sets n to whether p lacks an entry that was committed before that generation and term. */
+/* Sets n to whether p lacks an entry that was committed before that term. */
 inline findLacking(p, before) {
   n = false;
   for (j : 0 .. ENTRIES - 1) {
-    set = history(p, j);
-    n = n || committed[set] != 0 && committedIn[set] < before && P[p].disk.log[j] != committed[set]
+    n = n || committed[j] != 0 && committedIn[j] < before && P[p].disk.log[j] != committed[j]
   }
   skip
 }
@@ -942,14 +829,14 @@ inline findLacking(p, before) {
  */
 inline checkLeaders() {
   for (i : 0 .. PROCESSES - 1) {
-    findLacking(i, era(i));
+    findLacking(i, P[i].disk.term);
     assert(!(P[i].role == LEADER && n));
-    findLacking(i, (P[i].disk.generation + 1) * 8);
+    findLacking(i, TERMS + 1);
     if
     :: n && isVoter(i) && backs(i, i) ->
        set = self(i);
        for (j : 0 .. PROCESSES - 1) { set = set | (backs(j, i) && inSession(i, j) && !newer(j, i) -> self(j) : 0) }
-       assert(!elects(set, i))
+       assert(!quorum(i, set))
     :: else
     fi
   }

@@ -25,6 +25,7 @@ class EngineImportsTest {
           "ingest gossip",
           "route",
           "owner",
+          "loss",
           "node");
 
   @Test

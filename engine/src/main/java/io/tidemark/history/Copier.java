@@ -80,7 +80,7 @@ final class Copier {
   private final Context context;
   private final Host host;
   private final Catalog catalog;
-  private final SeriesRules rules;
+
   private final SeriesPolicy policy;
   private final Sources sources;
   private final Runnable onWritten;
@@ -96,15 +96,11 @@ final class Copier {
   private long lastAnswerMicros;
 
   Copier(
-      Context context,
-      Catalog catalog,
-      SeriesRules rules,
-      SeriesPolicy policy,
-      Sources sources,
-      Runnable onWritten) {
+      Context context, Catalog catalog, SeriesPolicy policy, Sources sources, Runnable onWritten) {
+
     this.context = context;
     this.catalog = catalog;
-    this.rules = rules;
+
     this.policy = policy;
     this.sources = sources;
     this.onWritten = onWritten;
@@ -223,19 +219,18 @@ final class Copier {
     Urgency urgency = fetching.request().urgency();
     throttleFor(urgency).charge(excerpt.storedBytes(), fetching.sentAtMicros());
     Optional<Draft> resumed = draft;
-    int epoch = rules.epoch(catalog.id().number());
+
     draft = Optional.empty();
     state = new Writing();
     context
         .writer()
         .submit(
-            () -> write(excerpt, fetching.source(), resumed, epoch),
+            () -> write(excerpt, fetching.source(), resumed),
             outcome -> afterWrite(outcome, fetching.source(), excerpt));
   }
 
   /** It runs as a job, and uses none of the copier's state. */
-  private Outcome write(Excerpt excerpt, Offer source, Optional<Draft> resumed, int epoch)
-      throws IOException {
+  private Outcome write(Excerpt excerpt, Offer source, Optional<Draft> resumed) throws IOException {
     if (excerpt.pieces().isEmpty()) {
       return new Outcome(Verdict.REFUSED, resumed);
     }
@@ -244,8 +239,7 @@ final class Copier {
     try {
       for (Piece piece : excerpt.pieces()) {
         Span span = open.map(Draft::piece).orElse(piece.span());
-        if (open.isEmpty()
-            && !SeriesPolicy.trusts(catalog.coverage(), span, epoch, source.epoch())) {
+        if (open.isEmpty() && !catalog.coverage().admits(span)) {
           return new Outcome(Verdict.REFUSED, open);
         }
         HistoryWriter file = open.map(Draft::file).orElseGet(() -> catalog.draft(span.start()));

@@ -296,7 +296,6 @@ public final class History {
     return new Inventory(
         survey.id(),
         host.layout().version(),
-        known.map(one -> one.epoch(id.number())).orElse(0),
         coverage.removed().position(),
         coverage.furthestRemoval(),
         coverage.present().without(catalog.damaged()).without(catalog.unreadable()),

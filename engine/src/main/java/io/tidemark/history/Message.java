@@ -34,7 +34,6 @@ sealed interface Message {
           new Inventory(
               in.int64(),
               in.natural(),
-              in.natural(),
               Boundary.inRange(in.int64()),
               Boundary.read(in),
               Ranges.read(in),
@@ -74,7 +73,6 @@ sealed interface Message {
    * What a node has.
    *
    * @param layoutVersion that of the layout by which it decides what to keep
-   * @param epoch see {@link SeriesRules#epoch}
    * @param removedBefore it has given up all earlier positions
    * @param present all that it can give, which leaves out what it knows to be damaged or unreadable
    * @param doubtful what it may have, but can't vouch for just now. Nobody frees a copy of that on
@@ -84,7 +82,6 @@ sealed interface Message {
   record Inventory(
       long id,
       int layoutVersion,
-      int epoch,
       long removedBefore,
       Boundary furthestRemoval,
       Ranges present,
@@ -93,12 +90,8 @@ sealed interface Message {
       implements Message {
     @Override
     public WireWriter writeTo(WireWriter out) {
-      Type.INVENTORY
-          .writeTo(out)
-          .int64(id)
-          .varint(layoutVersion)
-          .varint(epoch)
-          .int64(removedBefore);
+      Type.INVENTORY.writeTo(out).int64(id).varint(layoutVersion).int64(removedBefore);
+
       present.writeTo(furthestRemoval.writeTo(out));
       return doubtful.writeTo(out).list(lanes, (to, one) -> one.writeTo(to));
     }

@@ -53,7 +53,7 @@ final class Series {
     this.ownLanes = ownLanes;
     policy = new SeriesPolicy(context, catalog, rules);
     sources = new Sources(context.host(), catalog.id());
-    copier = new Copier(context, catalog, rules, policy, sources, this::advance);
+    copier = new Copier(context, catalog, policy, sources, this::advance);
     told = Coverage.empty(catalog.id().kind());
   }
 

@@ -172,13 +172,6 @@ final class SeriesPolicy {
     return new Ranges(wants().stream().map(Want::range).toList());
   }
 
-  /** Whether a piece from a node of that epoch can be believed. */
-  static boolean trusts(Coverage coverage, Span piece, int ownEpoch, int sourceEpoch) {
-    return coverage.admits(piece)
-        && (ownEpoch == sourceEpoch
-            || coverage.gapAt(piece.start().position()).orElseThrow().vouchesFor(piece));
-  }
-
   // What counts as removed.
 
   void keepFrom(long micros) {
@@ -269,11 +262,10 @@ final class SeriesPolicy {
 
   /**
    * The other node's layout must be this node's. Otherwise two nodes might each take the other for
-   * a proper one, and both delete. Under another epoch it has other records at the same positions.
+   * a proper one, and both delete.
    */
   private boolean covers(Inventory other, Ranges own) {
     return other.layoutVersion() == context.host().layout().version()
-        && other.epoch() == rules.epoch(number)
         && own.within(other.doubtful()).end() <= other.removedBefore()
         && own.without(other.present()).end() <= other.removedBefore();
   }

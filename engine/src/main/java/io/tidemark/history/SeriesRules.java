@@ -30,14 +30,6 @@ public interface SeriesRules {
     return Ranges.NONE;
   }
 
-  /**
-   * How often the series has dropped some positions and used them again. A piece that no hash on
-   * this node vouches for is taken only from a node with the same count.
-   */
-  default int epoch(int number) {
-    return 0;
-  }
-
   /** For archives: the first window that can be computed if the lanes lack all up to that time. */
   default long recomputableFrom(long lanesRemovedUpToMicros) {
     return Micros.NEVER;

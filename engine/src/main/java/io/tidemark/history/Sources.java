@@ -20,7 +20,7 @@ final class Sources {
   private static final int MAX_ROUNDS_BETWEEN_WIDE_ONES = 32;
 
   /** A range that a node says it has. */
-  record Offer(int node, int epoch, Range range) {}
+  record Offer(int node, Range range) {}
 
   /** {@code offered} is what the inventory has, less what the node has failed to give since. */
   private record Answer(int node, Inventory inventory, Ranges offered, long heardAtMicros) {}
@@ -142,7 +142,7 @@ final class Sources {
         .flatMap(
             one ->
                 one.offered().within(wanted).list().stream()
-                    .map(range -> new Offer(one.node(), one.inventory().epoch(), range)))
+                    .map(range -> new Offer(one.node(), range)))
         .toList();
   }
 

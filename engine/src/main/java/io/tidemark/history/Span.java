@@ -37,14 +37,6 @@ public record Span(Boundary start, Boundary end) {
         && !contradict(end, piece.end);
   }
 
-  /**
-   * Whether the hash at the end of this gap vouches for a piece. A hash commits to all before it,
-   * so that at the gap's start says nothing about what follows.
-   */
-  boolean vouchesFor(Span piece) {
-    return end.hash().isKnown() && end.equals(piece.end);
-  }
-
   private static boolean contradict(Boundary one, Boundary other) {
     return one.position() == other.position() && one.hash().contradicts(other.hash());
   }

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,7 @@ public final class Ingest {
   private final IngestThrottle throttle;
   private boolean shuttingDown;
   private BooleanSupplier hasNoCluster = () -> false;
+  private Supplier<Optional<String>> standstill = Optional::empty;
 
   public Ingest(
       Host host,
@@ -230,6 +232,11 @@ public final class Ingest {
     shuttingDown = true;
   }
 
+  /** Takes no event, hold or proposal while that gives a reason. */
+  public void standStillWhile(Supplier<Optional<String>> reason) {
+    standstill = reason;
+  }
+
   /** Whether some event that was taken has no receipt yet. */
   public boolean owesReceipts() {
     return writer.owesReceipts();
@@ -273,6 +280,10 @@ public final class Ingest {
    * Why this node's lane takes nothing now, or null. Finals would miss what an uncounted one took.
    */
   private Receipt.@Nullable Refused laneBlocker() {
+    Optional<String> whyStill = standstill.get();
+    if (whyStill.isPresent()) {
+      return new Receipt.Refused(Refusal.UNAVAILABLE, whyStill.get());
+    }
     if (isLeaving(host.self()) || (home.leads() && home.promisedMicros() == Micros.NEVER)) {
       return LEAVING;
     } else if (!home.leads()) {

@@ -1,6 +1,5 @@
 package io.tidemark.lane;
 
-import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -69,7 +68,8 @@ public interface Lane {
   /** Stops the lane, on all its holders, because it no longer has that entry. */
   void stopForLackOf(CommitPoint entry);
 
-  Loss loss();
+  /** How many accepted losses have ended the lane. Each uses some entry numbers again. */
+  int generation();
 
   /** While leading: the term of the next entry. No other process appends in it. */
   long term();
@@ -95,11 +95,7 @@ public interface Lane {
   /** Whether this copy has that entry. A new holder lacks old ones until it has copied them. */
   boolean has(long number);
 
-  /**
-   * The entries that no disk has, and whose loss an operator has accepted. A range of no entries
-   * stands for the whole past of a lane that had to begin again, or for {@linkplain
-   * MissingEntries#isTail a lost tail}.
-   */
+  /** The entries that no disk has, and whose loss an operator has accepted. */
   List<MissingEntries> lost();
 
   /**
@@ -151,17 +147,4 @@ public interface Lane {
    *     lie in a gap, and another copy may know a much later start
    */
   record Start(long after, long frontier, long reachMicros, boolean unbroken) {}
-
-  /**
-   * The last time that the lane went on without a majority of its disks.
-   *
-   * @param count how often that has happened
-   * @param keptEntries the entries after this number were replaced by others
-   * @param resumeAtMicros a frontier beyond any that the lost disks can have promised
-   * @param windows those that may have been final with events that are now lost. Empty if the lane
-   *     was a joining node's, and had no past to lose
-   */
-  record Loss(int count, long keptEntries, long resumeAtMicros, LostWindows windows) {
-    public static final Loss NONE = new Loss(0, 0, Micros.BEGINNING, LostWindows.NONE);
-  }
 }

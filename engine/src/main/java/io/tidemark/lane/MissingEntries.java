@@ -12,36 +12,14 @@ import java.util.List;
  * The committed entries of a lane from {@code after + 1} to {@code upTo}, which some disk lacks.
  * The stamps of their events lie between the two times, which may be wider than need be.
  */
-public record MissingEntries(long after, long upTo, long fromMicros, long untilMicros, Kind kind) {
-  /**
-   * All but the first stand for a <i>tail</i>: the entries that a forced lane has gone on without.
-   * It has used their numbers again, so only times are left to name, as in {@link LostWindows}.
-   */
-  public enum Kind {
-    NUMBERED,
-    WITHHELD,
-    UNPAIRED,
-    DOUBTFUL
-  }
-
-  private static final Kind[] KINDS = Kind.values();
-
-  public MissingEntries(long after, long upTo, long fromMicros, long untilMicros) {
-    this(after, upTo, fromMicros, untilMicros, Kind.NUMBERED);
-  }
+public record MissingEntries(long after, long upTo, long fromMicros, long untilMicros) {
 
   public static MissingEntries read(WireReader in) {
-    var entries =
-        new MissingEntries(
-            in.varint(), in.varint(), Micros.read(in), Micros.read(in), in.oneOf(KINDS));
+    var entries = new MissingEntries(in.varint(), in.varint(), Micros.read(in), Micros.read(in));
     if (entries.after < 0 || entries.upTo < entries.after) {
       throw new MalformedException("A range of missing entries is out of order.");
     }
     return entries;
-  }
-
-  public boolean isTail() {
-    return kind != Kind.NUMBERED;
   }
 
   /** Their positions in the lane's history, where entry {@code n} is at {@code n - 1}. */
@@ -63,10 +41,6 @@ public record MissingEntries(long after, long upTo, long fromMicros, long untilM
   }
 
   public WireWriter writeTo(WireWriter out) {
-    return out.varint(after)
-        .varint(upTo)
-        .int64(fromMicros)
-        .int64(untilMicros)
-        .varint(kind.ordinal());
+    return out.varint(after).varint(upTo).int64(fromMicros).int64(untilMicros);
   }
 }

@@ -60,7 +60,7 @@ public final class SeenEntries {
   public void note(int lane, CommitPoint entry, long nowMicros, long gapMicros) {
     CommitPoint known = newest.getOrDefault(lane, entry);
     CommitPoint merged = known.merge(entry);
-    if (merged.losses() > known.losses()) {
+    if (merged.generation() > known.generation()) {
       confirm(lane, all(lane));
     } else if (known.contradicts(entry)) {
       if (!showsRollback(lane)) {

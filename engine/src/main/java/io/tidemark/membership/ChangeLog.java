@@ -12,7 +12,6 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,9 +31,8 @@ import org.slf4j.LoggerFactory;
  * any peer that is further on, which is how one that was away or is new catches up.
  *
  * <p>An accepted loss takes entries out of a lane, and some nodes may have had a proposal from
- * them. So before any is accepted, the members {@linkplain #notSharingProposals pool} their
- * undecided proposals, and save them. Should two nodes' lists of changes differ all the same, both
- * stop their frontiers.
+ * them. So its record has all that the members {@linkplain #known know}. Should two nodes' lists of
+ * changes differ all the same, both stop their frontiers.
  *
  * <p>Use it on the node's loop.
  */
@@ -67,57 +65,30 @@ public final class ChangeLog {
     }
   }
 
-  /** Why a message of {@link MessageTopic#CHANGES} is sent. */
-  private enum Purpose {
-    NEWS,
-    QUESTION,
-    ANSWER
-  }
-
-  private static final Purpose[] PURPOSES = Purpose.values();
-
-  /** What a peer had, once it had taken a question that was asked at that time. */
-  private record Shown(long askedAtMicros, int version, List<Proposal> undecided) {}
-
   private final Host host;
   private final StateSaver<SavedChanges> saver;
-  private final LostHistory lostHistory;
+
   private final TreeSet<Proposal> undecided = new TreeSet<>(Proposal.ORDER);
   private final Map<Proposal, Consumer<ChangeOutcome>> awaited = new TreeMap<>(Proposal.ORDER);
   private long knownBeforeMicros = Micros.BEGINNING;
   private SavedChanges saved;
-  private final Map<Integer, Long> askedAtMicros = new HashMap<>();
-  private final Map<Integer, Shown> shown = new HashMap<>();
 
   /** The peers whose lists of changes neither extend this node's nor are extended by it. */
   private final Set<Integer> differing = new TreeSet<>();
 
-  /** Whether an undecided proposal may be in no lane any more, so that peers must be told of it. */
-  private boolean pooling;
-
-  /** Tells answers to this run from answers to an earlier one. Drawn at the first question. */
-  private long run;
-
   /** Blocks while it reads the disk, and gives the host the newest layout that it finds there. */
   public ChangeLog(Host host) throws IOException {
-    lostHistory = new LostHistory(host);
+
     this.host = host;
     saver = new StateSaver<>(host, SavedChanges.FILE, written -> saved = written);
     saved =
         SavedChanges.read(host.disk())
-            .orElse(
-                new SavedChanges(
-                    new Layout(host.layout().founding()), Micros.BEGINNING, List.of()));
+            .orElse(new SavedChanges(new Layout(host.layout().founding()), Micros.BEGINNING));
     learn(saved.layout().history(), saved.knownBeforeMicros());
-    saved.pooled().forEach(this::add);
-    pooling = !undecided.isEmpty();
-    host.loop().every(Timing.REFRESH_MICROS, this::saveIfDue);
-    host.loop().every(host.layout().settings().paced(Timing.REFRESH_MICROS), this::spread);
-  }
 
-  /** What the lanes have lost for good, which may include proposals. */
-  public LostHistory lostHistory() {
-    return lostHistory;
+    host.loop().every(Timing.REFRESH_MICROS, this::saveIfDue);
+    host.loop()
+        .every(host.layout().settings().paced(Timing.REFRESH_MICROS), this::askDifferingPeers);
   }
 
   /** The host's layout has every accepted change that is earlier than this. */
@@ -135,16 +106,6 @@ public final class ChangeLog {
     return knownBeforeMicros == Micros.BEGINNING || !differing.isEmpty()
         ? Micros.BEGINNING
         : knownBeforeMicros + Layout.ACTIVATION_DELAY_MICROS;
-  }
-
-  /**
-   * From when a feed has delivered every proposal that still exists, if it began at one time and
-   * lacks some entries before another. Nobody waits for entries whose loss has been accepted.
-   */
-  public long deliveredFromMicros(long fromMicros, long lacksBeforeMicros) {
-    return lacksBeforeMicros <= fromMicros || lostHistory.endsAt(lacksBeforeMicros - 1)
-        ? fromMicros
-        : lacksBeforeMicros;
   }
 
   /** Takes a proposal that came on a feed. It may come any number of times. */
@@ -214,61 +175,16 @@ public final class ChangeLog {
             host.layout().settings().paced(Timing.GIVE_UP_MICROS), () -> tell(proposal, STALLED));
   }
 
-  /**
-   * Those of the nodes that have not shown, within that time, that they have the same changes and
-   * undecided proposals as this one, on their disks. It swaps them with each, so call it until none
-   * is left.
-   */
-  public List<Integer> notSharingProposals(List<Integer> nodes, long withinMicros) {
-    long sinceMicros = host.loop().nowMicros() - withinMicros;
-    pooling = !undecided.isEmpty();
-    saveIfDue();
-    List<Integer> left = nodes.stream().filter(node -> !shares(node, sinceMicros)).toList();
-    left.stream().filter(node -> node != host.self()).forEach(this::ask);
-    return left;
+  /** For the record of a loss. */
+  public KnownChanges known() {
+    return new KnownChanges(host.layout().history(), knownBeforeMicros, List.copyOf(undecided));
   }
 
-  /** Runs the action once those nodes share this one's proposals, unless that takes too long. */
-  public void afterPooling(List<Integer> nodes, Runnable action) {
-    awaitPooling(nodes, host.loop().nowMicros(), action);
-  }
-
-  private void awaitPooling(List<Integer> nodes, long sinceMicros, Runnable action) {
-    long waitedMicros = host.loop().nowMicros() - sinceMicros;
-    if (notSharingProposals(nodes, waitedMicros).isEmpty()) {
-      action.run();
-    } else if (waitedMicros < host.layout().settings().paced(Timing.GIVE_UP_MICROS)) {
-      host.loop().schedule(Timing.TICK_MICROS, () -> awaitPooling(nodes, sinceMicros, action));
-    }
-  }
-
-  private boolean shares(int node, long sinceMicros) {
-    Shown theirs = shown.get(node);
-    return node == host.self()
-        ? isDurable()
-        : (theirs != null
-            && theirs.askedAtMicros() >= sinceMicros
-            && theirs.version() == host.layout().version()
-            && theirs.undecided().containsAll(undecided));
-  }
-
-  /** Whether a restart would find all accepted changes, and all proposals that are pooled. */
-  private boolean isDurable() {
-    return saved.layout().version() == host.layout().version()
-        && (!pooling || saved.pooled().containsAll(undecided));
-  }
-
-  private List<Proposal> pooled() {
-    return pooling ? List.copyOf(undecided) : List.of();
-  }
-
-  private void ask(int node) {
-    long now = host.loop().nowMicros();
-    if (now - askedAtMicros.getOrDefault(node, Micros.BEGINNING) >= Timing.ROUND_TRIP_MICROS) {
-      askedAtMicros.put(node, now);
-      run = run == 0 ? host.random().nextLong() | 1 : run;
-      pooling = !undecided.isEmpty();
-      send(node, Purpose.QUESTION, run, now);
+  /** Takes what the record of a loss has. A disk that took no part in it may not fit. */
+  public void recall(KnownChanges recorded) {
+    if (host.layout().fits(recorded.accepted())) {
+      learn(recorded.accepted(), recorded.knownBeforeMicros());
+      recorded.undecided().forEach(this::add);
     }
   }
 
@@ -302,7 +218,7 @@ public final class ChangeLog {
     if (version <= host.layout().version() && compare(peer, digest == digest(version))) {
       advance(theirKnownBeforeMicros);
     }
-    if (version < host.layout().version() || pooling) {
+    if (version < host.layout().version()) {
       sendHistory(peer);
     }
   }
@@ -326,54 +242,35 @@ public final class ChangeLog {
     return fits;
   }
 
-  /** Sends the accepted changes, and the accepted losses with them. */
+  /** Sends the accepted changes. */
   public void sendHistory(int peer) {
-    send(peer, Purpose.NEWS, 0, 0);
+    send(peer, false);
   }
 
-  private void send(int peer, Purpose purpose, long askersRun, long askedAt) {
+  private void send(int peer, boolean wantsAnswer) {
     WireWriter out = MessageTopic.CHANGES.message().int64(knownBeforeMicros);
     out.list(host.layout().history(), (to, one) -> one.writeTo(to));
-    lostHistory.writeTo(out);
-    out.list(pooled(), (to, one) -> one.writeTo(to));
-    host.network().send(peer, out.varint(purpose.ordinal()).int64(askersRun).int64(askedAt));
+    host.network().send(peer, out.bool(wantsAnswer));
   }
 
   /**
-   * Tells one member in each round, so that new and emptied nodes learn of the losses too. Peers
-   * whose lists differed are asked again, since they may have been emptied.
+   * Peers whose lists differed may have been emptied since, and gossip may not come to them soon.
    */
-  private void spread() {
-    if (!lostHistory.isEmpty()) {
-      int[] members = host.layout().members();
-      sendHistory(members[host.random().nextInt(members.length)]);
-    }
+  private void askDifferingPeers() {
     differing.removeIf(peer -> !host.layout().isMember(peer));
-    differing.forEach(this::ask);
+    differing.forEach(peer -> send(peer, true));
   }
 
   /** Takes a message of {@link MessageTopic#CHANGES}. */
   public void receive(int from, WireReader in) {
     long theirKnownBeforeMicros = timeMicros(in);
     List<Proposal> history = in.list(Proposal::read);
-    List<LostHistory.Item> losses = LostHistory.read(in);
-    List<Proposal> theirUndecided = in.list(Proposal::read);
-    Purpose purpose = in.oneOf(PURPOSES);
-    long askersRun = in.int64();
-    long askedAt = in.int64();
+    boolean wantsAnswer = in.bool();
     if (compare(from, host.layout().fits(history))) {
       learn(history, theirKnownBeforeMicros);
-      lostHistory.addAll(losses);
-      theirUndecided.forEach(this::add);
-      pooling |= !undecided.isEmpty() && (purpose == Purpose.QUESTION || !theirUndecided.isEmpty());
-      saveIfDue();
-      if (purpose == Purpose.ANSWER && askersRun == run) {
-        shown.put(from, new Shown(askedAt, history.size(), theirUndecided));
-      }
     }
-    if (purpose == Purpose.QUESTION && host.layout().isMember(from)) {
-      // The question is repeated until the disk has caught up.
-      send(from, isDurable() ? Purpose.ANSWER : Purpose.NEWS, askersRun, askedAt);
+    if (wantsAnswer && host.layout().isMember(from)) {
+      sendHistory(from);
     }
   }
 
@@ -393,7 +290,7 @@ public final class ChangeLog {
     while (!undecided.isEmpty() && isDecided(undecided.first())) {
       undecided.pollFirst();
     }
-    pooling &= !undecided.isEmpty();
+
     if (!awaited.isEmpty()) {
       awaited.keySet().stream().filter(this::isDecided).toList().forEach(p -> tell(p, verdict(p)));
     }
@@ -426,12 +323,13 @@ public final class ChangeLog {
 
   private void saveIfDue() {
     long periodMicros = Math.min(MAX_UNSAVED_MICROS, host.layout().settings().horizonMicros());
-    if (!isDurable() || knownBeforeMicros - saved.knownBeforeMicros() >= periodMicros) {
-      saver.save(new SavedChanges(host.layout(), knownBeforeMicros, pooled()));
+    if (saved.layout().version() != host.layout().version()
+        || knownBeforeMicros - saved.knownBeforeMicros() >= periodMicros) {
+      saver.save(new SavedChanges(host.layout(), knownBeforeMicros));
     }
   }
 
-  private static long timeMicros(WireReader in) {
+  static long timeMicros(WireReader in) {
     long micros = in.int64();
     if (micros < Micros.BEGINNING || micros >= Micros.NEVER) {
       throw new MalformedException("The time of a peer's changes is out of range.");

@@ -57,6 +57,7 @@ final class ClusterIdentity {
   }
 
   private final Host host;
+  private final int epoch;
   private final Worker worker;
   private final Network network = new Outgoing();
 
@@ -77,7 +78,8 @@ final class ClusterIdentity {
   private int question;
 
   /** Blocks while it reads the disk. */
-  ClusterIdentity(Host host) throws IOException {
+  ClusterIdentity(Host host, int epoch) throws IOException {
+    this.epoch = epoch;
     this.host = host;
     worker = host.worker("identity", host.loop());
     saved = SavedIdentity.read(host.disk());
@@ -351,7 +353,7 @@ final class ClusterIdentity {
     @Override
     public void send(int to, byte[] message, int payloadBytes) {
       if (state != State.WAITING || needsNoIdentity(to, message)) {
-        host.network().send(to, MessageTrailer.append(message, number()), payloadBytes);
+        host.network().send(to, MessageTrailer.append(message, epoch, number()), payloadBytes);
       }
     }
 

@@ -1,124 +1,144 @@
 package io.tidemark.node;
 
-import io.tidemark.cluster.Layout;
-import io.tidemark.gossip.ClusterProgress;
+import io.tidemark.cluster.Cluster;
 import io.tidemark.gossip.Gossip;
 import io.tidemark.host.Host;
-import io.tidemark.lane.Lane;
-import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.lane.fenced.LaneRemains;
+import io.tidemark.loss.Holdings;
+import io.tidemark.loss.LossAgreement;
+import io.tidemark.loss.Remains;
+import io.tidemark.loss.Word;
 import io.tidemark.membership.ChangeLog;
-import io.tidemark.membership.LostHistory;
-import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Takes an operator's word that disks are lost, and notes what each lane has lost by it. */
+/**
+ * Takes an operator's word that disks are lost, and has a loss recorded if the word accepts one.
+ */
 final class LossHandling {
   private final Host host;
   private final ChangeLog changes;
   private final Gossip gossip;
-  private final ClusterProgress progress;
   private final FencedLanes lanes;
-  private final LostHistory lostHistory;
-  private final UnseenWindows unseenWindows;
-  private Word lastWord = new Word(Set.of(), 0);
-
-  /** What tells one word of an operator, that disks are lost, from another. */
-  private record Word(Set<Integer> nodes, long run) {}
+  private final LossAgreement agreement;
+  private Set<Integer> lastNamed = Set.of();
+  private long lastRun;
 
   LossHandling(
-      Host host, ChangeLog changes, Gossip gossip, ClusterProgress progress, FencedLanes lanes) {
+      Host host, ChangeLog changes, Gossip gossip, FencedLanes lanes, LossAgreement agreement) {
     this.host = host;
     this.changes = changes;
     this.gossip = gossip;
-    this.progress = progress;
     this.lanes = lanes;
-    lostHistory = changes.lostHistory();
-    unseenWindows = new UnseenWindows(host);
-    lanes.takeUnseenWindows(unseenWindows::windows);
-    lanes.forceOnlyAfter(
-        (nodes, withinMicros) ->
-            unseenWindows.unheard().isEmpty()
-                ? changes.notSharingProposals(nodes, withinMicros)
-                : unseenWindows.unheard());
+    this.agreement = agreement;
   }
 
   /** Says what giving up these disks would lose, and gives them up if the word allows that. */
   DiskLoss considerGone(
-      Set<Integer> nodes,
+      Set<Integer> named,
       DiskLoss.Declaration word,
       DiskLoss.Telling telling,
       List<PeerStatus> seen) {
-    Layout layout = host.layout();
-    Set<Integer> held = DiskLoss.lanesWithAVotersCopy(seen);
-    List<Integer> withoutMajority =
-        lanes.atRiskWithout(nodes, held).stream().map(layout.cluster()::numberOf).toList();
-    DiskLoss loss =
-        DiskLoss.of(layout, seen, nodes, telling.repeated(), withoutMajority, lostHistory);
+    Map<Integer, Holdings> heard = new TreeMap<>();
+    seen.forEach(one -> heard.put(one.node(), one.copies().holdings()));
+    Remains remains = agreement.remains(heard, named);
+    boolean isNewWord = !telling.repeated() || !named.equals(lastNamed) || telling.run() != lastRun;
+    NavigableSet<Integer> absent = new TreeSet<>(named);
+    absent.removeIf(node -> heard.containsKey(node) || hasRunSinceWord(node, telling, isNewWord));
+    List<Integer> silent =
+        IntStream.of(host.layout().members())
+            .filter(node -> !heard.containsKey(node) && !absent.contains(node))
+            .boxed()
+            .toList();
+    List<LaneRemains> stranded = remains.lanes().stream().filter(LaneRemains::isStranded).toList();
+    var loss =
+        new DiskLoss(
+            seen.stream()
+                .filter(
+                    one ->
+                        !telling.repeated()
+                            && named.contains(one.node())
+                            && one.copies().hasItsData())
+                .map(PeerStatus::node)
+                .toList(),
+            silent.stream().filter(node -> !named.contains(node)).toList(),
+            stranded.stream()
+                .filter(LaneRemains::mayHaveEvents)
+                .map(lane -> new DiskLoss.Tail(lane.lane(), lane.cut(Long.MAX_VALUE).fromMicros()))
+                .toList(),
+            remains.lostHistory(),
+            heard.values().stream().anyMatch(Holdings::frozen),
+            blocker(
+                telling,
+                named,
+                silent,
+                stranded.isEmpty() ? 0 : host.layout().cluster().replicas() - heard.size()),
+            agreement.records());
     if (loss.allows(word)) {
-      Word given = new Word(Set.copyOf(nodes), telling.run());
-      if (!telling.repeated() || !given.equals(lastWord)) {
-        lastWord = given;
-        lanes.beginWord(telling.run());
-        unseenWindows.beginWord();
+      if (isNewWord) {
+        lastNamed = Set.copyOf(named);
+        lastRun = telling.run();
+        lanes.beginWord();
       }
-      unseenWindows.take(seen, nodes, loss.unheard());
-      declareGone(nodes, word == DiskLoss.Declaration.ACCEPT_LOSS, held, telling.back());
-      // A node that did not answer may have the entries, so they are not given up yet.
-      boolean heardAllBack =
-          nodes.stream()
-              .filter(n -> telling.back().contains(n) || lanes.hasHeardSinceWord(n))
-              .allMatch(n -> seen.stream().anyMatch(one -> one.node() == n));
-      if (loss.unheard().isEmpty() && heardAllBack && !loss.history().isEmpty()) {
-        List<Integer> others =
-            IntStream.of(layout.members()).filter(n -> !nodes.contains(n)).boxed().toList();
-        changes.afterPooling(others, () -> lostHistory.addAll(loss.history()));
+      declareGone(named, absent);
+      if (word == DiskLoss.Declaration.ACCEPT_LOSS
+          && loss.blocker().isEmpty()
+          && (loss.needsRecord() || !stranded.isEmpty())) {
+        agreement.accept(
+            new Word(telling.run(), named.stream().sorted().toList(), List.copyOf(absent)));
       }
     }
     return loss;
   }
 
-  List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
-    lanes.beginWord(0);
-    unseenWindows.beginWord();
-    return declareGone(nodes, acceptLoss, Set.of(), Set.of());
+  /** Only the absent ones among the named nodes are marked in the lanes. */
+  void declareGone(Set<Integer> named, Set<Integer> absent) {
+    gossip.declareGone(named);
+    changes.forgetListsOf(named);
+    lanes.declareGone(absent);
   }
 
-  private List<String> declareGone(
-      Set<Integer> nodes, boolean acceptLoss, Set<Integer> held, Set<Integer> back) {
-    gossip.declareGone(nodes);
-    changes.forgetListsOf(nodes);
-    return lanes.declareGone(nodes, acceptLoss, held, back);
+  /** Such a node's new disk may have new entries, so the word does not cover it. */
+  private boolean hasRunSinceWord(int node, DiskLoss.Telling telling, boolean isNewWord) {
+    return telling.back().contains(node)
+        || (!isNewWord && lanes.hasHeardSinceWord(node))
+        || agreement
+            .records()
+            .madeBy(telling.run())
+            .filter(record -> record.participants().contains(node))
+            .isPresent();
   }
 
-  /**
-   * A forced lane has no gap to show what it has lost, so that is noted here. The past of one that
-   * began again ends where the stored windows do: later ones must still become final.
-   */
-  List<MissingEntries> lostEntries(int lane) {
-    Lane.Loss loss = loss(lane);
-    if (loss.count() > 0
-        && loss.keptEntries() == 0
-        && !loss.windows().isEmpty()
-        && lostHistory.entries(lane, loss.count()).stream().noneMatch(lost -> lost.upTo() == 0)) {
-      long stored = progress.storedBeforeMicros();
-      long untilMicros =
-          stored == Micros.BEGINNING
-              ? loss.resumeAtMicros()
-              : Math.min(loss.resumeAtMicros(), stored - 1);
-      var past = new MissingEntries(0, 0, Micros.BEGINNING, untilMicros);
-      lostHistory.addAll(List.of(new LostHistory.Item(lane, loss.count(), past)));
+  private Optional<String> blocker(
+      DiskLoss.Telling telling, Set<Integer> named, List<Integer> silent, int lackingHolders) {
+    Cluster cluster = host.layout().cluster();
+    String names = silent.stream().map(cluster::name).collect(Collectors.joining(", "));
+    if (silent.stream().anyMatch(named::contains)) {
+      return Optional.of(
+          "A loss is recorded only once these answer: %s. If a named node has run since the command began, and is lost again, run the command again."
+              .formatted(names));
+    } else if (!silent.isEmpty()) {
+      return Optional.of(
+          "A loss is recorded only once every other member has answered. Start %s, or name them as gone too."
+              .formatted(names));
+    } else if (lackingHolders > 0) {
+      return Optional.of(
+          "Every lane needs %d holders. Start %d more of the named nodes, with empty disks."
+              .formatted(cluster.replicas(), lackingHolders));
     }
-    for (MissingEntries tail : loss.windows().asTails(loss.keptEntries())) {
-      lostHistory.addAll(List.of(new LostHistory.Item(lane, loss.count(), tail)));
-    }
-    return lostHistory.entries(lane, loss.count());
-  }
-
-  Lane.Loss loss(int lane) {
-    Lane copy = lanes.get(lane);
-    return copy == null ? Lane.Loss.NONE : copy.loss();
+    return agreement
+        .records()
+        .madeBy(telling.run())
+        .map(
+            record ->
+                "This run of the command has recorded a loss already. Run it again to accept a further one.");
   }
 }

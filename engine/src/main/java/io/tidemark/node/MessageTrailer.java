@@ -4,15 +4,18 @@ import io.tidemark.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** What every message between nodes ends with: the identity of the sender's cluster. */
+/**
+ * What every message between nodes ends with: the epoch of the sender's accepted losses, and the
+ * identity of its cluster.
+ */
 public final class MessageTrailer {
-  public static final int BYTES = Integer.BYTES;
+  public static final int BYTES = 2 * Integer.BYTES;
 
   private MessageTrailer() {}
 
-  public static byte[] append(byte[] message, int identity) {
+  public static byte[] append(byte[] message, int epoch, int identity) {
     byte[] longer = Arrays.copyOf(message, message.length + BYTES);
-    ByteBuffer.wrap(longer).putInt(message.length, identity);
+    ByteBuffer.wrap(longer).position(message.length).putInt(epoch).putInt(identity);
     return longer;
   }
 
@@ -20,6 +23,11 @@ public final class MessageTrailer {
     if (message.length <= BYTES) {
       throw new MalformedException("The message is too short.");
     }
+    return ByteBuffer.wrap(message).getInt(message.length - Integer.BYTES);
+  }
+
+  /** For a message whose identity has been read. */
+  static int epochOf(byte[] message) {
     return ByteBuffer.wrap(message).getInt(message.length - BYTES);
   }
 }

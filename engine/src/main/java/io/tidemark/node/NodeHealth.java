@@ -22,7 +22,7 @@ import io.tidemark.lane.Lane;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
-import io.tidemark.lane.store.LaneLog;
+import io.tidemark.loss.LossAgreement;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.owner.Owner;
 import io.tidemark.route.Feeds;
@@ -57,7 +57,7 @@ final class NodeHealth {
   private final History history;
   private final Journal store;
   private final FencedLanes lanes;
-  private final LossHandling losses;
+  private final LossAgreement losses;
   private final Ingest ingest;
   private final Owner owner;
 
@@ -74,7 +74,7 @@ final class NodeHealth {
       History history,
       Journal store,
       FencedLanes lanes,
-      LossHandling losses,
+      LossAgreement losses,
       Ingest ingest,
       Owner owner) {
     this.host = host;
@@ -171,10 +171,7 @@ final class NodeHealth {
         notReady(),
         notWhole(),
         hasItsData(),
-        IntStream.of(store.lanes())
-            .filter(lane -> lane < layout.cluster().size() && store.log(lane).committed() > 0)
-            .mapToObj(this::stored)
-            .toList());
+        losses.holdings());
   }
 
   private List<String> notReady() {
@@ -197,7 +194,7 @@ final class NodeHealth {
       reasons.add("Its own disk has stopped finishing writes.");
     }
     lanes.blockerToFounding().ifPresent(reasons::add);
-    reasons.addAll(lanes.blockersToForcing());
+
     store
         .unavailableEntries()
         .forEach(entries -> reasons.add(entries.describe(host.layout().cluster())));
@@ -268,21 +265,6 @@ final class NodeHealth {
         && (copy == null || copy.committed() == 0);
   }
 
-  private StoredLane stored(int lane) {
-    LaneLog log = store.log(lane);
-    Lane copy = lanes.get(lane);
-    // What the lane has gone on to after a rollback does not vouch for the time in between.
-    long soundMicros = copy == null ? Micros.NEVER : copy.rolledBackToMicros().orElse(Micros.NEVER);
-    return new StoredLane(
-        lane,
-        losses.loss(lane).count(),
-        log.committed(),
-        lanes.isBlank(lane)
-            ? Micros.BEGINNING
-            : Math.min(log.frontierAt(log.committed()), soundMicros),
-        store.missingEntries(lane));
-  }
-
   /**
    * Whether it has the past of every lane that the layout gives it, as far as that still exists.
    */
@@ -300,7 +282,7 @@ final class NodeHealth {
         && store
             .log(lane)
             .missing()
-            .without(MissingEntries.ranges(losses.lostEntries(lane)))
+            .without(MissingEntries.ranges(store.log(lane).lost()))
             .isEmpty();
   }
 

@@ -91,8 +91,8 @@ public interface NodeService {
     considerGone(nodes, word, new DiskLoss.Telling(repeated, 0, Set.of()), done);
   }
 
-  /** The act alone, with no survey: as {@link io.tidemark.lane.FencedLanes#declareGone}. */
-  List<String> declareGone(Set<Integer> nodes, boolean acceptLoss);
+  /** Marks those nodes as gone, with no survey of what that costs. It gives no event up. */
+  void declareGone(Set<Integer> nodes);
 
   /**
    * Why a subscriber that has waited so long for a window's finals should go to another node. Null

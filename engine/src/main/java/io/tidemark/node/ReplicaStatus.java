@@ -1,6 +1,8 @@
 package io.tidemark.node;
 
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.fenced.StoredLane;
+import io.tidemark.loss.Holdings;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -14,7 +16,6 @@ import java.util.List;
  * @param notReady why it is not ready, in words; empty if it is
  * @param missing the history that it should hold and does not, in words
  * @param hasItsData false if its disk came back empty or unreadable, and has not been filled again
- * @param stored the lanes of which its disk has something
  */
 public record ReplicaStatus(
     int layoutVersion,
@@ -23,7 +24,7 @@ public record ReplicaStatus(
     List<String> notReady,
     List<String> missing,
     boolean hasItsData,
-    List<StoredLane> stored) {
+    Holdings holdings) {
   /** A survey carries only so many of each node's reasons. */
   private static final int MAX_REASONS_SENT = 4;
 
@@ -72,6 +73,11 @@ public record ReplicaStatus(
     }
   }
 
+  /** The lanes of which its disk has committed entries. */
+  public List<StoredLane> stored() {
+    return holdings.lanes().stream().filter(copy -> copy.committed() > 0).toList();
+  }
+
   public boolean ready() {
     return notReady.isEmpty();
   }
@@ -82,13 +88,13 @@ public record ReplicaStatus(
   }
 
   WireWriter writeTo(WireWriter out) {
-    return out.varint(layoutVersion)
+    out.varint(layoutVersion)
         .list(lanes, (to, copy) -> copy.writeTo(to))
         .list(partitions, (to, partition) -> to.varint(partition))
         .list(truncated(notReady), WireWriter::string)
         .list(truncated(missing), WireWriter::string)
-        .bool(hasItsData)
-        .list(stored, (to, lane) -> lane.writeTo(to));
+        .bool(hasItsData);
+    return holdings.writeTo(out);
   }
 
   static ReplicaStatus read(WireReader in) {
@@ -99,7 +105,7 @@ public record ReplicaStatus(
         in.list(WireReader::string),
         in.list(WireReader::string),
         in.bool(),
-        in.list(StoredLane::read));
+        Holdings.read(in));
   }
 
   private static List<String> truncated(List<String> reasons) {

@@ -112,8 +112,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         followRows();
       }
       complete = slowestRow();
-      changes.complete(
-          changes.deliveredFromMicros(fromMicros, removedBeforeMicros), complete.micros());
+      changes.complete(Math.max(fromMicros, removedBeforeMicros), complete.micros());
     } while (followed != host.layout());
     frontier = frontier.max(complete.min(new Frontier(changes.lanesKnownBeforeMicros())));
     for (Row row : rows) {
@@ -139,8 +138,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
 
   /** Whether there may be changes from before these feeds' start that this node has not seen. */
   boolean startsAfterKnownChanges() {
-    return changes.deliveredFromMicros(fromMicros, removedBeforeMicros)
-        > changes.knownBeforeMicros();
+    return Math.max(fromMicros, removedBeforeMicros) > changes.knownBeforeMicros();
   }
 
   boolean isClosed() {

@@ -109,8 +109,8 @@ final class RowMerge {
   }
 
   /**
-   * The highest {@code earliest} in the entries from before this merge began, or from before a
-   * lane's loss. Up to there, its batches may differ from what the lanes have.
+   * The highest {@code earliest} in the entries from before this merge began. Up to there, its
+   * batches may differ from what the lanes have.
    */
   long skippedReachMicros() {
     return skippedReachMicros;
@@ -328,7 +328,7 @@ final class RowMerge {
         skippedReachMicros = Math.max(skippedReachMicros, first.reachMicros());
       }
       // Two holders that were asked for a time may start at different entries.
-      return LaneFeed.continues(first.position(), position) || first.hasSkipped();
+      return first.position() <= position || first.hasSkipped();
     }
 
     /**
@@ -374,9 +374,6 @@ final class RowMerge {
       }
       Frontier sound = mark.frontier().min(new Frontier(mark.soundUntilMicros()));
       boolean stepped = FrontierSteps.passes(host.layout(), frontier.micros(), sound.micros());
-      if (LaneFeed.losses(mark.position()) > LaneFeed.losses(position)) {
-        skippedReachMicros = Math.max(skippedReachMicros, reachMicros);
-      }
       position = mark.position();
       LaneFeed.entryOf(mark).ifPresent(entry -> context.progress().noteRead(lane, entry));
       frontier = frontier.max(sound);

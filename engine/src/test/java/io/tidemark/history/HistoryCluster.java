@@ -83,7 +83,7 @@ final class HistoryCluster {
     final Host host;
     final SimulatedDisk disk;
     final History history;
-    int epoch;
+
     long neededFromMicros = Micros.NEVER;
     int changes;
 
@@ -132,11 +132,6 @@ final class HistoryCluster {
     @Override
     public Ranges lost(int series) {
       return lost;
-    }
-
-    @Override
-    public int epoch(int series) {
-      return epoch;
     }
 
     @Override

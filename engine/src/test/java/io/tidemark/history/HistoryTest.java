@@ -196,14 +196,9 @@ class HistoryTest {
   }
 
   @Test
-  void whatNoHashVouchesForIsTakenOnlyFromTheSameEpoch() throws IOException {
+  void whatNoHashVouchesForIsStillCopied() throws IOException {
     appendEntries(cluster.node(1).lane(), 30);
     node.lane().skipTo(boundary(40));
-    node.epoch = 1;
-    cluster.runSeconds(5);
-    assertThat(node.lane().coverage().present()).isEqualTo(Ranges.NONE);
-
-    cluster.node(1).epoch = 1;
     cluster.runSeconds(5);
     assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.of(30, 40));
     assertThat(node.history.unavailable(LANE)).isEqualTo(Ranges.of(30, 40));
@@ -323,16 +318,6 @@ class HistoryTest {
     IntStream.of(0, 1, 7).forEach(number -> cluster.node(number).host.adopt(newer));
     cluster.runSeconds(3);
     assertThat(cluster.node(7).lane().coverage().present()).isEqualTo(Ranges.NONE);
-  }
-
-  @Test
-  void aFormerNodeKeepsEntriesWhoseNumbersTheLaneHasUsedAgain() throws IOException {
-    for (int number : new int[] {0, 1, 2, 7}) {
-      appendEntries(cluster.node(number).lane(), 45);
-      cluster.node(number).epoch = number == 7 ? 0 : 1;
-    }
-    cluster.runSeconds(10);
-    assertThat(cluster.node(7).lane().coverage().present()).isEqualTo(Ranges.of(0, 45));
   }
 
   @Test

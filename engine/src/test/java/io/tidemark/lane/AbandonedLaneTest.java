@@ -9,8 +9,10 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
 import io.tidemark.testkit.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +33,7 @@ class AbandonedLaneTest {
   void aLossThatWasAcceptedForItStopsNoNode(long pauseMillis) {
     addJoiner();
     for (int node = 0; node < JOINER; node++) {
-      nodes[node].declareGone(Set.of(JOINER), true);
+      nodes[node].considerGone(Set.of(JOINER), DiskLoss.Declaration.ACCEPT_LOSS, false, loss -> {});
     }
     world.runFor(pauseMillis * MILLI);
     change(new MemberChange.Leave(List.of(JOINER)), MemberState.REMOVED);
@@ -57,7 +59,10 @@ class AbandonedLaneTest {
 
     for (int node = 0; node < JOINER; node++) {
       if (node != lost) {
-        assertThat(nodes[node].declareGone(Set.of(lost), false)).isEmpty();
+        List<DiskLoss> judged = new ArrayList<>();
+        nodes[node].considerGone(Set.of(lost), DiskLoss.Declaration.GONE, false, judged::add);
+        world.runUntil(() -> !judged.isEmpty(), 5 * SECOND);
+        assertThat(judged.get(0).tails()).isEmpty();
       }
     }
   }

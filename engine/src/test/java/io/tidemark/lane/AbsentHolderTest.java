@@ -73,7 +73,7 @@ class AbsentHolderTest {
   void onTheOperatorsWordTheOthersGoOnAfterStartsThatFail() {
     world.machine(2).crash();
     world.runFor(LONG_ABSENCE + SECOND);
-    assertThat(fixture.lanes(0).declareGone(Set.of(2), false)).isEmpty();
+    fixture.lanes(0).declareGone(Set.of(2));
     for (long life = 0; life < 600 * MILLI; life += 50 * MILLI) {
       world.machine(1).crash();
       world.machine(1).start();

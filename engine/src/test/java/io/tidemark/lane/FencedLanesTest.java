@@ -289,20 +289,8 @@ class FencedLanesTest {
     world.machines().forEach(SimulatedMachine::start);
     assertThat(confirmsWithin(20 * SECOND)).isFalse();
 
-    assertThat(fixture.lanes(2).declareGone(Set.of(0, 1), false)).hasSize(3);
+    fixture.lanes(2).declareGone(Set.of(0, 1));
     assertThat(confirmsWithin(5 * SECOND)).isFalse();
-
-    long beyondAllPromises = world.nowMicros();
-    fixture.lanes(2).declareGone(Set.of(0, 1), true);
-    assertThat(world.runUntil(fixture.lane(2, 0)::leads, 5 * SECOND)).isTrue();
-    assertThat(fixture.lane(2, 0).promisedMicros()).isGreaterThanOrEqualTo(beyondAllPromises);
-    assertThat(world.runUntil(fixture.lane(0, 0)::leads, 5 * SECOND)).isTrue();
-    fixture.assertRecovers();
-
-    // The operator's word is spent: it does not cover a second loss.
-    wipeAndStart(0);
-    wipeAndStart(1);
-    assertThat(confirmsWithin(20 * SECOND)).isFalse();
   }
 
   @Test

@@ -9,8 +9,6 @@ import io.tidemark.host.Counter;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -253,7 +251,7 @@ class HolderChangesTest {
         .forEach(SimulatedMachine::start);
     fixture.away.add(0);
     assertThat(fixture.confirmsWithin(0, 3 * SECOND)).isFalse();
-    assertThat(declareGone(Set.of(0), false)).isEmpty();
+    declareGone(Set.of(0));
     assertThat(fixture.confirmsWithin(0, 2 * SECOND)).isTrue();
     world.runFor(2 * SECOND);
     assertThat(fixture.lane(usual[1], 0).holders()).hasSize(3).doesNotContain(0);
@@ -261,22 +259,13 @@ class HolderChangesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void aLaneThatHasLostItsMajorityGoesOnOnlyIfTheLossIsAccepted(int lost) {
+  void aLaneThatHasLostItsMajorityDoesNotGoOnForMarksAlone(int lost) {
     Set<Integer> gone = Set.copyOf(IntStream.of(usual).limit(lost).boxed().toList());
     gone.forEach(node -> world.machine(node).crash());
     fixture.away.addAll(gone);
     world.runFor(3 * SECOND);
-    assertThat(declareGone(gone, false)).contains(world.layout().cluster().name(0));
+    declareGone(gone);
     assertThat(fixture.confirmsWithin(0, 3 * SECOND)).isFalse();
-
-    long now = world.nowMicros();
-    fixture.forgetHistories();
-    declareGone(gone, true);
-    assertThat(fixture.confirmsWithin(0, 5 * SECOND)).isTrue();
-    world.runFor(3 * SECOND);
-    Lane lane = fixture.lane(world.layout().holders(0, node -> !gone.contains(node))[0], 0);
-    assertThat(lane.holders()).hasSize(3).doesNotContain(gone.stream().mapToInt(n -> n).toArray());
-    assertThat(lane.promisedMicros()).isGreaterThan(now);
   }
 
   @Test
@@ -308,14 +297,10 @@ class HolderChangesTest {
     world.runFor(4 * SECOND);
   }
 
-  private List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
-    List<String> atRisk = new ArrayList<>();
-    for (SimulatedMachine machine : world.machines()) {
-      if (machine.isUp()) {
-        atRisk.addAll(fixture.lanes(machine.node()).declareGone(nodes, acceptLoss));
-      }
-    }
-    return atRisk;
+  private void declareGone(Set<Integer> nodes) {
+    world.machines().stream()
+        .filter(SimulatedMachine::isUp)
+        .forEach(machine -> fixture.lanes(machine.node()).declareGone(nodes));
   }
 
   private boolean isSpare(int node) {

@@ -21,6 +21,7 @@ class PooledProposalsTest {
 
   private final World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
   private final ChangeLog[] logs = new ChangeLog[3];
+  private KnownChanges recorded = KnownChanges.NONE;
   private final Proposal lost = join(1, "first");
   private final Proposal later = join(2, "second");
 
@@ -30,15 +31,13 @@ class PooledProposalsTest {
     world.boot(
         host -> {
           ChangeLog log = new ChangeLog(host);
+          log.recall(recorded);
           logs[host.self()] = log;
           return (from, bytes) -> log.receive(from, new WireReader(bytes, 1, bytes.length - 1));
         });
     logs[2].add(lost);
-    boolean[] pooled = {false};
-    logs[0].afterPooling(ALL, () -> pooled[0] = true);
-    world.runUntil(() -> pooled[0], 5 * SECOND);
-    assertThat(pooled[0]).isTrue();
-
+    recorded =
+        ALL.stream().map(node -> logs[node].known()).reduce(KnownChanges::with).orElseThrow();
     world.machine(0).crash();
     world.machine(1).crash();
     if (judgedByOne) {

@@ -312,7 +312,7 @@ class FoundingTest {
     world = new World(seed, Cluster.standard(bare.length, Settings.DEFAULTS));
     world.bootEmpty(
         host -> {
-          var identity = new ClusterIdentity(host);
+          var identity = new ClusterIdentity(host, 0);
           var poll =
               new FoundingPoll(new HostWithNetwork(host, identity.network()), identity, false);
           identity.start(node -> false, () -> false);

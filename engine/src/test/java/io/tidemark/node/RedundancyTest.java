@@ -8,6 +8,11 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
+import io.tidemark.lane.fenced.LaneMembership;
+import io.tidemark.lane.fenced.LogPosition;
+import io.tidemark.lane.fenced.StoredLane;
+import io.tidemark.loss.Holdings;
+import io.tidemark.loss.PartitionTimes;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.List;
@@ -98,7 +103,21 @@ class RedundancyTest {
             List.of(),
             List.of(),
             true,
-            List.of(new StoredLane(0, 0, 9, 0, List.of())));
+            new Holdings(
+                false,
+                List.of(
+                    new StoredLane(
+                        0,
+                        LaneMembership.NONE,
+                        false,
+                        0,
+                        0,
+                        9,
+                        0,
+                        new LogPosition(0, 9),
+                        new LogPosition(0, 0),
+                        List.of())),
+                PartitionTimes.NONE));
     var seen =
         IntStream.of(holders[0], holders[1])
             .mapToObj(node -> new PeerStatus(node, 0, null, null, 0, 0, waiting, List.of()))
@@ -117,7 +136,7 @@ class RedundancyTest {
     for (long frontier : List.of(9L, Micros.NEVER)) {
       var copy = new ReplicaStatus.HeldLane(0, true, false, holders, 9, frontier, 0);
       var copies =
-          new ReplicaStatus(1, List.of(copy), List.of(), List.of(), List.of(), true, List.of());
+          new ReplicaStatus(1, List.of(copy), List.of(), List.of(), List.of(), true, Holdings.NONE);
       var last = new PeerStatus(holders.get(1), 0, null, null, 0, 0, copies, List.of());
 
       assertThat(new Redundancy(leaving, List.of(last)).stalls().contains(stall))
@@ -179,7 +198,7 @@ class RedundancyTest {
         new Stamp(0, 0),
         0,
         0,
-        new ReplicaStatus(0, lanes, partitions, List.of(), List.of(), true, List.of()),
+        new ReplicaStatus(0, lanes, partitions, List.of(), List.of(), true, Holdings.NONE),
         List.of());
   }
 

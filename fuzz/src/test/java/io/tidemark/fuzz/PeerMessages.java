@@ -106,7 +106,7 @@ final class PeerMessages implements FuzzTarget {
         .machine(0)
         .host()
         .network()
-        .send(2, MessageTrailer.append(message.toBytes(), cluster.node(0).identity()), 0);
+        .send(2, MessageTrailer.append(message.toBytes(), 0, cluster.node(0).identity()), 0);
   }
 
   @Override

@@ -100,7 +100,7 @@ public final class HistoryDecoders implements FuzzTarget {
               ExcerptReader.read(catalog, fetch, 0, 1 << 20, 1 << 20),
               ExcerptReader.read(catalog, fetch, 0, 1 << 20, 4),
               new Message.Inventory(
-                  1, 2, 3, 4, coverage.end(), coverage.present(), coverage.gaps(), lanes))) {
+                  1, 2, 4, coverage.end(), coverage.present(), coverage.gaps(), lanes))) {
         byte[] bytes = message.toBytes(catalog.id());
         bytes[0] = MESSAGE;
         seeds.add(bytes);

@@ -30,6 +30,10 @@ public enum MessageTopic {
   READ_INDEX(14),
   FOUNDING(15),
   IDENTITY(23),
+  /** The steps by which the members agree on the record of a loss. */
+  LOSS(17),
+  /** The records that are in force. Nodes that differ in those exchange nothing else. */
+  LOSS_RECORDS(18),
   /** For the network itself, which pings peers and forwards messages round broken links. */
   LINK(16);
 

@@ -246,6 +246,11 @@ public final class Layout {
         .orElse(holders.get(0));
   }
 
+  /** No event of the lane is later than this. It is {@code NEVER} until its node is removed. */
+  public long reachMicros(int lane) {
+    return tables.members().get(lane).reachMicros();
+  }
+
   /** The lanes that a node holds when all are well. */
   public int[] lanesHeldBy(int node) {
     return lanesHeld[node];

@@ -11,7 +11,7 @@ public enum Format {
 
   // State files. Those that format 8 had began with its number.
   LAYOUT_FILE(Scope.STORED, 8, 9),
-  LANES_FILE(Scope.STORED, 8, 8),
+  LANES_FILE(Scope.STORED, 8, 9),
   GONE_FILE(Scope.STORED, 8, 8),
   LOST_HISTORY_FILE(Scope.STORED, 8, 8),
   PROGRESS_FILE(Scope.STORED, 8, 8),
@@ -22,6 +22,8 @@ public enum Format {
   SKIP_FILE(Scope.STORED, 8, 8),
   UNCONFIRMED_FILE(Scope.STORED, 8, 8),
   SEAL_FILE(Scope.STORED, 1, 1),
+  /** With the entries that are staged beside it. */
+  LOSSES_FILE(Scope.STORED, 1, 1),
 
   /** The hash chain covers an entry's bytes, so a saved entry is never encoded again. */
   LANE_ENTRY(Scope.REPLICATED, 1, 1),

@@ -14,10 +14,12 @@ import io.tidemark.node.Node;
 import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -79,10 +81,28 @@ final class BareCluster {
 
   /** Tells every running node, as the command does, and returns their answers. */
   List<DiskLoss> tellAll(Set<Integer> gone, DiskLoss.Declaration word) {
-    List<DiskLoss> answers = new ArrayList<>();
-    running().forEach(told -> on(told, node -> node.considerGone(gone, word, true, answers::add)));
-    await("all answers", () -> answers.size() == running().size());
-    return answers;
+    Map<Integer, DiskLoss> answers = new TreeMap<>();
+    Set<Node> told = new HashSet<>();
+    // A call is not answered if its engine restarts, so the new one is told again.
+    await(
+        "all answers",
+        () -> {
+          for (int number : running()) {
+            if (!answers.containsKey(number) && told.add(node(number))) {
+              on(
+                  number,
+                  node -> node.considerGone(gone, word, true, loss -> answers.put(number, loss)));
+            }
+          }
+          return answers.keySet().containsAll(running());
+        });
+    return List.copyOf(answers.values());
+  }
+
+  /** Runs until new events lie beyond all incomplete windows. */
+  void awaitEndOfLoss() {
+    long endMicros = node(running().get(0)).lossRecords().incomplete().anywhere().pairs().end();
+    world.runFor(Math.max(0, endMicros + SECOND - world.nowMicros()));
   }
 
   /** Gives those nodes empty disks, all at once, and starts them again. */

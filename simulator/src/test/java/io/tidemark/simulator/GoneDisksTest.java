@@ -11,16 +11,20 @@ import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.history.Boundary;
+import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counter;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Tuning;
+import io.tidemark.lane.fenced.LaneEnding;
+import io.tidemark.lane.fenced.StoredLane;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.loss.LossRecords;
+import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.DiskLoss.Declaration;
 import io.tidemark.node.Node;
-import io.tidemark.node.StoredLane;
 import io.tidemark.query.Answer;
 import io.tidemark.query.HedgedReads;
 import io.tidemark.query.Interest;
@@ -28,11 +32,13 @@ import io.tidemark.query.Position;
 import io.tidemark.query.Query;
 import io.tidemark.query.Subscription;
 import io.tidemark.result.Grade;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.PairCounts;
+import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
-import io.tidemark.testkit.KnownBug;
+import io.tidemark.result.Status;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -59,14 +65,11 @@ class GoneDisksTest {
   /** The kind of {@code HISTORY} message that brings entries. */
   private static final int EXCERPT = 3;
 
-  /** The kind of {@code LANE} message with which a forcer asks for the others' copies. */
-  private static final int HELLO = 2;
-
-  /** The kind of {@code LANE} message that brings entries. */
-  private static final int APPEND = 1;
-
   private World world;
   private Node[] nodes;
+
+  /** The latest answer to {@link #acceptTheLossOf}. */
+  private DiskLoss told;
 
   @BeforeEach
   void bootThree() {
@@ -188,101 +191,12 @@ class GoneDisksTest {
     awaitWhole();
 
     assertThat(finalSum(window)).isEqualTo(9);
-    assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::timesForced).containsOnly(1);
-  }
-
-  /** The forcer's last answers from them say that they are blank, which is no longer so. */
-  @Test
-  void norDoesItIfTheyAreCutOffJustAfterTheyHaveCaughtUp() {
-    Set<Integer> named = Set.of(0, 1);
-    named.forEach(this::empty);
-    world.runFor(3 * SECOND);
-    acceptTheLossOf(named, 7, Set.of());
-    world.runUntil(() -> copiesOfFirstLane(2).get(0).timesForced() == 1, 10 * SECOND);
-
-    acceptTheLossOf(named, 7, named);
-    world.runFor(SECOND / 4);
-    assertThat(named).allMatch(node -> nodes[node].lanes().isBlank(0));
-    world.network().drop((from, to, message) -> from == 2 && isHelloOfFirstLane(message));
-    world.runFor(SECOND / 2);
-    world.network().isolate(0, 1);
-    world.runFor(SECOND);
-    long window = save(0, "new", 9);
-    world.runFor(5 * SECOND);
-    String whileCutOff = nodes[2].status().toString();
-    world.network().drop((from, to, message) -> false);
-    world.network().heal();
-    awaitWhole();
-
-    world.runFor(5 * SECOND);
-    assertThat(List.of(0, 1, 2))
-        .extracting(owner -> ((Answer.OneResult) result(owner, window)).result().totals().sum())
-        .containsOnly(9L);
-    assertThat(copiesOfFirstLane(2)).extracting(StoredLane::timesForced).containsOnly(1);
-    assertThat(whileCutOff).contains("has caught up");
-  }
-
-  /** The same cut, but the command is run anew. */
-  @Test
-  void norDoesANewWordThatIsGivenWhileTheyCatchUp() {
-    Set<Integer> named = Set.of(0, 1);
-    named.forEach(this::empty);
-    world.runFor(3 * SECOND);
-    acceptTheLossOf(named, 7, Set.of());
-    world.runUntil(() -> copiesOfFirstLane(2).get(0).timesForced() == 1, 10 * SECOND);
-
-    acceptTheLossOf(named, 8, Set.of());
-    world.runFor(SECOND / 4);
-    assertThat(named).allMatch(node -> nodes[node].lanes().isBlank(0));
-    world.network().drop((from, to, message) -> from == 2 && isHelloOfFirstLane(message));
-    world.runFor(SECOND / 2);
-    world.network().isolate(0, 1);
-    world.runFor(SECOND);
-    acceptTheLossOf(named, 8, named);
-    long window = save(0, "new", 9);
-    world.runFor(5 * SECOND);
-    world.network().drop((from, to, message) -> false);
-    world.network().heal();
-    awaitWhole();
-    world.runFor(5 * SECOND);
-
-    List<Long> sums =
-        IntStream.range(0, 3)
-            .mapToObj(owner -> ((Answer.OneResult) result(owner, window)).result().totals().sum())
-            .toList();
-    assertThat(sums).containsOnly(9L);
-  }
-
-  /** They are given no entries until they have told the new process that they are blank. */
-  @ParameterizedTest
-  @ValueSource(ints = {7, 8})
-  void norDoesAnyWordIfTheForcerRestartsWhileTheyCatchUp(int run) {
-    Set<Integer> named = Set.of(0, 1);
-    Cancellable starved = forceAndKeepBlank(named);
-    world.machine(2).kill();
-    world.machine(2).start();
-    world.runFor(2 * SECOND);
-
-    acceptTheLossOf(named, run, named);
-    world.runFor(SECOND / 2);
-    assertThat(named).allMatch(node -> nodes[node].lanes().isBlank(0));
-    world.network().drop((from, to, message) -> from == 2 && isHelloOfFirstLane(message));
-    starved.cancel();
-    assertThat(world.runUntil(() -> named.stream().noneMatch(this::isBlank), 10 * SECOND)).isTrue();
-    world.network().isolate(0, 1);
-    world.runFor(SECOND);
-    long window = save(0, "new", 9);
-    world.runFor(5 * SECOND);
-    world.network().heal();
-    awaitWhole();
-
-    assertThatAllOwnersCount(window, 9);
-    assertThat(copiesOfFirstLane(2)).extracting(StoredLane::timesForced).containsOnly(1);
+    assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::generation).containsOnly(1);
   }
 
   /** The command has not seen them, and the process that did is gone. There are spares. */
   @Test
-  void aForcerThatRestartsKnowsThatTheNodesWhichItSeatedHaveComeBack() {
+  void aNodeThatRestartsKnowsThatTheNamedParticipantsHaveComeBack() {
     boot(5);
     int[] holders = world.layout().holders(0);
     Set<Integer> named = Set.of(holders[0], holders[1]);
@@ -300,7 +214,7 @@ class GoneDisksTest {
     acceptTheLossOf(named, 7, Set.of());
     world.runFor(10 * SECOND);
 
-    assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::timesForced).containsOnly(1);
+    assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::generation).containsOnly(1);
     world.network().heal();
     awaitWhole();
     assertThatAllOwnersCount(window, 9);
@@ -308,7 +222,7 @@ class GoneDisksTest {
 
   /** The second loss is a new one, which the first word did not name. */
   @Test
-  void onlyANewWordForcesALaneWhoseNewDisksAreLostThoughTheForcerRestarts() {
+  void onlyANewWordEndsALaneWhoseNewDisksAreLostThoughTheSurvivorRestarts() {
     Set<Integer> named = Set.of(0, 1);
     named.forEach(this::empty);
     world.runFor(3 * SECOND);
@@ -319,57 +233,18 @@ class GoneDisksTest {
     world.machine(2).start();
     world.runFor(3 * SECOND);
 
-    assertThatOnlyANewWordForcesAgain(named);
+    assertThatOnlyANewWordEndsItAgain(named);
   }
 
-  /** A blank voter forgets at a restart that a forced change has seated it, and stays out. */
-  @Test
-  void aNewWordForcesALaneWhoseSeatedVotersRestartedWhileBlank() {
-    Set<Integer> named = Set.of(0, 1);
-    Cancellable starved = forceAndKeepBlank(named);
-    named.forEach(node -> world.machine(node).kill());
-    named.forEach(node -> world.machine(node).start());
-    world.runFor(3 * SECOND);
-    starved.cancel();
-
-    assertThatOnlyANewWordForcesAgain(named);
-  }
-
-  @Test
-  void aNewWordForcesALaneWhoseSurvivorIsLostBeforeTheOthersHaveCaughtUp() {
-    Cancellable starved = forceAndKeepBlank(Set.of(0, 1));
-    empty(2);
-    world.runFor(3 * SECOND);
-    starved.cancel();
-
-    acceptTheLossOf(Set.of(2), 8, Set.of());
-
-    assertThat(world.runUntil(() -> IntStream.range(0, 3).noneMatch(this::isBlank), 20 * SECOND))
-        .isTrue();
-  }
-
-  /** Returns what keeps the first lane's entries from those nodes. */
-  private Cancellable forceAndKeepBlank(Set<Integer> named) {
-    named.forEach(this::empty);
-    world.runFor(3 * SECOND);
-    Cancellable starved =
-        world.network().drop((from, to, message) -> isOfFirstLane(APPEND, message));
-    acceptTheLossOf(named, 7, Set.of());
-    assertThat(world.runUntil(nodes[2].lanes().get(0)::leads, 10 * SECOND)).isTrue();
-    world.runFor(SECOND);
-    assertThat(named).allMatch(this::isBlank);
-    return starved;
-  }
-
-  private void assertThatOnlyANewWordForcesAgain(Set<Integer> named) {
+  private void assertThatOnlyANewWordEndsItAgain(Set<Integer> named) {
     acceptTheLossOf(named, 7, named);
     world.runFor(10 * SECOND);
-    assertThat(copiesOfFirstLane(2)).extracting(StoredLane::timesForced).containsOnly(1);
-    assertThat(nodes[2].status().toString()).contains("command is run again");
+    assertThat(copiesOfFirstLane(2)).extracting(StoredLane::generation).containsOnly(1);
+    assertThat(told.blocker()).get().asString().contains("Run it again");
 
     acceptTheLossOf(named, 8, Set.of());
     awaitWhole();
-    assertThat(copiesOfFirstLane(2)).extracting(StoredLane::timesForced).containsOnly(2);
+    assertThat(copiesOfFirstLane(2)).extracting(StoredLane::generation).containsOnly(2);
   }
 
   private void assertThatAllOwnersCount(long window, long sum) {
@@ -379,20 +254,8 @@ class GoneDisksTest {
         .containsOnly(sum);
   }
 
-  private boolean isBlank(int node) {
-    return nodes[node].lanes().isBlank(0);
-  }
-
-  private static boolean isHelloOfFirstLane(byte[] message) {
-    return isOfFirstLane(HELLO, message);
-  }
-
-  private static boolean isOfFirstLane(int kind, byte[] message) {
-    return message[0] == MessageTopic.LANE.code() && message[1] == 0 && message[2] == kind;
-  }
-
   @Test
-  void onlyANewWordForcesALaneWithoutNodesThatCameBackAndWereLostAgain() {
+  void onlyANewWordEndsALaneWithoutNodesThatCameBackAndWereLostAgain() {
     boot(5);
     int[] holders = world.layout().holders(0);
     Set<Integer> named = Set.of(holders[0], holders[1]);
@@ -402,12 +265,12 @@ class GoneDisksTest {
 
     acceptTheLossOf(named, 7, named);
     world.runFor(10 * SECOND);
-    assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::timesForced).containsOnly(0);
-    assertThat(nodes).anyMatch(node -> node.status().toString().contains("run the command again"));
+    assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::generation).containsOnly(0);
+    assertThat(told.blocker()).get().asString().contains("run the command again");
 
     acceptTheLossOf(named, 8, Set.of());
     world.runFor(10 * SECOND);
-    assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::timesForced).containsOnly(1);
+    assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::generation).containsOnly(1);
   }
 
   @Test
@@ -430,7 +293,9 @@ class GoneDisksTest {
     IntStream.range(0, nodes.length)
         .filter(node -> !named.contains(node))
         .forEach(
-            node -> nodes[node].considerGone(named, Declaration.ACCEPT_LOSS, telling, l -> {}));
+            node ->
+                nodes[node].considerGone(
+                    named, Declaration.ACCEPT_LOSS, telling, answer -> told = answer));
   }
 
   private void tellThatTheFirstIsGone(int run) {
@@ -443,7 +308,7 @@ class GoneDisksTest {
 
   /** The learner has taken entries that no other node has, and its disk has not caught up. */
   @Test
-  void theRiskBeginsBeforeWhatOnlyABlankLearnerHas() {
+  void whatOnlyABlankLearnerHasIsNotAtRisk() {
     boot(4);
     int[] holders = world.layout().holders(0);
     int learner = 6 - IntStream.of(holders).sum();
@@ -456,12 +321,25 @@ class GoneDisksTest {
     world.machine(holders[1]).crash();
     world.network().heal();
     world.runFor(2 * SECOND);
-    long survivedMicros = copiesOfFirstLane(holders[2]).get(0).frontierMicros();
+    long survivedMicros = copiesOfFirstLane(learner).get(0).frontierMicros();
 
     DiskLoss loss = consider(holders[2], Set.of(holders[0], holders[1]), Declaration.DRY_RUN);
 
     assertThat(loss.unheard()).isEmpty();
     assertThat(loss.tails()).contains(new DiskLoss.Tail(0, survivedMicros));
+
+    long survived = copiesOfFirstLane(learner).get(0).committed();
+    assertThat(survived).isGreaterThan(copiesOfFirstLane(holders[2]).get(0).committed());
+    world.machine(learner).disk().setDelay(0);
+    world.runFor(60 * SECOND);
+    acceptTheLossOf(Set.of(holders[0], holders[1]), 7, Set.of());
+    world.runFor(10 * SECOND);
+    assertThat(told.blocker()).get().asString().contains("needs 3 holders");
+    empty(holders[0]);
+    world.runFor(5 * SECOND);
+    acceptTheLossOf(Set.of(holders[0], holders[1]), 7, Set.of());
+    world.runFor(10 * SECOND);
+    assertThat(nodes[learner].lossRecords().list()).hasSize(1);
   }
 
   private List<StoredLane> copiesOfFirstLane(int node) {
@@ -473,8 +351,10 @@ class GoneDisksTest {
     world.machine(0).crash();
     world.runFor(3 * SECOND);
 
-    assertThat(consider(1, Set.of(0), Declaration.GONE))
-        .isEqualTo(new DiskLoss(List.of(), List.of(), List.of(), List.of()));
+    DiskLoss loss = consider(1, Set.of(0), Declaration.GONE);
+    assertThat(List.of(loss.intact(), loss.unheard(), loss.tails(), loss.history()))
+        .allMatch(List::isEmpty);
+    assertThat(loss.allows(Declaration.GONE)).isTrue();
     assertThat(consider(1, Set.of(2), Declaration.DRY_RUN).unheard()).containsExactly(0);
   }
 
@@ -498,7 +378,7 @@ class GoneDisksTest {
   }
 
   @Test
-  void olderHistoryOnTheLostDiskAloneIsNamedAndOnceGivenUpIsNeitherAwaitedNorZeros() {
+  void olderHistoryOnTheLostDiskAloneIsNamedAndOnceGivenUpIsNeitherAwaitedNorFinal() {
     // Small chunks that come one at a time, so that the network can lose just the old ones.
     boot(3, 16 << 10, size -> size == SizeLimit.HISTORY_REPLY_BYTES ? 1 : size.usual());
     long old = save(0, "old", 7);
@@ -531,14 +411,14 @@ class GoneDisksTest {
     // One node is told, and the others learn of it from that one.
     consider(1, Set.of(0), Declaration.ACCEPT_LOSS);
     awaitWhole();
-    assertThat(result(old)).isInstanceOf(Answer.Missing.class);
+    assertIncomplete(old, 0);
     assertThat(finalSum(recent)).isEqualTo(8);
 
     world.machines().forEach(SimulatedMachine::crash);
     world.machines().forEach(SimulatedMachine::start);
     awaitWhole();
-    assertThat(result(old)).isInstanceOf(Answer.Missing.class);
-    assertThat(finalSum(save(0, "new", 9))).isEqualTo(9);
+    assertIncomplete(old, 0);
+    assertThatNewEventsBecomeFinal(0);
   }
 
   /** Owners that start must read the lanes' last two horizons, and here those are lost. */
@@ -556,8 +436,8 @@ class GoneDisksTest {
     IntStream.range(0, 3).forEach(node -> consider(node, Set.of(0), Declaration.ACCEPT_LOSS));
 
     awaitWhole();
-    assertThat(finalSum(save(0, "new", 9))).isEqualTo(9);
-    assertThat(result(old)).isInstanceOf(Answer.Missing.class);
+    assertThatNewEventsBecomeFinal(0);
+    assertIncomplete(old, 0);
   }
 
   @Test
@@ -573,13 +453,18 @@ class GoneDisksTest {
         .forEach(node -> consider(node, Set.copyOf(holders), Declaration.ACCEPT_LOSS, true));
     awaitWhole();
     world.runFor(20 * SECOND);
-
+    assertThat(finalSum(old)).as("the archives stand for the lane").isEqualTo(7);
     IntStream.of(world.layout().owners(world.layout().partitionOf(KEY)))
         .forEach(this::loseStoredFinals);
     world.runFor(20 * SECOND);
-
     assertThat(result(old)).isInstanceOf(Answer.Missing.class);
-    assertThat(finalSum(save(0, "new", 9))).isEqualTo(9);
+    assertThat(consider(0, Set.of(), Declaration.DRY_RUN).history()).isNotEmpty();
+
+    acceptTheLossOf(Set.of(), 8, Set.of());
+    world.runFor(10 * SECOND);
+    awaitWhole();
+    assertIncomplete(old, 0);
+    assertThatNewEventsBecomeFinal(0);
   }
 
   /** The stand-in has freed its files, but still knows how far the lane had come in its time. */
@@ -600,9 +485,8 @@ class GoneDisksTest {
 
     loseAndAccept(holders);
 
-    assertThat(nodes[holders[0]].lanes().get(laneOnOwnersOfKey()).loss().keptEntries())
-        .isPositive();
-    assertNeverComputed(old, recent);
+    assertThat(endingOf(laneOnOwnersOfKey()).kept()).isPositive();
+    assertIncompleteAndEmpty(old, recent);
   }
 
   /** Only the lost disks knew how far finals had come. */
@@ -622,7 +506,7 @@ class GoneDisksTest {
 
     loseAndAccept(0, 1);
 
-    assertNeverComputed(old, recent);
+    assertIncompleteAndEmpty(old, recent);
     assertThat(finalSum(before)).isEqualTo(6);
   }
 
@@ -641,18 +525,12 @@ class GoneDisksTest {
     world.runFor(5 * SECOND);
     assertThat(finalSum(recent, 0)).isEqualTo(8);
 
-    long emptiedAtMicros = world.nowMicros() + SECOND;
     loseHealAndAccept(0, 1);
 
-    assertThat(finalSum(before)).isEqualTo(6);
-    Settings settings = world.layout().settings();
-    long doubtful = settings.windowOf(emptiedAtMicros + 5 * settings.maxUncertaintyMicros() / 2);
-    assertThat(finalSum(doubtful + SECOND)).isZero();
-    assertThat(result(old)).isInstanceOf(Answer.Missing.class);
-    assertThat(result(recent)).isInstanceOf(Answer.Missing.class);
-    long after = save(0, "after", 9);
-    world.runFor(5 * SECOND);
-    assertThat(finalSum(after)).isEqualTo(9);
+    assertThatAllOwnersCount(before, 6);
+    assertIncomplete(old, 0);
+    assertIncomplete(recent, 0);
+    assertThatNewEventsBecomeFinal(0);
   }
 
   /** Stand-ins take their seats, which no node's directory shows. */
@@ -681,7 +559,7 @@ class GoneDisksTest {
     tell(true, lost);
     awaitWhole();
 
-    assertNeverComputed(window);
+    assertIncompleteAndEmpty(window);
   }
 
   /** The other lanes go on saving events while one waits for the operator. */
@@ -700,12 +578,11 @@ class GoneDisksTest {
     long window = save(home, "meanwhile", 7);
 
     loseAndAccept(lost);
-
-    assertThat(finalSum(window)).isEqualTo(7);
+    assertIncomplete(window, 7);
   }
 
   @Test
-  void theWindowOfTheCutIsWithheldIfNoSurvivingEventLiesInIt() {
+  void theWindowOfTheCutIsIncompleteIfNoSurvivingEventLiesInIt() {
     boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("window", "10s"));
     world.runFor(18 * SECOND - world.nowMicros() % (10 * SECOND));
     long before = save(0, "kept", 6);
@@ -719,7 +596,7 @@ class GoneDisksTest {
     loseHealAndAccept(0, 1);
 
     assertThat(finalSum(before)).isEqualTo(6);
-    assertThat(result(window)).isInstanceOf(Answer.Missing.class);
+    assertIncomplete(window, 0);
   }
 
   /** Its midpoint, and so its window, lies 5 s after its {@code earliest}. */
@@ -765,9 +642,8 @@ class GoneDisksTest {
     assertThatAllOwnersCount(window, 6);
   }
 
-  /** Had the others stopped at the cut, the survivor would have to give this very answer. */
   @Test
-  void theWindowOfTheCutKeepsItsFinalOrIsWithheld() {
+  void theWindowOfTheCutIsIncompleteWithWhatSurvives() {
     boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("window", "10s"));
     world.runFor(12 * SECOND - world.nowMicros() % (10 * SECOND));
     long window = save(0, "kept", 6);
@@ -781,19 +657,14 @@ class GoneDisksTest {
     loseHealAndAccept(0, 1);
     world.runFor(10 * SECOND);
 
-    Answer answer = result(window);
-    KnownBug.expectFailure(
-        "last-finals-change-after-loss",
-        () ->
-            assertThat(answer instanceof Answer.OneResult one && one.result().totals().sum() != 13)
-                .isFalse());
+    assertIncomplete(window, 6);
   }
 
   @Test
-  void soDoesAKeyThatHasNoSurvivingEventInThatWindow() {
+  void soIsAKeyThatHasNoSurvivingEventInThatWindow() {
     long window = loseOneOfTwoKeysInAWindow();
 
-    assertThatNoOwnerSaysTheKeyHadNothing(window);
+    assertThatNoAnswerIsFinal(window);
     int partition = world.layout().partitionOf("other");
     assertThat(ask(0, new Query.KeyResult(partition, "other", window)))
         .isInstanceOfSatisfying(
@@ -815,25 +686,20 @@ class GoneDisksTest {
     return window;
   }
 
-  /** It can't be told of the one key without being ended, and so missing the other's final. */
   @Test
   void aSubscriberGetsTheSurvivingKeyAndIsToldThatAnotherMayBeLost() {
     long window = loseOneOfTwoKeysInAWindow();
 
     Subscriber subscriber = subscribe(window);
 
-    assertThat(subscriber.windows).containsExactly(window);
-    KnownBug.expectFailure(
-        "last-finals-change-after-loss",
-        () ->
-            assertThat(subscriber.end)
-                .isInstanceOfSatisfying(
-                    Answer.Lost.class, lost -> assertThat(lost.fromMicros()).isEqualTo(window)));
+    assertThat(subscriber.windows).isEmpty();
+    assertThat(subscriber.incompleteWindows).containsExactly(window);
+    assertThat(subscriber.named.contains(window)).isTrue();
   }
 
   /** The grace lets the others save an event that lies 5 s before the survivor's only one. */
   @Test
-  void soDoesAWindowBetweenTheSurvivorsFrontierAndItsNewestEvent() {
+  void soIsAWindowBetweenTheSurvivorsFrontierAndItsNewestEvent() {
     boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("grace", "15s"));
     world.runFor(20 * SECOND);
     long earlier = world.nowMicros() - 5 * SECOND;
@@ -848,13 +714,13 @@ class GoneDisksTest {
 
     loseHealAndAccept(0, 1);
 
-    assertThat(finalSum(newest)).isEqualTo(6);
-    assertThatNoOwnerSaysTheKeyHadNothing(window);
+    assertIncomplete(newest, 6);
+    assertThatNoAnswerIsFinal(window);
   }
 
   /** Other lanes keep their majorities. A power cut takes the finals that the survivors had. */
   @Test
-  void soDoesAWindowThatNoSurvivorKnowsToHaveBeenFinal() {
+  void soIsAWindowThatNoSurvivorKnowsToHaveBeenFinal() {
     boot(5);
     world.runFor(10 * SECOND);
     int[] lost = Arrays.copyOf(world.layout().holders(0), 2);
@@ -876,13 +742,13 @@ class GoneDisksTest {
 
     loseAndAccept(lost);
 
-    assertThat(copiesOfAllLanes()).anyMatch(copy -> copy.timesForced() == 0);
-    assertThatNoOwnerSaysTheKeyHadNothing(window);
+    assertThat(copiesOfAllLanes()).anyMatch(copy -> copy.generation() == 0);
+    assertThatNoAnswerIsFinal(window);
   }
 
   /** The wide stamp's window has not even begun when the disks are replaced. */
   @Test
-  void aKeyWhoseEventIsLostIsNoZeroInAWindowThatWasStillOpen() {
+  void aKeyWhoseEventIsLostIsNoFinalZeroInAWindowThatWasStillOpen() {
     boot(
         3,
         Journal.SEGMENT_BYTES,
@@ -900,8 +766,8 @@ class GoneDisksTest {
     loseHealAndAccept(0, 1);
     world.runFor(40 * SECOND);
 
-    assertThatNoOwnerSaysTheKeyHadNothing(open);
-    assertThatNoOwnerSaysTheKeyHadNothing(next);
+    assertThatNoAnswerIsFinal(open);
+    assertThatNoAnswerIsFinal(next);
   }
 
   private List<StoredLane> copiesOfAllLanes() {
@@ -909,7 +775,7 @@ class GoneDisksTest {
   }
 
   /** Nor after a restart of all. */
-  private void assertThatNoOwnerSaysTheKeyHadNothing(long window) {
+  private void assertThatNoAnswerIsFinal(long window) {
     int partition = world.layout().partitionOf(KEY);
     List<Query> queries =
         List.of(
@@ -920,8 +786,8 @@ class GoneDisksTest {
       world.runFor(20 * SECOND);
       for (int owner : ownersOfKey()) {
         assertThat(queries)
-            .map(query -> ask(owner, query))
-            .hasOnlyElementsOfType(Answer.Missing.class);
+            .map(query -> statusOf(ask(owner, query)))
+            .containsOnly(Status.INCOMPLETE);
       }
       world.machines().forEach(SimulatedMachine::crash);
       world.machines().forEach(SimulatedMachine::start);
@@ -954,7 +820,7 @@ class GoneDisksTest {
 
   /** The wide stamp reaches past the survivor's frontier, and its neighbours' stamps do not. */
   @Test
-  void butNotOneWhoseFinalPairsHadALostSignal() {
+  void pairsThatHadALostSignalAreIncomplete() {
     boot(
         3,
         Journal.SEGMENT_BYTES,
@@ -980,18 +846,15 @@ class GoneDisksTest {
     loseAndAccept(0, 1);
 
     assertThat(List.of(before, wide, after)).isSorted().doesNotHaveDuplicates();
-    assertNeverComputed(wide);
+    assertThatOnlyThePairsAreIncomplete(wide, 6);
     assertThatAllOwnersCount(before, 5);
     assertThatAllOwnersCount(after, 7);
   }
 
-  /**
-   * Node 2 is not restarted, so it knows of no final after its frontier. With long windows it
-   * withholds none of the named times either.
-   */
+  /** Node 2 is not restarted, so it knows of no final after its frontier. */
   @ParameterizedTest
   @ValueSource(ints = {1, 60})
-  void norIfTheSurvivorWasOnlyCutOff(int windowSeconds) {
+  void soTheyAreIfTheSurvivorWasOnlyCutOff(int windowSeconds) {
     boot(
         3,
         Journal.SEGMENT_BYTES,
@@ -1014,8 +877,7 @@ class GoneDisksTest {
     world.runFor(60 * SECOND);
     for (int start = 0; start < 2; start++) {
       assertThatAllOwnersCount(before, 5);
-      assertThat(IntStream.of(ownersOfKey()).mapToObj(owner -> result(owner, window)))
-          .hasOnlyElementsOfType(Answer.Missing.class);
+      assertThatOnlyThePairsAreIncomplete(window, 6);
       world.machines().forEach(SimulatedMachine::crash);
       world.machines().forEach(SimulatedMachine::start);
       awaitWhole();
@@ -1024,7 +886,7 @@ class GoneDisksTest {
 
   /** An owner has stored the window, but the signal lay in the next, which was still open. */
   @Test
-  void aStoredWindowsPairsAreNotListedWithoutTheirLostSignal() {
+  void aStoredWindowsPairsAreNotListedAsFinalWithoutTheirLostSignal() {
     boot(5, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("window", "20s", "within", "5s"));
     world.runFor(58 * SECOND - world.nowMicros() % (20 * SECOND));
     int[] lost = Arrays.copyOf(world.layout().holders(0), 2);
@@ -1066,10 +928,10 @@ class GoneDisksTest {
     for (int start = 0; start < 2; start++) {
       world.runFor(90 * SECOND);
       for (int owner : ownersOfKey()) {
-        assertThat(((Answer.OneResult) result(owner, window)).result().pairs().possible())
-            .isEqualTo(2);
-        assertThat(ask(owner, list)).isInstanceOf(Answer.Missing.class);
-        assertThat(lookUp(owner, "paired", sent)).isInstanceOf(Answer.Lost.class);
+        assertThat(resultOn(owner, window).pairsStatus()).isEqualTo(Status.INCOMPLETE);
+        assertThat(statusOf(ask(owner, list))).isEqualTo(Status.INCOMPLETE);
+        assertThat(((Answer.Found) lookUp(owner, "paired", sent)).status())
+            .isEqualTo(Status.INCOMPLETE);
         assertThat(
                 ask(
                     owner,
@@ -1102,16 +964,13 @@ class GoneDisksTest {
     world.machines().forEach(SimulatedMachine::crash);
     world.machines().forEach(SimulatedMachine::start);
     awaitWhole();
-    Answer answer = result(window);
-    KnownBug.expectFailure(
-        "loss-withholds-windows-before-it",
-        () -> assertThat(answer).isInstanceOf(Answer.OneResult.class));
+    assertThatOnlyThePairsAreIncomplete(window, 6);
   }
 
   /** Node 2 gets no entries and no finals, but hears how far the others have come. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aVoterThatLagsDoesNotVouchForWindowsThatWereFinal(boolean forcedAgain) {
+  void aVoterThatLagsDoesNotVouchForWindowsThatWereFinal(boolean lostAgain) {
     long before = save(0, "before", 6);
     world.runFor(10 * SECOND);
     Cancellable cut =
@@ -1126,17 +985,17 @@ class GoneDisksTest {
     cut.cancel();
 
     loseAndAccept(0, 1);
-    if (forcedAgain) {
+    if (lostAgain) {
       loseAndAccept(1, 2);
     }
 
-    assertNeverComputed(lost);
+    assertIncompleteAndEmpty(lost);
     assertThat(finalSum(before)).isEqualTo(6);
   }
 
-  /** Earlier windows still wait for their pairs, so no archive has the gap yet. */
+  /** Earlier windows still wait for their pairs. */
   @Test
-  void anOwnerThatStartsFromASnapshotLeavesOutTheLostWindows() {
+  void anOwnerThatStartsFromASnapshotCallsTheLostWindowsIncomplete() {
     boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "45s", "within", "45s"));
     save(0, "before", 6);
     world.runFor(5 * SECOND);
@@ -1158,13 +1017,12 @@ class GoneDisksTest {
     }
     world.runFor(55 * SECOND);
 
-    assertThat(List.of(0, 1, 2))
-        .allSatisfy(owner -> assertThat(result(owner, lost)).isInstanceOf(Answer.Missing.class));
+    assertIncomplete(lost, 0);
     awaitWhole();
   }
 
   @Test
-  void aSubscriptionEndsAtLostWindowsAndSaysWhereToGoOn() {
+  void aSubscriptionPassesThroughIncompleteWindowsAndNamesThem() {
     long before = save(0, "before", 6);
     world.runFor(10 * SECOND);
     world.machine(2).crash();
@@ -1174,29 +1032,21 @@ class GoneDisksTest {
     List.of(0, 1).forEach(node -> world.machine(node).crash());
     world.machine(2).start();
     loseAndAccept(0, 1);
+    awaitEndOfLoss();
     long after = save(0, "after", 9);
 
-    Subscriber first = subscribe(before);
-    assertThat(first.windows).containsExactly(before);
-    assertThat(first.end).isInstanceOf(Answer.Lost.class);
-    var loss = (Answer.Lost) first.end;
-    assertThat(loss.fromMicros()).isEqualTo(first.completeBeforeMicros);
-    assertThat(lost).isBetween(loss.fromMicros(), loss.untilMicros() - 1);
-    for (int owner : ownersOfKey()) {
-      assertThat(result(owner, loss.fromMicros())).isInstanceOf(Answer.Missing.class);
-      assertThat(result(owner, loss.untilMicros() - SECOND)).isInstanceOf(Answer.Missing.class);
-    }
-
-    Subscriber second = subscribe(loss.untilMicros());
-    assertThat(second.windows).containsExactly(after);
-    assertThat(second.end).isNull();
+    Subscriber subscriber = subscribe(before);
+    assertThat(subscriber.windows).containsExactly(before, after);
+    assertThat(subscriber.named).isEqualTo(incomplete().pairs());
+    assertThat(subscriber.named.contains(lost)).isTrue();
+    assertThat(subscriber.end).isNull();
   }
 
   private Subscriber subscribe(long fromMicros) {
     var reads =
         new HedgedReads(world::layout, 0, nodes[2].querySender(), world.machine(2).host().loop());
     var subscriber = new Subscriber();
-    var interest = new Interest(Stage.FINAL, KeyFilter.ALL, false);
+    var interest = new Interest(Stage.FINAL, KeyFilter.ALL, false).withIncomplete();
     var subscription = new Subscription(reads, interest, Position.at(fromMicros), subscriber);
     world.runFor(15 * SECOND);
     subscription.cancel();
@@ -1205,7 +1055,8 @@ class GoneDisksTest {
 
   private static final class Subscriber implements Subscription.Listener {
     final List<Long> windows = new ArrayList<>();
-    long completeBeforeMicros;
+    final List<Long> incompleteWindows = new ArrayList<>();
+    Ranges named = Ranges.NONE;
     Answer end;
 
     @Override
@@ -1217,8 +1068,15 @@ class GoneDisksTest {
     }
 
     @Override
-    public void onCompleteBefore(long window) {
-      completeBeforeMicros = window;
+    public void onIncompleteWindows(int partition, IncompleteSpan span) {
+      named = named.with(span.fromMicros(), span.untilMicros());
+    }
+
+    @Override
+    public void onIncomplete(ResultBlock block, int owner) {
+      if (block.toList().stream().anyMatch(result -> result.totals().count() > 0)) {
+        incompleteWindows.add(block.window());
+      }
     }
 
     @Override
@@ -1249,7 +1107,11 @@ class GoneDisksTest {
       assertThat(lookUp(owner, "other", sentBefore)).isInstanceOf(Answer.Lost.class);
       // For a horizon, a copy may still come and be found.
       assertThat(lookUp(owner, "other", sentAfter))
-          .isInstanceOf(secondsLater < 15 ? Answer.Missing.class : Answer.Lost.class);
+          .matches(
+              answer ->
+                  secondsLater < 15
+                      ? answer instanceof Answer.NotFound absent && absent.mayBeLost()
+                      : answer instanceof Answer.Lost);
     }
   }
 
@@ -1317,7 +1179,7 @@ class GoneDisksTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"later", "after a restart", "after a refill"})
-  void allOwnersGiveTheSamePairsWithinReachOfALostSignal(String when) {
+  void allOwnersGiveTheSamePairsWithinReachOfASalvagedSignal(String when) {
     boot(
         4,
         Journal.SEGMENT_BYTES,
@@ -1341,11 +1203,10 @@ class GoneDisksTest {
             .mapToObj(owner -> ((Answer.OneResult) result(owner, window)).result())
             .distinct()
             .toList();
-    assertThat(pairs).allMatch(one -> one.stage() == Stage.FINAL);
+    assertThat(pairs).allMatch(one -> one.settled() == Stage.FINAL);
     assertThat(pairs).hasSize(1);
-    assertThat(pairs.get(0).pairs()).isEqualTo(PairCounts.ZERO);
+    assertThat(pairs.get(0).pairs().possible()).isOne();
 
-    // A stored window of the lost times may still have the signal.
     int partition = world.layout().partitionOf(KEY);
     Query list = new Query.Pairs(partition, KEY, window, Grade.POSSIBLE, null, null, 10);
     for (int seconds : List.of(0, 60)) {
@@ -1353,17 +1214,14 @@ class GoneDisksTest {
       for (int owner : ownersOfKey()) {
         assertThat(ask(owner, list))
             .as("node %d, %d s later", owner, seconds)
-            .matches(
-                answer ->
-                    answer instanceof Answer.Missing
-                        || (answer instanceof Answer.PairPage page && page.pairs().isEmpty()));
+            .matches(answer -> answer instanceof Answer.PairPage page && page.pairs().size() == 1);
       }
     }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"later", "before the word", "after a restart", "after a refill"})
-  void allOwnersCountAResendWhoseFirstCopyIsLost(String when) {
+  void noOwnerCountsAResendWhoseFirstCopyWasSalvaged(String when) {
     boot(4, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "60s", "away_after", "15s"));
     int fed = fedOwner();
     int[] others = otherHolders(strangerToKey());
@@ -1388,23 +1246,23 @@ class GoneDisksTest {
     long third = save(fed, gone);
 
     for (int owner : ownersOfKey()) {
-      assertThat(finalSum(resent, owner)).as("node %d", owner).isEqualTo(1200);
-      assertThat(finalSum(third, owner)).as("node %d", owner).isZero();
-      assertThat(finalSum(first, owner)).as("node %d", owner).isEqualTo(1200);
+      assertThat(settledSum(resent, owner)).as("node %d", owner).isZero();
+      assertThat(settledSum(third, owner)).as("node %d", owner).isZero();
+      assertThat(settledSum(first, owner)).as("node %d", owner).isEqualTo(1200);
     }
   }
 
   /** The loss is accepted so soon that a relay still has the lost entry when the lanes are read. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void noRelayBringsTheLostCopyBack(int survivor) {
+  void allOwnersCountOnceThoughARelayHadTheLostCopy(int survivor) {
     boot(4, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "60s", "away_after", "15s"));
     int lane = strangerToKey();
     int[] lost = {lane, otherHolders(lane)[1 - survivor]};
     world.network().isolate(otherHolders(lane)[survivor]);
     world.runFor(3 * SECOND);
     Event gone = Event.authorization("gone", KEY, 1200).withSent(world.nowMicros());
-    save(lane, gone);
+    long first = save(lane, gone);
     world.runFor(SECOND / 2);
     IntStream.of(lost).forEach(this::empty);
     world.network().heal();
@@ -1414,12 +1272,11 @@ class GoneDisksTest {
     long resent = save(fedOwner(), gone);
 
     awaitWhole();
-    for (int owner : ownersOfKey()) {
-      assertThat(finalSum(resent, owner)).as("node %d", owner).isEqualTo(1200);
-    }
+    long inFirst = settledSum(first, fedOwner());
+    assertThatAllOwnersCount(first, inFirst);
+    assertThatAllOwnersCount(resent, 1200 - inFirst);
   }
 
-  /** The lanes can't give the two horizons before it, so an owner must keep what it has. */
   @Test
   void aResendAfterALaneHasLostAllItsEntriesCostsNoLaterFinal() {
     boot(4, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "100s"));
@@ -1430,14 +1287,14 @@ class GoneDisksTest {
     loseAndAccept(world.layout().holders(strangerToKey()));
     world.runFor(10 * SECOND);
 
-    save(survivor, old);
+    long resent = save(survivor, old);
     world.runFor(5 * SECOND);
     long window = save(survivor, "new", 7);
     world.runFor(5 * SECOND);
 
-    for (int owner : ownersOfKey()) {
-      assertThat(finalSum(window, owner)).as("node %d", owner).isEqualTo(7);
-    }
+    assertIncomplete(resent, 0);
+    assertIncomplete(window, 7);
+    assertThatNewEventsBecomeFinal(survivor);
   }
 
   /** One of the two surviving owners is cut off while the other is fed the lane's last entry. */
@@ -1462,17 +1319,13 @@ class GoneDisksTest {
 
     long resent = save(fed, gone);
 
-    long onFed = finalSum(resent, fed);
-    long onCutOff = finalSum(resent, cutOff);
-    KnownBug.expectFailure(
-        "resend-after-whole-lane-loss-withholds-two-horizons",
-        () -> assertThat(onFed).isEqualTo(onCutOff));
+    assertIncomplete(resent, 0);
+    assertThatAllOwnersCount(first, 1200);
   }
 
-  /** Other lanes lose only their tails, and owners may hear of those first. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4})
-  void aSignalCostsNoLaterFinalThoughTheLanesAreForcedOneByOne(int lane) {
+  void aSignalFromBeforeALaneLostAllItsHoldersCostsNoLaterResult(int lane) {
     boot(5, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "100s", "within", "20s"));
     int survivor = ownersOutside(lane)[0];
     save(survivor, Event.signal("before", KEY).withSent(world.nowMicros()));
@@ -1483,12 +1336,12 @@ class GoneDisksTest {
     long window = save(survivor, "new", 7);
     world.runFor(25 * SECOND);
 
-    assertThat(finalSum(window, survivor)).isEqualTo(7);
+    assertThat(settledSum(window, survivor)).isEqualTo(7);
   }
 
-  /** Nodes 3 and 4 have read lane 1 since it was forced, but have never held it. */
+  /** Nodes 3 and 4 have read lane 1 since it was ended, but have never held it. */
   @Test
-  void oneRunOfTheCommandIsEnoughForAForcedLaneThatLosesAllItsHolders() {
+  void oneRunOfTheCommandIsEnoughForAnEndedLaneThatLosesAllItsHolders() {
     boot(5);
     assertThat(world.layout().holders(1)).containsExactlyInAnyOrder(0, 1, 2);
     List.of(0, 2).forEach(this::empty);
@@ -1502,17 +1355,12 @@ class GoneDisksTest {
 
     List<String> reasons =
         Arrays.stream(nodes).flatMap(node -> node.status().notReady().stream()).toList();
-    KnownBug.expectFailure(
-        "second-loss-of-whole-lane-looks-rolled-back",
-        () -> assertThat(reasons).noneMatch(reason -> reason.contains("has gone back")));
-
-    // The way out.
-    runTheCommand(Set.of(0, 1, 2), 9);
+    assertThat(reasons).noneMatch(reason -> reason.contains("has gone back"));
     awaitWhole();
-    assertThat(finalSum(save(1, "new", 7))).isEqualTo(7);
+    assertThatNewEventsBecomeFinal(1);
   }
 
-  /** Tells all nodes for 15 s. Unlike {@link #tell}, it forces a lane at most once. */
+  /** Tells all nodes for 15 s. Unlike {@link #tell}, it makes at most one record. */
   private void runTheCommand(Set<Integer> named, int run) {
     for (int turn = 0; turn < 15; turn++) {
       var telling = new DiskLoss.Telling(turn > 0, run, named);
@@ -1547,10 +1395,8 @@ class GoneDisksTest {
 
     long resent = save(home, kept);
 
-    for (int owner : ownersOfKey()) {
-      assertThat(finalSum(resent, owner)).isZero();
-      assertThat(finalSum(first, owner)).isEqualTo(7);
-    }
+    assertIncomplete(resent, 0);
+    assertIncomplete(first, 7);
   }
 
   private int[] ownersOfKey() {
@@ -1602,14 +1448,13 @@ class GoneDisksTest {
   }
 
   /** Nor after a restart of all, and new events count. */
-  private void assertNeverComputed(long... windows) {
+  private void assertIncompleteAndEmpty(long... windows) {
     for (String id : List.of("new", "newer")) {
+      awaitEndOfLoss();
       assertThat(finalSum(save(0, id, 9))).isEqualTo(9);
       world.runFor(20 * SECOND);
       for (long window : windows) {
-        for (int owner : ownersOfKey()) {
-          assertThat(result(owner, window)).isInstanceOf(Answer.Missing.class);
-        }
+        assertIncomplete(window, 0);
       }
       world.machines().forEach(SimulatedMachine::crash);
       world.machines().forEach(SimulatedMachine::start);
@@ -1675,8 +1520,12 @@ class GoneDisksTest {
 
   private DiskLoss consider(int node, Set<Integer> gone, Declaration word, boolean repeated) {
     List<DiskLoss> outcome = new ArrayList<>();
-    nodes[node].considerGone(gone, word, repeated, outcome::add);
-    world.runUntil(() -> !outcome.isEmpty(), 5 * SECOND);
+    // A call is not answered if its engine restarts.
+    for (Node asked = null; outcome.isEmpty() && !nodes[node].equals(asked); ) {
+      asked = nodes[node];
+      asked.considerGone(gone, word, repeated, outcome::add);
+      world.runUntil(() -> !outcome.isEmpty(), 2 * SECOND);
+    }
     return outcome.get(0);
   }
 
@@ -1724,5 +1573,70 @@ class GoneDisksTest {
     nodes[owner].querySender().ask(owner, query, 0, answers::add);
     world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
     return answers.get(0);
+  }
+
+  private Result resultOn(int owner, long window) {
+    Answer answer = result(owner, window);
+    assertThat(answer).as("node %d", owner).isInstanceOf(Answer.OneResult.class);
+    return ((Answer.OneResult) answer).result();
+  }
+
+  /** Whether it is final or incomplete. */
+  private long settledSum(long window, int owner) {
+    world.runFor(5 * SECOND);
+    Result result = resultOn(owner, window);
+    assertThat(result.totalsStatus()).isNotEqualTo(Status.PROVISIONAL);
+    return result.totals().sum();
+  }
+
+  private void assertIncomplete(long window, long sum) {
+    assertThatAllOwnersCount(window, sum);
+    for (int owner : ownersOfKey()) {
+      assertThat(resultOn(owner, window).totalsStatus()).isEqualTo(Status.INCOMPLETE);
+    }
+  }
+
+  private void assertThatOnlyThePairsAreIncomplete(long window, long sum) {
+    assertThatAllOwnersCount(window, sum);
+    for (int owner : ownersOfKey()) {
+      assertThat(resultOn(owner, window).totalsStatus()).isEqualTo(Status.FINAL);
+      assertThat(resultOn(owner, window).pairsStatus()).isEqualTo(Status.INCOMPLETE);
+    }
+  }
+
+  private static Status statusOf(Answer answer) {
+    if (answer instanceof Answer.OneResult one) {
+      return one.result().totalsStatus();
+    }
+    return answer instanceof Answer.Events list
+        ? list.status()
+        : ((Answer.PairPage) answer).status();
+  }
+
+  private void assertThatNewEventsBecomeFinal(int node) {
+    awaitEndOfLoss();
+    long window = save(node, "after the loss", 9);
+    world.runFor(world.layout().settings().graceMicros());
+    assertThat(finalSum(window)).isEqualTo(9);
+  }
+
+  private void awaitEndOfLoss() {
+    world.runFor(Math.max(0, incomplete().pairs().end() + SECOND - world.nowMicros()));
+  }
+
+  private LossRecords records() {
+    return Arrays.stream(nodes).map(Node::lossRecords).reduce(LossRecords::merge).orElseThrow();
+  }
+
+  private IncompleteWindows.Windows incomplete() {
+    return records().incomplete().anywhere();
+  }
+
+  private LaneEnding endingOf(int lane) {
+    return records().list().stream()
+        .flatMap(record -> record.endings().stream())
+        .filter(ending -> ending.lane() == lane)
+        .reduce((earlier, later) -> later)
+        .orElseThrow();
   }
 }

@@ -37,7 +37,7 @@ class LanesWithoutEventsTest {
   private World world;
 
   @Test
-  void newWindowsBecomeFinalAfterAClosedLaneWasForced() {
+  void newWindowsBecomeFinalAfterAClosedLaneWasEnded() {
     boot(Map.of("window", "40s"), 0, 1, 2, 3);
     world.runFor(41 * SECOND - world.nowMicros() % (40 * SECOND));
     save(3, "old");
@@ -50,8 +50,8 @@ class LanesWithoutEventsTest {
     world.runFor(5 * SECOND);
 
     acceptLoss(Set.of(0, 1));
-    assertThat(cluster.node(2).lanes().get(3).loss().count()).isOne();
-    world.runFor(80 * SECOND);
+    assertThat(cluster.node(2).lanes().get(3).generation()).isOne();
+    cluster.awaitEndOfLoss();
     long window = save(2, "new");
     world.runFor(50 * SECOND);
 
@@ -109,19 +109,18 @@ class LanesWithoutEventsTest {
     cluster.agree(new MemberChange.Leave(List.of(1, 2)));
     cluster.await("the removal", () -> world.layout().members().length == 3);
     cluster.awaitWhole();
+    cluster.awaitEndOfLoss();
     long window = save(3, "new");
     world.runFor(20 * SECOND);
 
-    for (int joiner : joiners) {
-      assertThat(cluster.node(joiner).lanes().get(joiner).loss().windows().isEmpty()).isTrue();
-    }
+    assertThat(cluster.node(3).lossRecords().lostEntries()).isEmpty();
     assertThatAllOwnersCountOneEvent(old);
     assertThatAllOwnersCountOneEvent(window);
   }
 
   /** To the others it looks the same as if they had been emptied, and its disk had been lost. */
   @Test
-  void lanesThatWaitForAFounderAreNamedBeforeTheyAreForced() {
+  void lanesThatWaitForAFounderAreNamedBeforeTheyAreEnded() {
     boot(Map.of("horizon", "2s"), 0, 1, 2, 3);
     world.machines().forEach(machine -> machine.crash());
     world.runFor(5 * SECOND);
@@ -140,7 +139,7 @@ class LanesWithoutEventsTest {
         .containsExactlyInAnyOrderElementsOf(
             cluster.running().stream()
                 .flatMap(node -> cluster.node(node).lanes().all().stream())
-                .filter(lane -> lane.loss().count() > 0)
+                .filter(lane -> lane.generation() > 0)
                 .map(lane -> new DiskLoss.Tail(lane.id(), Micros.BEGINNING))
                 .distinct()
                 .toList());

@@ -75,10 +75,12 @@ class MembersAfterLossTest {
     cut.cancel();
     world.runFor(3 * SECOND);
     List.of(0, 1).forEach(lost -> world.machine(lost).start());
-    for (int round = 0; round < 8; round++) {
-      cluster.tellAll(Set.of(0, 1), Declaration.ACCEPT_LOSS);
-      world.runFor(SECOND);
-    }
+    cluster.tellAll(Set.of(0, 1), Declaration.ACCEPT_LOSS);
+    cluster.await(
+        "the record",
+        () ->
+            cluster.running().stream()
+                .noneMatch(node -> cluster.node(node).lossRecords().list().isEmpty()));
     assertThat(cluster.tellAll(Set.of(0, 1), Declaration.DRY_RUN))
         .flatMap(DiskLoss::tails)
         .isEmpty();
@@ -108,8 +110,8 @@ class MembersAfterLossTest {
     assertThat(cluster.tellAll(lost, Declaration.ACCEPT_LOSS))
         .allMatch(loss -> loss.unheard().equals(List.of(4)));
     cluster.world.runFor(5 * SECOND);
-    assertThat(cluster.running())
-        .flatMap(node -> cluster.node(node).status().notReady())
+    assertThat(cluster.tellAll(lost, Declaration.ACCEPT_LOSS))
+        .map(loss -> loss.blocker().orElseThrow())
         .anyMatch(why -> why.contains("Start new-5, or name"));
 
     if (!named) {
@@ -194,7 +196,7 @@ class MembersAfterLossTest {
     Set<Integer> lost = holdersOf(cluster, 1);
     cluster.empty(lost);
     cluster.world.runFor(5 * SECOND);
-    // The closed lane is forced, but elects nobody until finals have resumed.
+    // The closed lane is ended, but elects nobody until finals have resumed.
     Cancellable cut = cluster.world.network().drop((from, to, message) -> isReport(message, 1));
     acceptLoss(cluster, lost);
     cluster.world.runFor(10 * SECOND);
@@ -202,7 +204,7 @@ class MembersAfterLossTest {
 
     cluster.awaitWhole();
     for (int holder : lost) {
-      assertThat(cluster.node(holder).lanes().get(1).loss().count()).isOne();
+      assertThat(cluster.node(holder).lanes().get(1).generation()).isOne();
     }
   }
 
@@ -212,7 +214,7 @@ class MembersAfterLossTest {
 
   /** A node learns who holds other lanes only once after its start. */
   @Test
-  void theFirstAnswersNameALaneThatHasMovedSinceItsForcerStarted() {
+  void theFirstAnswersNameALaneThatHasMovedSinceTheOthersStarted() {
     var cluster = new BareCluster(0, 1, 2, 3, 4, 5);
     Set<Integer> before = holdersOf(cluster, 5);
     cluster.agree(BareCluster.join(0, 1, 2));

@@ -78,7 +78,8 @@ class ReturningDisksTest {
     "3, 2, 100",
     "6, 1, 100"
   })
-  void aDiskThatWasGivenUpAndIsPutBackStopsNoLane(int size, int disksPutBack, long afterMillis) {
+  void oneDiskThatWasGivenUpAndIsPutBackStopsNoLaneAndTwoAreANewLoss(
+      int size, int disksPutBack, long afterMillis) {
     boot(size, 64 << 20);
     int[] holders = world.layout().holders(0);
     world.network().isolate(holders[2]);
@@ -93,14 +94,7 @@ class ReturningDisksTest {
       world.machine(holders[i]).start();
     }
     world.runFor(5 * SECOND);
-    for (int turn = 0; turn < 10 && losses(holders[2]) == 0; turn++) {
-      for (Node node : nodes) {
-        node.considerGone(
-            Set.of(holders[0], holders[1]), Declaration.ACCEPT_LOSS, turn > 0, loss -> {});
-      }
-      world.runUntil(() -> losses(holders[2]) > 0, SECOND);
-    }
-    assertThat(losses(holders[2])).isOne();
+    acceptLoss(holders, 1);
     world.runFor(afterMillis * 1_000);
 
     for (int i = 0; i < disksPutBack; i++) {
@@ -109,12 +103,31 @@ class ReturningDisksTest {
       world.machine(holders[i]).start();
     }
 
+    if (disksPutBack == 2) {
+      world.runFor(20 * SECOND);
+      assertThat(nodes[holders[0]].lanes().get(0).stranded()).isTrue();
+      acceptLoss(holders, 2);
+    }
     awaitWhole();
+
+    long endMicros = nodes[0].lossRecords().incomplete().anywhere().pairs().end();
+    world.runFor(endMicros + SECOND - world.nowMicros());
     assertThat(finalSums("after", save("after"))).containsOnly(1_200L);
   }
 
+  private void acceptLoss(int[] holders, int number) {
+    for (int turn = 0; turn < 10 && losses(holders[2]) < number; turn++) {
+      for (Node node : nodes) {
+        node.considerGone(
+            Set.of(holders[0], holders[1]), Declaration.ACCEPT_LOSS, turn > 0, loss -> {});
+      }
+      world.runUntil(() -> losses(holders[2]) == number, SECOND);
+    }
+    assertThat(losses(holders[2])).isEqualTo(number);
+  }
+
   private int losses(int node) {
-    return nodes[node].lanes().get(0).loss().count();
+    return nodes[node].lanes().get(0).generation();
   }
 
   private void boot(int size, long segmentBytes) {

@@ -9,6 +9,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.host.UnusableFolderException;
+import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes whose logs are damaged beyond repair. Their stored finals are lost too. */
 @Tag("slow")
@@ -141,22 +143,27 @@ class UnreadableLogsTest {
     assertThat(finalSum(0)).isEqualTo(1_200);
   }
 
-  @Test
-  void takingAwayWhatWasSetAsideAcceptsNoLoss() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheOperatorsWordAcceptsTheLossOfTheLogsEnds(boolean takesAwayWhatWasSetAside) {
     saveAnEventAndStop(3);
     world.machines().forEach(machine -> inflict(Damage.MIDDLE, machine.disk()));
     world.machines().forEach(SimulatedMachine::start);
     world.runFor(10 * SECOND);
-    world.machines().forEach(SimulatedMachine::crash);
-    world.machines().forEach(machine -> machine.disk().lose(LOG + ".damaged"));
-    world.machines().forEach(SimulatedMachine::start);
-    world.runFor(10 * SECOND);
-    for (Node node : nodes) {
-      assertThat(node.status().notReady())
-          .anyMatch(why -> why.contains("*.damaged") && why.contains("finals wait"));
-      node.declareGone(Set.of(0, 1, 2), true);
+    if (takesAwayWhatWasSetAside) {
+      world.machines().forEach(SimulatedMachine::crash);
+      world.machines().forEach(machine -> machine.disk().lose(LOG + ".damaged"));
+      world.machines().forEach(SimulatedMachine::start);
+      world.runFor(10 * SECOND);
+      for (Node node : nodes) {
+        assertThat(node.status().notReady())
+            .anyMatch(why -> why.contains("*.damaged") && why.contains("finals wait"));
+      }
     }
+    assertThat(nodes).noneMatch(node -> node.status().ready());
+    nodes[0].considerGone(Set.of(0, 1, 2), DiskLoss.Declaration.ACCEPT_LOSS, false, loss -> {});
     world.runFor(10 * SECOND);
+    assertThat(nodes).noneMatch(node -> node.lossRecords().incomplete().isEmpty());
     assertThat(nodes).allMatch(node -> node.status().whole());
   }
 

@@ -10,6 +10,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
+import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -118,7 +119,7 @@ class WayOutOfStallsTest {
     Set<Integer> gone = Set.of(0, 1);
     lose(gone, otherRestarts);
     assertStalls();
-    nodes[2].declareGone(gone, true);
+    acceptLoss(nodes[2], gone);
     assertStalls();
 
     startEmpty(gone);
@@ -128,7 +129,7 @@ class WayOutOfStallsTest {
 
   /** A node that does not hold a lane first hears of its old holders, and must ask again. */
   @Test
-  void twoOfSixNodesGoAndTheOthersRestartBeforeALaneIsForced() {
+  void twoOfSixNodesGoAndTheOthersRestartBeforeALaneIsEnded() {
     boot(6);
     Set<Integer> gone = Set.of(1, 2);
     for (int node : List.of(1, 2)) {
@@ -168,7 +169,7 @@ class WayOutOfStallsTest {
     }
     world.runFor(10 * SECOND);
     if (random.nextInt(4) == 0) {
-      running().forEach(node -> node.declareGone(gone, true));
+      running().forEach(node -> acceptLoss(node, gone));
       world.runFor(5 * SECOND);
     }
     startEmpty(new TreeSet<>(lost.subList(0, replaced)));
@@ -226,7 +227,11 @@ class WayOutOfStallsTest {
 
   /** As {@code members remove --gone --accept-loss} does, it tells all nodes again and again. */
   private void declareGoneUntilFinalsFlow(Set<Integer> gone) {
-    awaitFinals(() -> running().forEach(node -> node.declareGone(gone, true)));
+    awaitFinals(() -> running().forEach(node -> acceptLoss(node, gone)));
+  }
+
+  private static void acceptLoss(Node node, Set<Integer> gone) {
+    node.considerGone(gone, DiskLoss.Declaration.ACCEPT_LOSS, true, loss -> {});
   }
 
   private void awaitFinals(Runnable everySecond) {

@@ -293,7 +293,7 @@ public final class CommittedLane {
     }
     for (var ofNode : seen.entrySet()) {
       for (CommitPoint entry : ofNode.getValue().all(lane)) {
-        if (entry.losses() >= membership.losses() && lacks(entry, membership)) {
+        if (entry.generation() >= membership.generation() && lacks(entry, membership)) {
           findings.damage(
               name,
               "its lane has gone back, and lacks entry %d, which %s knows to have been committed"
@@ -308,7 +308,8 @@ public final class CommittedLane {
   private boolean lacks(CommitPoint entry, SavedMembership membership) throws IOException {
     for (FolderCopy copy : copies) {
       if (copy.committed() >= entry.number()
-          && new SavedMembership(List.of(copy.saved.membership())).losses() == entry.losses()) {
+          && new SavedMembership(List.of(copy.saved.membership())).generation()
+              == entry.generation()) {
         Optional<StoredEntry> found = copy.saved.entry(entry.number());
         if (found.isPresent()) {
           return found.get().term() != entry.term()

@@ -17,8 +17,8 @@ import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.QuarantinedSegments;
 import io.tidemark.lane.store.SavedCluster;
+import io.tidemark.loss.LossRecords;
 import io.tidemark.membership.IncompleteWindows;
-import io.tidemark.membership.LostHistory;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.SetupException;
@@ -29,7 +29,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,7 +58,7 @@ public final class DataFolders {
   private @Nullable Map<Integer, List<Integer>> nodesByLane;
   private final Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside = new TreeMap<>();
   private final Map<Integer, List<QuarantinedSegments.SyncedEntry>> setAsideEnds = new TreeMap<>();
-  private final Set<LostHistory.Item> losses = new LinkedHashSet<>();
+  private LossRecords losses = LossRecords.NONE;
   private @Nullable Map<Integer, SeenEntries> seenEntries;
   private @Nullable Layout layout;
   private String clusterId = "";
@@ -237,22 +236,18 @@ public final class DataFolders {
           .map(SavedChanges::layout)
           .filter(saved -> saved.version() > layout().version())
           .ifPresent(newer -> layout = newer);
-      losses.addAll(LostHistory.savedOn(disks.apply(folder)));
+      losses = losses.merge(LossRecords.savedOn(disks.apply(folder), layout().settings()));
     }
   }
 
   /** The windows that accepted losses have left incomplete. */
   IncompleteWindows incomplete() {
-    return LostHistory.incompleteWithout(
-        losses.stream().map(LostHistory.Item::entries).toList(), layout().settings());
+    return losses.incomplete();
   }
 
   /** The entries of a lane whose loss an operator has accepted. */
   List<MissingEntries> lostEntries(int lane) {
-    return losses.stream()
-        .filter(loss -> loss.lane() == lane && !loss.entries().isTail())
-        .map(LostHistory.Item::entries)
-        .toList();
+    return losses.lostEntries(lane);
   }
 
   /**

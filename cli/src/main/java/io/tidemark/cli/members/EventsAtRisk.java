@@ -19,9 +19,6 @@ import java.util.stream.Stream;
 final class EventsAtRisk {
   private record Span(String lane, long fromMicros, long untilMicros) {}
 
-  /** How far around lost older history, and around any withheld window, answers may be refused. */
-  private record Margins(long resultsMicros, long lookupsMicros, long absenceMicros) {}
-
   /** The end of a span that reaches up to the present. */
   private static final long OPEN = Long.MAX_VALUE;
 
@@ -30,99 +27,95 @@ final class EventsAtRisk {
 
   private final Set<Span> history = new TreeSet<>(order());
 
-  /** These lie before the tails, since a lost signal may have paired with earlier events. */
-  private long resultsWithheldFromMicros = Micros.NEVER;
+  /** Whether some node waits for the record of a loss. */
+  private boolean unfinished;
 
-  private long lookupsWithheldFromMicros = Micros.NEVER;
+  /** What keeps a record from being made, as the node that hears most of the others sees it. */
+  private Optional<String> waitsFor = Optional.empty();
 
-  /** They follow from the cluster's settings, so all nodes give the same. */
-  private Optional<Margins> margins = Optional.empty();
+  /** How many losses the cluster has accepted, and the windows that those have left incomplete. */
+  private int losses;
+
+  private JsonNode incomplete = MembersClient.JSON.createArrayNode();
 
   /**
-   * Only its holders know that a lane has no majority, so all answers count for that. Every node
-   * judges older history, and the one that heard most of the others knows best.
+   * Every node judges all lanes. The one that has the newest records and heard the most knows best.
    */
   static EventsAtRisk of(List<JsonNode> answers) {
     var risk = new EventsAtRisk();
     answers.stream()
-        .flatMap(EventsAtRisk::spans)
-        .filter(span -> span.untilMicros() == OPEN)
-        .forEach(span -> risk.tails.merge(span.lane(), span.fromMicros(), Math::min));
-    answers.stream().min(Comparator.comparingInt(answer -> answer.get("unheard").size())).stream()
-        .flatMap(EventsAtRisk::spans)
-        .filter(span -> span.untilMicros() != OPEN)
-        .forEach(risk.history::add);
-    for (JsonNode answer : answers) {
-      risk.withholdFrom(
-          answer.path("results_withheld_from").asLong(Micros.NEVER),
-          answer.path("lookups_withheld_from").asLong(Micros.NEVER));
-      if (answer.has("absence_margin")) {
-        risk.margins =
-            Optional.of(
-                new Margins(
-                    answer.path("history_results_margin").asLong(),
-                    answer.path("history_lookups_margin").asLong(),
-                    answer.path("absence_margin").asLong()));
-      }
-    }
+        .min(
+            Comparator.comparingInt((JsonNode answer) -> -answer.path("losses").asInt())
+                .thenComparingInt(answer -> answer.get("unheard").size())
+                .thenComparingInt(answer -> -answer.get("at_risk").size()))
+        .ifPresent(risk::take);
     return risk;
   }
 
-  private void withholdFrom(long resultsMicros, long lookupsMicros) {
-    resultsWithheldFromMicros = Math.min(resultsWithheldFromMicros, resultsMicros);
-    lookupsWithheldFromMicros = Math.min(lookupsWithheldFromMicros, lookupsMicros);
+  private void take(JsonNode answer) {
+    for (Span span : spans(answer).toList()) {
+      if (span.untilMicros() == OPEN) {
+        tails.put(span.lane(), span.fromMicros());
+      } else {
+        history.add(span);
+      }
+    }
+    unfinished = answer.path("unfinished").asBoolean();
+    waitsFor = Optional.ofNullable(answer.path("waits_for").textValue());
+    losses = answer.path("losses").asInt();
+    incomplete = answer.path("incomplete");
   }
 
   void addAll(EventsAtRisk other) {
     other.tails.forEach((lane, fromMicros) -> tails.merge(lane, fromMicros, Math::min));
     history.addAll(other.history);
-    margins = margins.or(() -> other.margins);
-    withholdFrom(other.resultsWithheldFromMicros, other.lookupsWithheldFromMicros);
+    if (other.losses > losses) {
+      losses = other.losses;
+      incomplete = other.incomplete;
+    }
   }
 
   boolean isEmpty() {
     return tails.isEmpty() && history.isEmpty();
   }
 
+  boolean isUnfinished() {
+    return unfinished;
+  }
+
+  Optional<String> waitsFor() {
+    return waitsFor;
+  }
+
+  int losses() {
+    return losses;
+  }
+
+  /** What the accepted losses mean for readers. */
+  String describeIncomplete() {
+    if (incomplete.isEmpty()) {
+      return "No window lacks an event, so all stay final.";
+    }
+    return incomplete
+        .valueStream()
+        .map(
+            windows ->
+                "%n  from %s until %s"
+                    .formatted(
+                        start(windows.get("from").asLong()), time(windows.get("until").asLong())))
+        .collect(Collectors.joining("", "These windows are incomplete:", ""));
+  }
+
   Set<String> lanesWithoutMajority() {
     return tails.keySet();
   }
 
-  /**
-   * A line for each lane and span of time, and some for what may be withheld, each after a line
-   * break.
-   */
+  /** A line for each lane and span of time, each after a line break. */
   String describe() {
     return all()
-            .map(span -> "%n  the lane of %s, %s".formatted(span.lane(), times(span)))
-            .distinct()
-            .collect(Collectors.joining())
-        + withheld()
-        + margins.map(this::describe).orElse("");
-  }
-
-  private String describe(Margins around) {
-    String older =
-        history.isEmpty()
-            ? ""
-            : "%nBefore and after each span that ends, results may be withheld, for any key, for another %d s, and look-ups and lists of pairs for %d s."
-                .formatted(seconds(around.resultsMicros()), seconds(around.lookupsMicros()));
-    return older.isEmpty() && withheld().isEmpty()
-        ? ""
-        : older
-            + "%nA look-up can't deny an event that was sent within %d s of withheld results."
-                .formatted(seconds(around.absenceMicros()));
-  }
-
-  private static long seconds(long micros) {
-    return (micros + Micros.SECOND - 1) / Micros.SECOND;
-  }
-
-  private String withheld() {
-    return resultsWithheldFromMicros == Micros.NEVER
-        ? ""
-        : "%nResults may be withheld, for any key, as far back as %s, and look-ups and lists of pairs as far back as %s."
-            .formatted(start(resultsWithheldFromMicros), start(lookupsWithheldFromMicros));
+        .map(span -> "%n  the lane of %s, %s".formatted(span.lane(), times(span)))
+        .distinct()
+        .collect(Collectors.joining());
   }
 
   private static String start(long micros) {
@@ -151,16 +144,7 @@ final class EventsAtRisk {
         json.put("until", span.untilMicros());
       }
     }
-    if (resultsWithheldFromMicros != Micros.NEVER) {
-      outcome.put("results_withheld_from", resultsWithheldFromMicros);
-      outcome.put("lookups_withheld_from", lookupsWithheldFromMicros);
-    }
-    margins.ifPresent(
-        around ->
-            outcome
-                .put("history_results_margin", around.resultsMicros())
-                .put("history_lookups_margin", around.lookupsMicros())
-                .put("absence_margin", around.absenceMicros()));
+    outcome.put("losses", losses).set("incomplete", incomplete);
     return outcome;
   }
 

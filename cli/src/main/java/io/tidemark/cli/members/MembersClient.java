@@ -71,16 +71,20 @@ public final class MembersClient {
 
   /** The members, if possible as seen by a node that hears most of them. */
   public MembersResponse list() {
+    try {
+      return poll();
+    } catch (Unavailable e) {
+      throw new SetupException("No node could answer. Is the cluster running? " + e.getMessage());
+    }
+  }
+
+  /** The same, but it fails by {@link Unavailable}, as when all engines restart at once. */
+  MembersResponse poll() {
     MembersResponse best = null;
     for (int opinions = 0; opinions < MAX_NODES_ASKED; opinions++, moveOn()) {
-      MembersResponse seen;
-      try {
-        seen =
-            new MembersResponse(
-                anyNode(url -> request(url, "/v1/members").timeout(READ_TIMEOUT), true));
-      } catch (Unavailable e) {
-        throw new SetupException("No node could answer. Is the cluster running? " + e.getMessage());
-      }
+      var seen =
+          new MembersResponse(
+              anyNode(url -> request(url, "/v1/members").timeout(READ_TIMEOUT), true));
       seen.urls().stream().filter(url -> !urls.contains(url)).forEach(urls::add);
       best = best == null || seen.answering().size() > best.answering().size() ? seen : best;
       if (2 * seen.answering().size() > seen.urls().size()) {

@@ -56,21 +56,21 @@ public final class RemoveGoneMembers {
   /** Returns once finals flow, and the nodes that can be removed have been. */
   public ObjectNode declare() {
     EventsAtRisk lost = requireAllowed(list());
+    int lossesBefore = lost.losses();
     if (!lost.isEmpty()) {
       waiting.say("Going on without these saved events, which may be lost:" + lost.describe());
     }
     waiting.until(
         () -> {
-          MembersResponse members = list();
+          MembersResponse members = note(client.poll());
           EventsAtRisk risk = tellAll(members, acceptLoss);
           lost.addAll(risk);
           return awaited(members, risk);
         });
     waiting.say("Finals flow without those disks.");
-    if (!lost.isEmpty()) {
+    if (lost.losses() > lossesBefore) {
       waiting.say(
-          "The cluster may have lost saved events. Run `tidemark audit`, and look at these times:"
-              + lost.describe());
+          "The loss is record number %d. %s".formatted(lost.losses(), lost.describeIncomplete()));
     }
     List<String> removable = removable(list());
     // The loss that was accepted is over. A further one needs the operator's word again.
@@ -82,7 +82,10 @@ public final class RemoveGoneMembers {
   }
 
   private MembersResponse list() {
-    MembersResponse members = client.list();
+    return note(client.list());
+  }
+
+  private MembersResponse note(MembersResponse members) {
     names.stream().filter(members::answered).forEach(back::add);
     return members;
   }
@@ -99,13 +102,19 @@ public final class RemoveGoneMembers {
             .map(row -> row.get("http").asText())
             .toList(),
         PATH,
-        body(names).put("dry_run", true));
+        body(names).put("accept_loss", acceptLoss).put("dry_run", true));
     return assess(members, body(names), acceptLoss);
   }
 
   private EventsAtRisk assess(MembersResponse members, ObjectNode body, boolean lossAccepted) {
-    List<JsonNode> answers = client.postToAll(members.answering(), PATH, body.put("dry_run", true));
+    List<JsonNode> answers =
+        client.postToAll(
+            members.answering(), PATH, body.put("accept_loss", lossAccepted).put("dry_run", true));
     EventsAtRisk risk = EventsAtRisk.of(answers);
+    if (risk.isUnfinished() && !lossAccepted) {
+      throw new SetupException(
+          "A loss has been accepted, and the nodes stand still until it is recorded. To finish that, run this with --accept-loss.");
+    }
     if (risk.isEmpty() || lossAccepted) {
       return risk;
     }
@@ -147,13 +156,16 @@ public final class RemoveGoneMembers {
       return Optional.of(
           "Waiting for %d nodes to run, since every lane needs that many voters. Start %s with an empty disk, on any machine."
               .formatted(members.replicas(), String.join(" or ", silent(members))));
-    } else if (!risk.isEmpty() || stall.isPresent()) {
+    } else if (!risk.isEmpty() || risk.isUnfinished()) {
+      return risk.waitsFor()
+          .or(
+              () ->
+                  Optional.of(
+                      "Waiting for the members to record the loss. If this lasts, see `tidemark status`."));
+    } else if (stall.isPresent()) {
       return Optional.of(
           "Waiting for finals to resume. "
-              + stall.orElse("The lanes are going on without their lost disks.")
-              + (risk.isEmpty()
-                  ? " If this lasts, and status says that journals have lost entries, see 'A disk is damaged' in docs/operations.md."
-                  : "")
+              + stall.get()
               + (silent(members).isEmpty()
                   ? ""
                   : " If a named node has run since this command began, and is lost again, run it again."));

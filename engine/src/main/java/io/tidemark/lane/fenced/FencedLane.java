@@ -21,7 +21,6 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -52,11 +51,7 @@ final class FencedLane implements Lane {
       BooleanSupplier askToBegin,
       MembershipPolls polls,
       LaneDirectory directory,
-      ForcingGate gate,
-      LongSupplier finalBeforeMicros,
-      LongFunction<FencedLanes.Unseen> unseenWindows,
-      LongSupplier archivedBeforeMicros,
-      long startedAtMicros) {
+      LongSupplier archivedBeforeMicros) {
 
     LaneHello.Copy blankCopy() {
       if (directory.wasDamaged()) {
@@ -73,7 +68,7 @@ final class FencedLane implements Lane {
   final ElectionTimeouts timeouts;
   final HolderReporter reporter;
   final UncommittedAppends uncommitted;
-  final ForcedChange forcedChange;
+  final GoneMarks goneMarks;
   final RollbackCheck rollbackCheck;
   private final Host host;
   private final AwakeClock clock;
@@ -109,7 +104,7 @@ final class FencedLane implements Lane {
     rollbackCheck = new RollbackCheck(this);
     reporter = new HolderReporter(this);
     role = new LaneRole.Starting(this);
-    forcedChange = new ForcedChange(shared, holders);
+    goneMarks = new GoneMarks(host, holders);
     uncommitted = new UncommittedAppends(clock);
     reporter.hint(HolderReport.DEFERS, shared.defers().test(id));
     replica.onCommit(() -> uncommitted.confirm(log));
@@ -122,7 +117,7 @@ final class FencedLane implements Lane {
   private void catchUpWith(LaneMembership directory) {
     LaneMembership merged = replica.membership().merge(directory);
     if (merged != replica.membership()) {
-      replica.dropWhatWasLost(merged, host.self());
+
       replica.save(merged);
       if (merged.configuration().term() > log.term()) {
         replica.fence(merged.configuration().term());
@@ -202,8 +197,8 @@ final class FencedLane implements Lane {
   }
 
   @Override
-  public Loss loss() {
-    return holders.configuration().loss();
+  public int generation() {
+    return holders.configuration().generation();
   }
 
   @Override
@@ -218,7 +213,7 @@ final class FencedLane implements Lane {
 
   @Override
   public long promisedMicros() {
-    return Math.max(replica.frontier(), loss().resumeAtMicros());
+    return replica.frontier();
   }
 
   @Override
@@ -365,8 +360,7 @@ final class FencedLane implements Lane {
       uncommitted.abandon();
     }
     rollbackCheck.tick();
-    forcedChange.markRemovedVotersGone();
-    forcedChange.tick(shared.passedMicros().getAsLong()).ifPresent(this::force);
+    goneMarks.markRemovedVoters();
     reporter.hint(HolderReport.DEFERS, shared.defers().test(id));
     if (!takesPart()) {
       return;
@@ -401,22 +395,12 @@ final class FencedLane implements Lane {
     }
   }
 
-  private void force(LaneConfiguration forced) {
-    if (forced.holders().get(0) == host.self()) {
-      // It is the best survivor, or there is none.
-      replica.markWhole();
-    }
-    learn(LaneMembership.NONE.with(forced));
-  }
-
   /** The log may know less than the directory does. */
   private LaneHello reply(long nonce) {
     LaneMembership known = replica.saved().membership().merge(shared.directory().get(id));
-    LaneHello.Copy blank = recovery.wasSeatedByForce() ? LaneHello.Copy.SEATED : shared.blankCopy();
-    LaneHello.Copy copy = replica.saved().blank() ? blank : LaneHello.Copy.PRESENT;
-    long committed = log.committed();
-    return new LaneHello(
-        nonce, known, copy, committed, log.frontierAt(committed), recovery.admitted());
+
+    LaneHello.Copy copy = replica.saved().blank() ? shared.blankCopy() : LaneHello.Copy.PRESENT;
+    return new LaneHello(nonce, known, copy, recovery.admitted());
   }
 
   Optional<byte[]> incarnationNotice(int node) {
@@ -492,7 +476,7 @@ final class FencedLane implements Lane {
     }
     LaneConfiguration before = holders.configuration();
     LaneMembership merged = replica.membership().merge(theirs);
-    replica.dropWhatWasLost(merged, host.self());
+
     holders.adopt(merged);
     if (holders.configuration() != before) {
       onForeignConfiguration(before, holders.configuration());
@@ -505,16 +489,9 @@ final class FencedLane implements Lane {
 
   private void onForeignConfiguration(LaneConfiguration before, LaneConfiguration now) {
     if (before.exists() && !before.voters().containsAll(now.voters())) {
-      forcedChange.noteNewVoters();
+      goneMarks.noteNewVoters();
     }
-    if (now.generation() > before.generation()) {
-      recovery.forgetFormerVoters();
-      forcedChange.lapse();
-    }
-    if (now.isForced() && now.generation() > before.generation()) {
-      // Entries of the last generation may still be on their way.
-      fenceFor(now.holders().get(0));
-    } else if (now.term() > log.term()) {
+    if (now.term() > log.term()) {
       fence(now.term());
     } else if (role instanceof LaneLeader leader) {
       leader.stepDown(0);
@@ -574,7 +551,7 @@ final class FencedLane implements Lane {
 
   /** Moves to that node's next term, which is this node's vote for it. */
   void fenceFor(int successor) {
-    fence(Terms.next(Math.max(log.term(), Terms.baseAfter(loss())), successor, id));
+    fence(Terms.next(log.term(), successor, id));
   }
 
   private void fence(long term) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
-import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
@@ -12,6 +11,7 @@ import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.lane.store.LaneLog;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -28,7 +28,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,7 +47,6 @@ public final class FencedLanes {
 
   private final FencedLane home;
   private final CopiedFolder folder;
-  private long wordRun;
   private int layoutVersion = -1;
   private boolean replicaDiskFull;
   private boolean stopping;
@@ -57,11 +55,8 @@ public final class FencedLanes {
   private int lastToldLane = -1;
   private IntPredicate stillGone = declaredGone::contains;
   private BooleanSupplier askToBegin = () -> true;
-  private ForcingGate gate = ForcingGate.OPEN;
+
   private LongSupplier archivedBeforeMicros = () -> Micros.BEGINNING;
-  private LongSupplier finalBeforeMicros = () -> Micros.BEGINNING;
-  private LongFunction<Unseen> unseenWindows =
-      passedMicros -> new Unseen(Ranges.NONE, passedMicros);
 
   /**
    * Reads the disk.
@@ -97,39 +92,12 @@ public final class FencedLanes {
             () -> askToBegin.getAsBoolean(),
             polls,
             directory,
-            (nodes, withinMicros) -> gate.awaited(nodes, withinMicros),
-            () -> finalBeforeMicros.getAsLong(),
-            micros -> unseenWindows.apply(micros),
-            () -> archivedBeforeMicros.getAsLong(),
-            host.loop().nowMicros());
+            () -> archivedBeforeMicros.getAsLong());
     folder = new CopiedFolder(host, store.folder(), byNumber.values());
     home = open(host.self());
     followLayout();
     host.loop().every(Timing.TICK_MICROS, this::tick);
     host.loop().every(Timing.REFRESH_MICROS, this::tellUnconfirmed);
-  }
-
-  /** From now on, this node forces no lane before every member that was not named has passed. */
-  public void forceOnlyAfter(ForcingGate gate) {
-    this.gate = gate;
-  }
-
-  /** Says before which time windows are known to have been final, for a lane that is forced. */
-  public void takeFinalBefore(LongSupplier micros) {
-    finalBeforeMicros = micros;
-  }
-
-  /**
-   * What the lost nodes may have made final without the survivors' knowledge.
-   *
-   * @param withoutEvents such windows in which no surviving event lies, as far as that is known
-   * @param lostByMicros the disks had been lost by then, as {@code Clock.passedMicros} tells time
-   */
-  public record Unseen(Ranges withoutEvents, long lostByMicros) {}
-
-  /** The function is given a time that has passed. */
-  public void takeUnseenWindows(LongFunction<Unseen> windows) {
-    unseenWindows = windows;
   }
 
   /** Gives the nodes that were declared gone, even before this start, and have not run since. */
@@ -274,13 +242,7 @@ public final class FencedLanes {
       open(lane).onHello(LaneMessageHeader.Kind.HELLO, from, hello);
     } else {
       var reply =
-          new LaneHello(
-              hello.nonce(),
-              shared.directory().get(lane),
-              shared.blankCopy(),
-              0,
-              Micros.BEGINNING,
-              false);
+          new LaneHello(hello.nonce(), shared.directory().get(lane), shared.blankCopy(), false);
       host.network().send(from, reply.toReply(lane), 0);
     }
   }
@@ -321,14 +283,6 @@ public final class FencedLanes {
         : Optional.of("It has not yet saved who holds each lane.");
   }
 
-  /** What keeps lanes from going on after an operator has accepted a loss, in words. */
-  public List<String> blockersToForcing() {
-    return byNumber.values().stream()
-        .filter(lane -> !isAbandoned(lane.id()))
-        .flatMap(lane -> lane.forcedChange.blocker().stream())
-        .toList();
-  }
-
   /** What keeps this node's own lane from being founded, in words. */
   public Optional<String> blockerToFounding() {
     return home.blockerToFounding();
@@ -339,9 +293,7 @@ public final class FencedLanes {
     return store.isBackedUp();
   }
 
-  /**
-   * Whether this node's disk has never held that lane's whole log. A forced change passes it over.
-   */
+  /** Whether this node's disk has never held that lane's whole log. */
   public boolean isBlank(int lane) {
     return store.log(lane).standing().isBlank()
         || find(lane).filter(open -> open.replica.saved().blank()).isPresent();
@@ -357,33 +309,9 @@ public final class FencedLanes {
     store.removeBefore(timeMicros);
   }
 
-  /**
-   * Takes an operator's word that those nodes' disks are lost, for the lanes that this node holds.
-   * It may be repeated. A node that is running and is heard is judged by the disk that it has now.
-   *
-   * @return the names of the lanes that have lost a majority. If there are any and the loss is not
-   *     accepted, nothing has changed
-   */
-  public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
-    beginWord(0);
-    return declareGone(nodes, acceptLoss, Set.of(), Set.of());
-  }
-
-  /**
-   * An operator's word is about the processes that are silent from now on, and no later one. If it
-   * began before this process did, the voters of a lane that it has forced have been heard since.
-   *
-   * @param run tells this word from others, or 0
-   */
-  public void beginWord(long run) {
-    wordRun = run;
+  /** An operator's word is about the processes that are silent from now on, and no later one. */
+  public void beginWord() {
     heardSinceWord.clear();
-    for (FencedLane lane : byNumber.values()) {
-      lane.forcedChange.beginWord();
-      if (lane.holders.configuration().wasForcedBy(run)) {
-        lane.holders.configuration().voters().forEach(heardSinceWord::set);
-      }
-    }
   }
 
   public boolean hasHeardSinceWord(int node) {
@@ -391,37 +319,32 @@ public final class FencedLanes {
   }
 
   /**
-   * The same, for the word that was begun last.
-   *
-   * @param held the lanes that a survey has shown to have a voter that runs and has its copy
-   * @param back the named nodes that others have heard since the word was first given
+   * Takes an operator's word that those nodes' disks are lost, for the lanes that this node holds.
+   * It may be repeated. A node that is running and is heard is judged by the disk that it has now.
    */
-  public List<String> declareGone(
-      Set<Integer> nodes, boolean acceptLoss, Set<Integer> held, Set<Integer> back) {
-    List<String> atRisk = atRiskWithout(nodes, held);
-    if (atRisk.isEmpty() || acceptLoss) {
-      declaredGone.addAll(nodes);
-      IntPredicate isBack = node -> back.contains(node) || heardSinceWord.get(node);
-      byNumber
-          .values()
-          .forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss, wordRun, isBack));
-    }
-    return atRisk;
+  public void declareGone(Set<Integer> nodes) {
+    declaredGone.addAll(nodes);
+    byNumber.values().forEach(lane -> lane.goneMarks.declare(nodes::contains));
   }
 
-  /** What {@link #declareGone} would return. It declares nothing. */
-  public List<String> atRiskWithout(Set<Integer> nodes, Set<Integer> held) {
-    Layout layout = host.layout();
-    for (int lane = 0; lane < layout.cluster().size(); lane++) {
-      if (!isAbandoned(lane) && ForcedChange.forcer(layout, lane, nodes) == host.self()) {
-        open(lane);
-      }
+  /** What this node has or knows of any lane. */
+  public StoredLane stored(int lane) {
+    LaneMembership known = shared.directory().get(lane);
+    if (IntStream.of(store.lanes()).noneMatch(written -> written == lane)) {
+      return StoredLane.empty(lane, known);
     }
-    return byNumber.values().stream()
-        .filter(lane -> !isAbandoned(lane.id()))
-        .filter(lane -> lane.forcedChange.risksLossWithout(nodes, held.contains(lane.id())))
-        .map(lane -> layout.cluster().name(lane.id()))
-        .toList();
+    LaneLog log = store.log(lane);
+    return new StoredLane(
+        lane,
+        known.merge(LaneMembership.savedIn(log)),
+        isBlank(lane),
+        log.term(),
+        log.removed(),
+        log.committed(),
+        log.frontierAt(log.committed()),
+        new LogPosition(log.termAt(log.last()), log.last()),
+        find(lane).map(open -> open.recovery.endOfSetAside()).orElse(LogPosition.START),
+        store.missingEntries(lane));
   }
 
   /**
@@ -495,7 +418,7 @@ public final class FencedLanes {
     for (FencedLane lane : byNumber.values()) {
       if (isAbandoned(lane.id())) {
         store.log(lane.id()).heldBy(new int[0]);
-        lane.forcedChange.lapse();
+
       } else if (!lane.isAheadOfLayout()) {
         seen.all(lane.id()).forEach(lane::check);
         lane.tick();

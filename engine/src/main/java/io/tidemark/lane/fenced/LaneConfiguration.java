@@ -1,7 +1,7 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.lane.Lane.Loss;
-import io.tidemark.lane.LostWindows;
+import io.tidemark.history.Ranges;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -18,11 +18,12 @@ import java.util.stream.Stream;
  * majority of the old holders together with a majority of the next. A node keeps the newest that it
  * has heard of, by generation, then term, then version.
  *
- * @param generation how often an operator's word has replaced holders that had no quorum left
+ * @param generation how many accepted losses have ended the lane, and given it new holders
  * @param term of the last leader that adopted or made this configuration
  * @param holders in order of preference for leading
  * @param next the holders after the change that is under way, or none
- * @param forcedByRun the run of the operator's command that began this generation, or 0
+ * @param sinceMicros as {@link LaneEnding#sinceMicros}, or {@code BEGINNING} in the first
+ *     generation
  */
 record LaneConfiguration(
     int generation,
@@ -30,13 +31,16 @@ record LaneConfiguration(
     long version,
     List<Integer> holders,
     List<Integer> next,
-    Loss loss,
-    long forcedByRun,
+    long sinceMicros,
     LaneDoubt doubt) {
 
   /** What a node knows of a lane that it has never heard of. */
   static final LaneConfiguration NONE =
-      new LaneConfiguration(0, 0, 0, List.of(), List.of(), Loss.NONE, 0, LaneDoubt.NONE);
+      new LaneConfiguration(0, 0, 0, List.of(), List.of(), Micros.BEGINNING, LaneDoubt.NONE);
+
+  private static final int FIRST_GENERATION = 0;
+  private static final int LATER_GENERATION_OF_FORMAT_8 = 1;
+  private static final int LATER_GENERATION = 2;
 
   private static final Comparator<LaneConfiguration> AGE =
       Comparator.comparingInt(LaneConfiguration::generation)
@@ -44,7 +48,7 @@ record LaneConfiguration(
           .thenComparingLong(LaneConfiguration::version);
 
   static LaneConfiguration founding(List<Integer> holders) {
-    return new LaneConfiguration(0, 0, 1, holders, List.of(), Loss.NONE, 0, LaneDoubt.NONE);
+    return new LaneConfiguration(0, 0, 1, holders, List.of(), Micros.BEGINNING, LaneDoubt.NONE);
   }
 
   static LaneConfiguration read(WireReader in) {
@@ -56,10 +60,7 @@ record LaneConfiguration(
             LogPosition.natural(in),
             in.list(WireReader::natural),
             in.list(WireReader::natural),
-            in.bool()
-                ? new Loss(in.natural(), LogPosition.natural(in), in.int64(), LostWindows.read(in))
-                : Loss.NONE,
-            generation > 0 ? in.int64() : 0,
+            readSince(in),
             LaneDoubt.read(in));
     if (read.holders.isEmpty() && !read.equals(NONE)) {
       throw new MalformedException("A lane's configuration has no holders.");
@@ -67,17 +68,29 @@ record LaneConfiguration(
     return read;
   }
 
+  private static long readSince(WireReader in) {
+    int form = in.below(LATER_GENERATION + 1);
+    if (form != LATER_GENERATION_OF_FORMAT_8) {
+      return form == FIRST_GENERATION ? Micros.BEGINNING : Micros.read(in);
+    }
+    // Around the time stand two counts, three sets of windows and a command's number.
+    in.varint();
+    in.varint();
+    long sinceMicros = Micros.read(in);
+    for (int set = 0; set < 3; set++) {
+      Ranges.read(in);
+    }
+    in.int64();
+    return sinceMicros;
+  }
+
   void writeTo(WireWriter out) {
     Terms.write(out.varint(generation), term).varint(version);
     out.list(holders, (to, node) -> to.varint(node))
         .list(next, (to, node) -> to.varint(node))
-        .bool(loss.count() > 0);
-    if (loss.count() > 0) {
-      out.varint(loss.count()).varint(loss.keptEntries()).int64(loss.resumeAtMicros());
-      loss.windows().writeTo(out);
-    }
+        .int8(generation == 0 ? FIRST_GENERATION : LATER_GENERATION);
     if (generation > 0) {
-      out.int64(forcedByRun);
+      out.int64(sinceMicros);
     }
     doubt.writeTo(out);
   }
@@ -95,16 +108,6 @@ record LaneConfiguration(
     return exists() ? this : founding(listOf(usualHolders));
   }
 
-  /** Whether an operator's word made it, and no leader has stamped it yet. */
-  boolean isForced() {
-    return generation > 0 && term == 0;
-  }
-
-  /** Run 0 stands for a word that can't be told from any other. */
-  boolean wasForcedBy(long run) {
-    return run != 0 && run == forcedByRun;
-  }
-
   /** Whether it shows that the lane has had a leader. */
   boolean hasRun() {
     return term > 0 || generation > 0;
@@ -117,27 +120,22 @@ record LaneConfiguration(
   /** A new leader's stamp, which outranks whatever earlier leaders began and did not finish. */
   LaneConfiguration adoptedIn(long newTerm, LaneDoubt newDoubt) {
     return new LaneConfiguration(
-        generation, newTerm, version, holders, next, loss, forcedByRun, newDoubt);
+        generation, newTerm, version, holders, next, sinceMicros, newDoubt);
   }
 
   LaneConfiguration withoutDoubt() {
     return new LaneConfiguration(
-        generation, term, version + 1, holders, next, loss, forcedByRun, LaneDoubt.NONE);
+        generation, term, version + 1, holders, next, sinceMicros, LaneDoubt.NONE);
   }
 
   LaneConfiguration changingTo(List<Integer> nextHolders) {
     return new LaneConfiguration(
-        generation, term, version + 1, holders, nextHolders, loss, forcedByRun, doubt);
+        generation, term, version + 1, holders, nextHolders, sinceMicros, doubt);
   }
 
   LaneConfiguration changed() {
     return new LaneConfiguration(
-        generation, term, version + 1, next, List.of(), loss, forcedByRun, doubt);
-  }
-
-  LaneConfiguration forcedTo(List<Integer> voters, Loss lastLoss, long run) {
-    return new LaneConfiguration(
-        generation + 1, 0, 1, voters, List.of(), lastLoss, run, LaneDoubt.NONE);
+        generation, term, version + 1, next, List.of(), sinceMicros, doubt);
   }
 
   /** All whose votes count: the holders, and the next ones. */

@@ -1,7 +1,6 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.lane.CommitPoint;
-import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Optional;
@@ -12,8 +11,6 @@ import java.util.Optional;
  * @param nonce of the process or the poll that asks, which the reply repeats; 0 in a reply that
  *     nobody asked for
  * @param copy in a reply, what the sender has of the lane
- * @param committed in a reply, the last entry that the sender has and knows to be committed
- * @param frontierMicros in a reply, the frontier of that entry
  * @param admitted in a reply, whether the sender has heard from the lane's voters since it started
  * @param newest the last entry that the sender knows to be committed, if it tells
  */
@@ -21,8 +18,6 @@ record LaneHello(
     long nonce,
     LaneMembership membership,
     Copy copy,
-    long committed,
-    long frontierMicros,
     boolean admitted,
     Optional<CommitPoint> newest) {
   enum Copy {
@@ -32,56 +27,38 @@ record LaneHello(
     UNREADABLE,
     /** It is blank, and its directory is damaged. That is saved only once all lanes have run. */
     FORGOTTEN,
-    PRESENT,
-    /** It is blank, but a forced change has seated it, so it may catch up though most are blank. */
-    SEATED
+    PRESENT
   }
 
   private static final Copy[] COPIES = Copy.values();
 
-  LaneHello(
-      long nonce,
-      LaneMembership membership,
-      Copy copy,
-      long committed,
-      long frontierMicros,
-      boolean admitted) {
-    this(nonce, membership, copy, committed, frontierMicros, admitted, Optional.empty());
+  LaneHello(long nonce, LaneMembership membership, Copy copy, boolean admitted) {
+    this(nonce, membership, copy, admitted, Optional.empty());
   }
 
   static LaneHello request(long nonce, LaneMembership membership, Optional<CommitPoint> newest) {
-    return new LaneHello(nonce, membership, Copy.BLANK, 0, Micros.BEGINNING, false, newest);
+    return new LaneHello(nonce, membership, Copy.BLANK, false, newest);
   }
 
   static LaneHello read(WireReader in) {
     long nonce = in.int64();
     LaneMembership membership = LaneMembership.read(in);
     Copy copy = in.oneOf(COPIES);
-    long committed = LogPosition.natural(in);
+
     return new LaneHello(
         nonce,
         membership,
         copy,
-        committed,
-        committed > 0 ? Micros.read(in) : Micros.BEGINNING,
         in.bool(),
         in.bool() ? Optional.of(CommitPoint.read(in)) : Optional.empty());
   }
 
   LaneHello naming(CommitPoint entry) {
-    return new LaneHello(
-        nonce, membership, copy, committed, frontierMicros, admitted, Optional.of(entry));
+    return new LaneHello(nonce, membership, copy, admitted, Optional.of(entry));
   }
 
   byte[] toBytes(LaneMessageHeader address) {
-    WireWriter out =
-        membership
-            .writeTo(address.message(96).int64(nonce))
-            .varint(copy.ordinal())
-            .varint(committed);
-    if (committed > 0) {
-      out.int64(frontierMicros);
-    }
+    WireWriter out = membership.writeTo(address.message(96).int64(nonce)).varint(copy.ordinal());
     out.bool(admitted).bool(newest.isPresent());
     newest.ifPresent(entry -> entry.writeTo(out));
     return out.toBytes();

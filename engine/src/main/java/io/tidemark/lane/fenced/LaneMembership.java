@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.lane.store.LaneLog;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Map;
@@ -13,12 +14,16 @@ import java.util.TreeMap;
  *
  * @param rollback the newest finding that the lane has gone back, which may be over
  */
-record LaneMembership(
+public record LaneMembership(
     LaneConfiguration configuration,
     SortedMap<Integer, Incarnation> incarnations,
     LaneRollback rollback) {
-  static final LaneMembership NONE =
+  public static final LaneMembership NONE =
       new LaneMembership(LaneConfiguration.NONE, new TreeMap<>(), LaneRollback.NONE);
+
+  static LaneMembership savedIn(LaneLog log) {
+    return log.state().length == 0 ? NONE : read(new WireReader(log.state()));
+  }
 
   static LaneMembership read(WireReader in) {
     LaneConfiguration configuration = LaneConfiguration.read(in);
@@ -39,12 +44,6 @@ record LaneMembership(
   /** Whether the lane is known to lack committed entries, and no operator has accepted that. */
   boolean isRolledBack() {
     return rollback.generation() == configuration.generation();
-  }
-
-  /** Whether this generation began with the acceptance of a rollback. */
-  boolean followsRollback() {
-    return configuration.generation() > 0
-        && rollback.generation() == configuration.generation() - 1;
   }
 
   Incarnation incarnationOf(int node) {

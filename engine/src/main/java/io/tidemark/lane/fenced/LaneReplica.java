@@ -5,7 +5,6 @@ import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.Standing;
-import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,11 +49,7 @@ final class LaneReplica {
     this.onSaved = onSaved;
     log = store.log(lane);
     matched = log.committed();
-    membership =
-        log.state().length == 0
-            ? LaneMembership.NONE
-            : LaneMembership.read(new WireReader(log.state()));
-    log.setTimesForced(membership.configuration().loss().count());
+    membership = LaneMembership.savedIn(log);
     saved = state();
   }
 
@@ -64,10 +59,11 @@ final class LaneReplica {
 
   Optional<CommitPoint> newestCommitted() {
     long number = log.committed();
-    int losses = membership.configuration().loss().count();
+    int generation = membership.configuration().generation();
     return number == 0
         ? Optional.empty()
-        : Optional.of(new CommitPoint(losses, number, log.termAt(number), log.frontierAt(number)));
+        : Optional.of(
+            new CommitPoint(generation, number, log.termAt(number), log.frontierAt(number)));
   }
 
   /** The frontier after the last entry, which may not be committed. */
@@ -94,34 +90,9 @@ final class LaneReplica {
 
   void save(LaneMembership newer) {
     membership = newer;
-    log.setTimesForced(newer.configuration().loss().count());
+
     log.saveState(newer.writeTo(new WireWriter()).toBytes());
     save();
-  }
-
-  /**
-   * Call it before adopting a configuration. After an accepted loss, this copy may have entries
-   * that the lane has gone on without. Only the voters of the forced change itself keep theirs,
-   * since its first leader will have the best of their logs. After a rollback only the first of
-   * them does, since two of them may have committed different entries under one number. Nor does
-   * another that has committed more than was kept: its disk is not the one that was asked.
-   */
-  void dropWhatWasLost(LaneMembership merged, int self) {
-    LaneConfiguration newer = merged.configuration();
-    boolean agreesWithFirst =
-        !merged.followsRollback() && log.committed() <= newer.loss().keptEntries();
-    boolean keeps =
-        newer.isForced()
-            && (newer.holders().get(0) == self || (newer.hasVoter(self) && agreesWithFirst));
-    int missed = newer.loss().count() - membership.configuration().loss().count();
-    if (missed > 1 || (missed == 1 && !keeps)) {
-      long kept = missed == 1 ? newer.loss().keptEntries() : 0;
-      log.giveUpSetAsideBelow(Terms.baseAfter(newer.loss()));
-      log.truncateAfter(Math.max(kept, log.removed()));
-      matched = log.committed();
-      leaderSynced = 0;
-      save();
-    }
   }
 
   boolean hasGap() {

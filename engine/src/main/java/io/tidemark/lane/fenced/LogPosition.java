@@ -8,7 +8,7 @@ import io.tidemark.wire.WireWriter;
 /**
  * A log's end. Of two logs, the one with the greater end has every committed entry of the other.
  */
-record LogPosition(long term, long number) {
+public record LogPosition(long term, long number) {
   static final LogPosition START = new LogPosition(0, 0);
 
   static LogPosition read(WireReader in) {

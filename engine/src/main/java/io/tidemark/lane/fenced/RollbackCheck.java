@@ -1,6 +1,5 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Lane;
@@ -199,14 +198,7 @@ final class RollbackCheck {
   boolean lacksSomething() {
     long countedFromMicros = lane.shared.host().layout().countedFrom(lane.id());
     return lacking().isPresent()
-        || (finalBeforeMicros > Math.max(lane.promisedMicros(), countedFromMicros)
-            && !mayHaveGivenUpItsEnd());
-  }
-
-  /** Finals pass a closed lane, so they prove nothing if a forced change has opened it again. */
-  private boolean mayHaveGivenUpItsEnd() {
-    return lane.shared.host().layout().state(lane.id()).compareTo(MemberState.LEAVING) >= 0
-        && lane.replica.frontier() < lane.loss().resumeAtMicros();
+        || finalBeforeMicros > Math.max(lane.promisedMicros(), countedFromMicros);
   }
 
   /** A committed entry that the whole log lacks. That alone only shows that this copy lags. */
@@ -236,11 +228,11 @@ final class RollbackCheck {
   }
 
   private boolean isSinceLastLoss(CommitPoint entry) {
-    return entry.losses() == lane.loss().count();
+    return entry.generation() == lane.generation();
   }
 
   private boolean isGivenUp(CommitPoint entry) {
-    return entry.losses() < lane.loss().count();
+    return entry.generation() < lane.generation();
   }
 
   private static LogPosition endAt(CommitPoint entry) {

@@ -22,8 +22,8 @@ public final class SavedMembership {
   }
 
   /** How many losses have been accepted. */
-  public int losses() {
-    return merged.configuration().loss().count();
+  public int generation() {
+    return merged.configuration().generation();
   }
 
   public boolean isQuorum(IntPredicate nodes) {

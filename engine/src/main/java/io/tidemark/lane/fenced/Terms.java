@@ -1,7 +1,6 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.host.Timing;
-import io.tidemark.lane.Lane;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -20,13 +19,18 @@ final class Terms {
   private Terms() {}
 
   /**
-   * The terms after an accepted loss are above this. The lost disks may have been the only ones to
-   * know how far the terms had come. So the round follows from the time, at a faster rate than
-   * elections can keep up. Nothing but progress depends on that.
+   * The terms of a generation that began at that time are above this. The lost disks may have been
+   * the only ones to know how far the terms had come. So the round follows from the time, at a
+   * faster rate than elections can keep up.
    */
-  static long baseAfter(Lane.Loss loss) {
-    long round = Math.max(0, loss.resumeAtMicros() / Timing.HEARTBEAT_MICROS);
+  static long baseAt(long sinceMicros) {
+    long round = Math.max(0, sinceMicros / Timing.HEARTBEAT_MICROS);
     return Math.min(round, ROUNDS / 2) * OWNERS;
+  }
+
+  /** A time whose {@link #baseAt} is above that term. */
+  static long timeAbove(long term) {
+    return (term / OWNERS + 1) * Timing.HEARTBEAT_MICROS;
   }
 
   static int ownerOf(long term, int lane) {

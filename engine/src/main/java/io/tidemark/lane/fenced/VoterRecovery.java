@@ -53,9 +53,6 @@ final class VoterRecovery {
    */
   private LogPosition setAside;
 
-  /** The last forced change that this process saw before it had a leader, or 0. */
-  private int forcedGeneration;
-
   VoterRecovery(LaneHolders holders, Optional<ReplacementCheck> replacementCheck) {
     this.replacementCheck = replacementCheck;
     this.holders = holders;
@@ -80,10 +77,7 @@ final class VoterRecovery {
 
   /** For a voter or a learner, when the copy, the membership or a peer's report has changed. */
   void review() {
-    if (phase == Phase.CLAIMING
-        && claim == Claim.AS_LEARNER
-        && holders.isVoter()
-        && !holders.configuration().isForced()) {
+    if (phase == Phase.CLAIMING && claim == Claim.AS_LEARNER && holders.isVoter()) {
       // Another process of this node has won the seat, so this one's reports must admit nobody.
       holders.adopt(replica.membership().with(holders.self, holders.own().fenced()));
       discoverAgain();
@@ -132,19 +126,9 @@ final class VoterRecovery {
     holders.withdrawClaim();
   }
 
-  /** After a forced change of holders, nobody waits for entries that only the others had. */
-  void forgetFormerVoters() {
-    witnesses.removeIf(peer -> !holders.configuration().hasVoter(peer.node));
-  }
-
   /** Whether it may take entries. */
   boolean admitted() {
     return phase == Phase.CATCHING_UP || phase == Phase.CAUGHT_UP;
-  }
-
-  /** Whether this process was admitted, blank, before this generation had a leader. */
-  boolean wasSeatedByForce() {
-    return forcedGeneration > 0 && forcedGeneration == holders.configuration().generation();
   }
 
   /** A new lane's first voters must not look blank afterwards, or it could strand itself. */
@@ -156,7 +140,7 @@ final class VoterRecovery {
   LogPosition floor() {
     LogPosition floor = endOfSetAside();
     for (LanePeer peer : witnesses) {
-      if (!holders.isGone(peer.node) && !hasDropped(peer)) {
+      if (!holders.isGone(peer.node)) {
         floor = floor.max(peer.firstEnd()).max(floorToShare(peer.lastKnown()));
       }
     }
@@ -168,14 +152,16 @@ final class VoterRecovery {
     return floor.number() > 0 && floor.equals(endOfSetAside());
   }
 
-  private LogPosition endOfSetAside() {
+  /** The last entry that the node waits for, since it has set a log aside. */
+  LogPosition endOfSetAside() {
+    LogPosition committed = isGivenUp(setAside) ? LogPosition.START : setAside;
     return replica
         .log
         .endBeforeDamage(holders::isGone)
         .map(end -> new LogPosition(end.term(), end.number()))
         .filter(end -> !isGivenUp(end))
-        .map(setAside::max)
-        .orElse(setAside);
+        .map(committed::max)
+        .orElse(committed);
   }
 
   /**
@@ -192,22 +178,11 @@ final class VoterRecovery {
 
   /** Whether an operator has accepted a loss since that entry was set aside. */
   private boolean isGivenUp(LogPosition end) {
-    return holders.configuration().isForced() || isFromBeforeLoss(end);
-  }
-
-  /** After a rollback, all voters but the first drop the entries that they had reported. */
-  private boolean hasDropped(LanePeer peer) {
-    return replica.membership().followsRollback()
-        && isFromBeforeLoss(peer.firstEnd())
-        && peer.node != holders.configuration().holders().get(0);
-  }
-
-  private boolean isFromBeforeLoss(LogPosition end) {
-    return end.term() < Terms.baseAfter(holders.configuration().loss());
+    return end.term() < Terms.baseAt(holders.configuration().sinceMicros());
   }
 
   private boolean passes(Predicate<ReplacementCheck> check) {
-    return holders.configuration().isForced() || replacementCheck.map(check::test).orElse(true);
+    return replacementCheck.map(check::test).orElse(true);
   }
 
   private void takeWitnesses() {
@@ -221,15 +196,8 @@ final class VoterRecovery {
     return holders.isVoter() ? holders.hasHeardAll(test) : holders.configuration().isQuorum(test);
   }
 
-  /** Blank voters that a forced change has brought in catch up from its survivor, if that lasts. */
   private boolean isStranded() {
     LaneConfiguration configuration = holders.configuration();
-    if (configuration.isForced()) {
-      forcedGeneration = configuration.generation();
-    }
-    if (wasSeatedByForce()) {
-      return configuration.voters().stream().allMatch(holders::isLost);
-    }
     return configuration.mayHaveLostEntries(holders::isLost, holders.lane) && holders.hasLived();
   }
 
@@ -238,7 +206,7 @@ final class VoterRecovery {
     if (blank && isStranded()) {
       return Phase.STRANDED;
     }
-    if (isGivenUp(setAside) || replica.end().covers(setAside)) {
+    if (replica.end().covers(setAside)) {
       setAside = LogPosition.START;
     }
     if (!replica.end().covers(floor())) {

@@ -74,11 +74,6 @@ final class ChunkRules implements SeriesRules {
   }
 
   @Override
-  public int epoch(int lane) {
-    return logs.apply(lane).timesForced();
-  }
-
-  @Override
   public void onWanted(int lane) {
     logs.apply(lane).chunks().flush();
   }

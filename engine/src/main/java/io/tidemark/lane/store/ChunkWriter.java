@@ -6,8 +6,6 @@ import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Worker;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Consumer;
 
 /**
  * Moves one lane's committed entries from memory to its chunks, in large writes off the loop. The
@@ -31,7 +29,7 @@ final class ChunkWriter {
   private long submittedBytes;
 
   private long writtenBytes;
-  private int truncations;
+  private boolean truncating;
 
   /** What a start finds in the chunks may not be durable either. */
   private boolean isUnsynced = true;
@@ -96,42 +94,22 @@ final class ChunkWriter {
     return state.committedAfter(Math.min(after, state.committed()));
   }
 
-  /**
-   * Writes what is committed, and then durably drops all entries after that one. The caller empties
-   * the log.
-   *
-   * @param done takes the last entry that is left, unless another truncation follows
-   */
-  void truncateAfter(long number, Consumer<Optional<SkipPoint>> done) {
-    flush();
-    truncate(0, () -> Chunks.truncateAfter(catalog, number), done);
-  }
-
   /** For a start at which the chunks reach beyond the log: durably drops that part. */
   void truncateToLog(Runnable done) {
     long committed = state.committed();
-    var last = new SkipPoint(hashed(state.start(), committed), state.termEnds(committed));
-    truncate(
-        last.number(),
-        () -> {
-          catalog.truncate(last.boundary());
-          return Optional.of(last);
-        },
-        any -> done.run());
-  }
-
-  private void truncate(
-      long resumeAfter, Worker.Job<Optional<SkipPoint>> job, Consumer<Optional<SkipPoint>> done) {
-    truncations++;
+    Boundary last = hashed(state.start(), committed);
+    truncating = true;
     written = SeriesKind.LANE.origin();
-    submitted = resumeAfter;
+    submitted = committed;
     worker.submit(
-        job,
-        last -> {
-          truncations--;
-          Optional<SkipPoint> left = last.filter(any -> truncations == 0);
-          left.ifPresent(point -> written = point.boundary());
-          done.accept(left);
+        () -> {
+          catalog.truncate(last);
+          return last;
+        },
+        end -> {
+          truncating = false;
+          written = end;
+          done.run();
         });
   }
 
@@ -142,9 +120,9 @@ final class ChunkWriter {
     return was;
   }
 
-  /** Whether the chunks may still have entries that the lane has given up. */
+  /** Whether the chunks may still have entries beyond the log. */
   boolean isTruncating() {
-    return truncations > 0;
+    return truncating;
   }
 
   /** Whether the chunks reach the entries that are in memory, with no skip still to be made. */

@@ -204,10 +204,9 @@ final class Chunks {
         catalog.id().folder() + "/skip", Format.SKIP_FILE, SkipPoint::read, SkipPoint::writeTo);
   }
 
-  /** Drops the entries after that one, and any gap before those. Returns the last that is left. */
-  static Optional<SkipPoint> truncateAfter(Catalog catalog, long number) throws IOException {
+  /** Drops the entries after that one, and any gap before those. */
+  static void truncateAfter(Catalog catalog, long number) throws IOException {
     Optional<SkipPoint> last = lastReadable(catalog, 0, number);
     catalog.truncate(last.map(SkipPoint::boundary).orElse(SeriesKind.LANE.origin()));
-    return last;
   }
 }

@@ -35,6 +35,7 @@ public final class FolderGuard {
   private final List<String> damagedPaths;
   private final Map<Integer, Long> lastAtStart = new TreeMap<>();
   private final List<Runnable> awaitingSeal = new ArrayList<>();
+  private final boolean isNewlyLost;
   private Seal seal;
   private FolderFinding finding;
   private long renewedAtMicros;
@@ -99,6 +100,7 @@ public final class FolderGuard {
     worker = host.worker("seal", host.loop());
     damagedPaths = QuarantinedSegments.damagedPaths(host.disk());
     finding = seal.facts().finding();
+    isNewlyLost = finding.countsAsLost() && !seal.facts().isInJournal();
     logs.forEach((lane, log) -> lastAtStart.put(lane, log.last()));
     renewedAtMicros = host.loop().nowMicros();
     Seal.Facts old = seal.facts();
@@ -123,6 +125,11 @@ public final class FolderGuard {
         change(Standing.CURRENT, finding.standing);
       }
     }
+  }
+
+  /** Whether it is this start that has found the folder to count as an emptied disk. */
+  public boolean isNewlyLost() {
+    return isNewlyLost;
   }
 
   /** Why the node counts as one whose disk was emptied, if it does. */

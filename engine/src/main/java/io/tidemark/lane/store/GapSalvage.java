@@ -109,9 +109,9 @@ final class GapSalvage {
     Ranges unavailable = history.unavailable(SeriesId.lane(lane));
     for (Span gap : gaps) {
       if (!unavailable.within(gap.range()).isEmpty() && !log.chunks().isTruncating()) {
-        sendToAll(gap.end().writeTo(TailCheck.message(TailCheck.Kind.GAP_END, lane, log)));
+        sendToAll(gap.end().writeTo(TailCheck.message(TailCheck.Kind.GAP_END, lane)));
         if (mayFill(log, gap)) {
-          sendToAll(gap.range().writeTo(TailCheck.message(TailCheck.Kind.WHICH_TERMS, lane, log)));
+          sendToAll(gap.range().writeTo(TailCheck.message(TailCheck.Kind.WHICH_TERMS, lane)));
           Search search = searchFor(lane, log, gap);
           readTerms(lane, gap.range(), terms -> terms.forEach(search.terms::offer));
           goOn(log, search);
@@ -165,7 +165,7 @@ final class GapSalvage {
       return;
     }
     long after = search.attempt.get().last;
-    WireWriter question = TailCheck.message(TailCheck.Kind.SALVAGE, search.lane, log);
+    WireWriter question = TailCheck.message(TailCheck.Kind.SALVAGE, search.lane);
     end.get().writeTo(question.varint(after));
     sendToAll(question);
     read(
@@ -180,7 +180,7 @@ final class GapSalvage {
         lane,
         Range.read(in),
         terms -> {
-          WireWriter out = TailCheck.message(TailCheck.Kind.TERMS, lane, log).varint(terms.size());
+          WireWriter out = TailCheck.message(TailCheck.Kind.TERMS, lane).varint(terms.size());
           terms.forEach((term, positions) -> positions.writeTo(out.varint(term)));
           host.network().send(to, out);
         });
@@ -218,7 +218,7 @@ final class GapSalvage {
         after,
         end,
         entries -> {
-          WireWriter out = TailCheck.message(TailCheck.Kind.SALVAGED, lane, log);
+          WireWriter out = TailCheck.message(TailCheck.Kind.SALVAGED, lane);
           out.varint(after).varint(end.term()).list(entries, WireWriter::bytes);
           host.network().send(to, out);
         });

@@ -91,6 +91,12 @@ public final class Journal {
    *     another format
    */
   public static Journal open(Host host, History history, long segmentBytes) throws IOException {
+    return open(host, history, segmentBytes, List.of());
+  }
+
+  /** The same, for a start that installs an accepted loss. It takes at most one cut of a lane. */
+  public static Journal open(Host host, History history, long segmentBytes, List<LogCut> cuts)
+      throws IOException {
     history.requireLanes();
     SavedCluster.of(host).claim(host);
     JournalReplay replay =
@@ -107,7 +113,7 @@ public final class Journal {
     Seal seal = FolderGuard.judge(host, replay);
     List<Map<Integer, SetAsideTail>> tails = replay.recover(host.disk(), hasOtherCopies);
     host.counters().add(Counter.ENTRIES_REPAIRED, replay.scan().mended().size());
-    return new Journal(host, history, segmentBytes, replay, seal, lanes, tails);
+    return new Journal(host, history, segmentBytes, replay, seal, lanes, tails, cuts);
   }
 
   private Journal(
@@ -117,7 +123,8 @@ public final class Journal {
       JournalReplay replay,
       Seal seal,
       Map<Integer, LaneState> lanes,
-      List<Map<Integer, SetAsideTail>> tails)
+      List<Map<Integer, SetAsideTail>> tails,
+      List<LogCut> cuts)
       throws IOException {
     this.host = host;
     this.history = history;
@@ -157,7 +164,10 @@ public final class Journal {
             lane -> lostByLane.apply(lane));
     rules = new ChunkRules(host, history, this::log);
     shareCache();
-    lanes.forEach((lane, state) -> logs.put(lane, newLog(lane, state)));
+    for (LogCut cut : cuts) {
+      cut(cut, lanes.getOrDefault(cut.lane(), new LaneState()));
+    }
+    lanes.forEach((lane, state) -> logs.computeIfAbsent(lane, uncut -> newLog(lane, state)));
     history.numbers(SeriesKind.LANE).forEach(this::log);
     UnconfirmedEntries.list(host.disk()).forEach(one -> log(one.lane()).unconfirmed().add(one));
     for (LaneLog log : logs.values()) {
@@ -180,6 +190,20 @@ public final class Journal {
   /** This node's copy of any lane. One that it has never held is empty. */
   public LaneLog log(int lane) {
     return logs.computeIfAbsent(lane, first -> newLog(lane, new LaneState()));
+  }
+
+  private void cut(LogCut cut, LaneState state) throws IOException {
+    Catalog catalog = history.catalog(SeriesId.lane(cut.lane()));
+    if (cut.skipTo().isPresent()
+        || state.isWritten()
+        || catalog.coverage().end().position() > 0
+        || hasSetAsideData) {
+      int readBytes = host.tuning().get(SizeLimit.LANE_READ_BYTES);
+      SkipPoint end = cut.applyTo(host.disk(), catalog, state, shared.chunkBytes(), readBytes);
+      LaneLog log = newLog(cut.lane(), state);
+      logs.put(cut.lane(), log);
+      log.restartAt(end, cut.givenUpBelowTerm());
+    }
   }
 
   private LaneLog newLog(int lane, LaneState state) {

@@ -1,6 +1,7 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.history.Boundary;
+import io.tidemark.history.SeriesKind;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
  * @param terms where the newest terms end, oldest first. The last of them ends with that entry
  */
 public record SkipPoint(Boundary boundary, List<TermEnd> terms) {
+  /** Before a lane's first entry. */
+  public static final SkipPoint ORIGIN = new SkipPoint(SeriesKind.LANE.origin(), List.of());
+
   public static SkipPoint read(WireReader in) {
     SkipPoint point = new SkipPoint(Boundary.read(in), in.list(TermEnd::read));
     TermEnd previous = new TermEnd(0, -1);

@@ -18,18 +18,18 @@ import java.util.function.Consumer;
  * far may terms be forgotten.
  *
  * <pre>
- * QUESTION  lane  timesForced
- * ANSWER    lane  timesForced  hasAll:bool  {@link TermEnd}*
- * FETCH     lane  timesForced  after
- * ENTRY     lane  timesForced  after  its term+1  the next term+1  bytes, or none  isBlank:bool  last
- * HOW_WHOLE lane  timesForced
- * WHOLE     lane  timesForced  upTo
- * SALVAGE   lane  timesForced  after  {@link TermEnd}     for a {@link GapSalvage}
- * WHICH_TERMS lane  timesForced  positions
- * TERMS     lane  timesForced  (term  its positions)*
- * SALVAGED  lane  timesForced  after  term  bytes*
- * GAP_END   lane  timesForced  {@link Boundary}           for {@link UnconfirmedEntries}
- * HAD       lane  timesForced  number                     for the {@link FolderGuard}
+ * QUESTION  lane
+ * ANSWER    lane  hasAll:bool  {@link TermEnd}*
+ * FETCH     lane  after
+ * ENTRY     lane  after  its term+1  the next term+1  bytes, or none  isBlank:bool  last
+ * HOW_WHOLE lane
+ * WHOLE     lane  upTo
+ * SALVAGE   lane  after  {@link TermEnd}     for a {@link GapSalvage}
+ * WHICH_TERMS lane  positions
+ * TERMS     lane  (term  its positions)*
+ * SALVAGED  lane  after  term  bytes*
+ * GAP_END   lane  {@link Boundary}           for {@link UnconfirmedEntries}
+ * HAD       lane  number                     for the {@link FolderGuard}
  * </pre>
  */
 final class TailCheck {
@@ -67,13 +67,13 @@ final class TailCheck {
         (lane, log) -> {
           log.settleUnconfirmed();
           if (hasOpenTail(log) || hasUnconfirmedForOthers(log)) {
-            sendToHolders(log, message(Kind.QUESTION, lane, log));
+            sendToHolders(log, message(Kind.QUESTION, lane));
           } else {
             fetch(lane, log);
           }
           log.otherHolders()
               .filter(log::needsTermsOf)
-              .forEach(node -> host.network().send(node, message(Kind.QUESTION, lane, log)));
+              .forEach(node -> host.network().send(node, message(Kind.QUESTION, lane)));
           salvage.ask(lane, log);
           if (log.hasTermsToForget() && lane < host.layout().cluster().size()) {
             forgetTerms(lane, log);
@@ -86,14 +86,14 @@ final class TailCheck {
     log.forgetTermsOnAllOf(usual);
     for (int node : usual) {
       if (node != host.self() && log.hasTermsToForget()) {
-        host.network().send(node, message(Kind.HOW_WHOLE, lane, log));
+        host.network().send(node, message(Kind.HOW_WHOLE, lane));
       }
     }
   }
 
   private void fetch(int lane, LaneLog log) {
     if (log.awaitsEntry()) {
-      sendToHolders(log, message(Kind.FETCH, lane, log).varint(log.last()));
+      sendToHolders(log, message(Kind.FETCH, lane).varint(log.last()));
     }
   }
 
@@ -104,7 +104,7 @@ final class TailCheck {
   /** Tells a holder whose log ends before an entry that it had synced, so that nobody adopts it. */
   void tellIfGoneBack(int lane, LaneLog log, int node, long last) {
     if (last < log.syncedBy(node)) {
-      host.network().send(node, message(Kind.HAD, lane, log).varint(log.syncedBy(node)));
+      host.network().send(node, message(Kind.HAD, lane).varint(log.syncedBy(node)));
     }
   }
 
@@ -112,14 +112,14 @@ final class TailCheck {
     Kind kind = in.oneOf(Kind.values());
     int lane = in.natural();
     LaneLog log = logs.get(lane);
-    if (log == null || in.natural() != log.timesForced()) {
+    if (log == null) {
       return;
     }
     if (kind == Kind.QUESTION) {
-      WireWriter answer = message(Kind.ANSWER, lane, log).bool(log.missing().isEmpty());
+      WireWriter answer = message(Kind.ANSWER, lane).bool(log.missing().isEmpty());
       host.network().send(from, answer.list(log.termEnds(), (to, end) -> end.writeTo(to)));
     } else if (kind == Kind.HOW_WHOLE) {
-      host.network().send(from, message(Kind.WHOLE, lane, log).varint(log.wholeUpTo()));
+      host.network().send(from, message(Kind.WHOLE, lane).varint(log.wholeUpTo()));
     } else if (kind == Kind.WHOLE) {
       log.noteWholeOn(from, TermEnd.readNumber(in));
     } else if (kind == Kind.SALVAGE) {
@@ -162,7 +162,7 @@ final class TailCheck {
     long term = log.termIfKnown(after + 1);
     Consumer<byte[]> reply =
         entry -> {
-          WireWriter out = message(Kind.ENTRY, lane, log).varint(after);
+          WireWriter out = message(Kind.ENTRY, lane).varint(after);
           out.varint(termBefore + 1).varint(term + 1).bytes(entry).bool(log.standing().isBlank());
           host.network().send(to, out.varint(log.last()));
         };
@@ -197,8 +197,8 @@ final class TailCheck {
     return log.last() > log.committed() && !log.isHeldHere();
   }
 
-  static WireWriter message(Kind kind, int lane, LaneLog log) {
+  static WireWriter message(Kind kind, int lane) {
     WireWriter out = MessageTopic.LANE_TAIL.message(64);
-    return out.varint(kind.ordinal()).varint(lane).varint(log.timesForced());
+    return out.varint(kind.ordinal()).varint(lane);
   }
 }

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
-import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalFixture;
+import io.tidemark.lane.store.LogCut;
+import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import java.util.List;
@@ -21,10 +21,13 @@ class LaneReplicaTest {
   private final World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
   private final LaneReplica[] replicas = new LaneReplica[3];
 
+  private List<LogCut> cuts = List.of();
+
   LaneReplicaTest() {
     world.boot(
         host -> {
-          JournalFixture opened = JournalFixture.open(host, Journal.SEGMENT_BYTES);
+          JournalFixture opened =
+              JournalFixture.open(host, Journal.SEGMENT_BYTES, node -> false, cuts);
           replicas[host.self()] =
               new LaneReplica(opened.journal(), 0, new AwakeClock(host.loop()), () -> {});
           return opened::receive;
@@ -51,13 +54,14 @@ class LaneReplicaTest {
     assertThat(replicas[0].log.last()).as("it has taken them back").isEqualTo(5);
     replicas[0].log.committed(wasCommitted ? 5 : 2);
 
-    var loss = new Lane.Loss(1, 2, world.nowMicros(), LostWindows.NONE);
-    LaneMembership forced =
-        LaneMembership.NONE
-            .with(new LaneRollback(0, 2, 0))
-            .with(LaneConfiguration.founding(List.of(0, 1, 2)).forcedTo(List.of(1, 0, 2), loss, 0));
-    replicas[0].dropWhatWasLost(forced, 0);
-    replicas[0].save(forced);
+    var ending = new LaneEnding(0, 1, world.nowMicros(), 2, List.of(), SkipPoint.ORIGIN);
+    world.runFor(SECOND);
+    machine.kill();
+    cuts = List.of(ending.cut(2, false, "none"));
+    machine.start();
+    cuts = List.of();
+    ending.begin(replicas[0].log, false);
+
     for (int start = 0; start < 2; start++) {
       world.runFor(2 * SECOND);
       assertThat(replicas[0].log.last()).isEqualTo(2);

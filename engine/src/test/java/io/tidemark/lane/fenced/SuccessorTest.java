@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
-import io.tidemark.lane.Lane;
-import io.tidemark.lane.LostWindows;
 import io.tidemark.lane.store.JournalFixture;
 import io.tidemark.testkit.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Whom node 0 chooses to lead lane 0, if nodes 0 and 1 have short logs and node 2 a long one. */
+/**
+ * Whom node 0 chooses to lead lane 0, if its log is as long as that of node 1, and node 2 is
+ * silent.
+ */
 class SuccessorTest {
   private static final LaneConfiguration FOUNDED = LaneConfiguration.founding(List.of(0, 1, 2));
   private static final HolderReport SHORT = leaderless(10);
-  private static final HolderReport LONG = leaderless(20);
 
   private LaneHolders holders;
 
@@ -41,17 +41,6 @@ class SuccessorTest {
     hear(1, SHORT);
 
     assertThat(holders.successor(SHORT, SECOND)).contains(0);
-  }
-
-  /** Its first leader needs all three, so a short log would be chosen in vain, again and again. */
-  @Test
-  void aForcedLaneChoosesAmongAllItsVoters() {
-    holders.adopt(FOUNDED.forcedTo(List.of(2, 1, 0), new Lane.Loss(1, 20, 0, LostWindows.NONE), 0));
-    hear(1, SHORT);
-    assertThat(holders.successor(SHORT, SECOND)).isEmpty();
-
-    hear(2, LONG);
-    assertThat(holders.successor(SHORT, SECOND)).contains(2);
   }
 
   private void hear(int node, HolderReport report) {

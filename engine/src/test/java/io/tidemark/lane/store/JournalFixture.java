@@ -22,8 +22,13 @@ public record JournalFixture(Journal journal, History history) {
 
   public static JournalFixture open(Host host, long segmentBytes, IntPredicate isAway)
       throws IOException {
+    return open(host, segmentBytes, isAway, List.of());
+  }
+
+  public static JournalFixture open(
+      Host host, long segmentBytes, IntPredicate isAway, List<LogCut> cuts) throws IOException {
     History history = History.open(host);
-    Journal journal = Journal.open(host, history, segmentBytes);
+    Journal journal = Journal.open(host, history, segmentBytes, cuts);
     var conditions = new NodeConditions(isAway, node -> false, journal::diskFull);
     journal.takeHints(() -> Micros.BEGINNING, conditions);
     history.restoreRemoved(Micros.NEVER);

@@ -476,7 +476,7 @@ public final class ReplicationChecker {
 
     void follow() {
       Promise.FORCED_ONLY_ON_REQUEST.require(
-          lane.loss().count() == 0 || allowances.isLossAccepted(), "lane %d was forced", lane.id());
+          lane.generation() == 0 || allowances.isLossAccepted(), "lane %d was forced", lane.id());
       noteHolders();
 
       int committedBefore = history.lastCommitted();

@@ -382,7 +382,7 @@ public final class SimulatedCluster {
 
   /** A former holder that has missed a forced change keeps its files (docs/history.md). */
   private boolean wasForced(int lane) {
-    return runningCopies(lane).anyMatch(copy -> copy.loss().count() > 0);
+    return runningCopies(lane).anyMatch(copy -> copy.generation() > 0);
   }
 
   private Stream<Lane> runningCopies(int lane) {

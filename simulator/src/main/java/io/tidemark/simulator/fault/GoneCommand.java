@@ -88,7 +88,7 @@ public final class GoneCommand implements Cancellable {
             if (!ended && word == DiskLoss.Declaration.GONE) {
               // With no survey, which would refuse a node that is cut off: a true word must be safe
               // there too.
-              service.declareGone(named, false);
+              service.declareGone(named);
             } else if (!ended) {
               service.considerGone(named, word, telling, loss -> {});
             }

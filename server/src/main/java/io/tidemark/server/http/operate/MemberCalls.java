@@ -8,9 +8,9 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Proposal;
-import io.tidemark.cluster.Settings;
 import io.tidemark.event.Refusal;
-import io.tidemark.membership.LostHistory;
+import io.tidemark.history.Range;
+import io.tidemark.loss.LostEntries;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
@@ -22,8 +22,6 @@ import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeAddresses;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.SystemTime;
-import io.tidemark.time.Micros;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +84,7 @@ public final class MemberCalls {
         });
   }
 
-  /** Acts on this node alone, so that it works while nothing can be agreed. */
+  /** Needs no lane, so that it works while finals are stalled. */
   public CompletableFuture<HttpReply> declareGone(HttpCall call) {
     JsonNode body =
         bodyOf(call, NAMES_EXAMPLE, "dry_run", "accept_loss", "repeated", "run", "back");
@@ -126,27 +124,18 @@ public final class MemberCalls {
       lanes.add(name(tail.lane()));
       atRisk.add(toJson(tail.lane(), tail.fromMicros()));
     }
-    for (LostHistory.Item item : loss.history()) {
+    for (LostEntries item : loss.history()) {
       atRisk.add(
           toJson(item.lane(), item.entries().fromMicros())
               .put("until", Math.max(0, item.entries().untilMicros())));
     }
-    Settings settings = engine.layout().settings();
-    loss.tails().stream()
-        .filter(tail -> tail.fromMicros() < Micros.NEVER)
-        .min(Comparator.comparingLong(DiskLoss.Tail::fromMicros))
-        .ifPresent(
-            first ->
-                json.put(
-                        "results_withheld_from",
-                        Math.max(0, first.resultsWithheldFromMicros(settings)))
-                    .put(
-                        "lookups_withheld_from",
-                        Math.max(0, first.lookupsWithheldFromMicros(settings))));
-    if (!atRisk.isEmpty()) {
-      json.put("history_results_margin", DiskLoss.resultsMarginMicros(settings))
-          .put("history_lookups_margin", DiskLoss.lookupsMarginMicros(settings))
-          .put("absence_margin", settings.horizonMicros());
+    if (loss.needsRecord()) {
+      loss.blocker().ifPresent(why -> json.put("waits_for", why));
+    }
+    json.put("unfinished", loss.unfinished()).put("losses", loss.accepted().list().size());
+    ArrayNode incomplete = json.putArray("incomplete");
+    for (Range windows : loss.accepted().incomplete().anywhere().pairs().list()) {
+      incomplete.addObject().put("from", Math.max(0, windows.from())).put("until", windows.until());
     }
     return json;
   }
@@ -281,7 +270,9 @@ public final class MemberCalls {
 
   private static JsonNode bodyOf(HttpCall call, String example, String... flags) {
     JsonNode body = call.object(example, flags);
-    if (!body.path("nodes").isArray() || body.get("nodes").isEmpty()) {
+    // When all folders are backups, a loss is accepted although no disk is gone.
+    boolean mayNameNone = flag(body, "accept_loss");
+    if (!body.path("nodes").isArray() || (body.get("nodes").isEmpty() && !mayNameNone)) {
       throw Problem.malformed(
           "nodes", "'nodes' must be an array of at least one, as in " + example + ".");
     }

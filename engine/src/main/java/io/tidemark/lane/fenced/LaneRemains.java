@@ -1,0 +1,249 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
+import io.tidemark.lane.MissingEntries;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What is left of one lane on the nodes that have answered, and whether it can go on with that. */
+public final class LaneRemains {
+  /**
+   * Where a lane is ended.
+   *
+   * @param kept the last entry that stays
+   * @param source a node that has that entry, unless none is kept
+   * @param fromMicros no later entry had an event with an earlier {@code earliest}
+   * @param isExact whether that is the very frontier of the kept entry, and not just a lower bound
+   */
+  public record Cut(long kept, OptionalInt source, long fromMicros, boolean isExact) {}
+
+  /** Entries beyond a cut that one node has, from {@code after + 1} to {@code upTo}. */
+  public record Leftover(int node, long after, long upTo, boolean isCommitted) {}
+
+  private final Layout layout;
+  private final int lane;
+  private final NavigableMap<Integer, StoredLane> copies;
+  private final Set<Integer> heard;
+  private final Set<Integer> named;
+  private final LaneMembership membership;
+  private final LaneConfiguration configuration;
+
+  /**
+   * @param copies by node. One that has answered and is not among them has nothing
+   * @param last the lane's latest ending. It may be all that is left of its generation
+   * @param named the nodes whose disks an operator calls lost. One that has answered is judged by
+   *     the disk that it has now
+   */
+  public LaneRemains(
+      Layout layout,
+      int lane,
+      Map<Integer, StoredLane> copies,
+      Optional<LaneEnding> last,
+      Set<Integer> heard,
+      Set<Integer> named) {
+    this.layout = layout;
+    this.lane = lane;
+    this.copies = new TreeMap<>(copies);
+    this.heard = heard;
+    this.named = named;
+    membership =
+        copies.values().stream()
+            .map(StoredLane::membership)
+            .reduce(LaneMembership.NONE, LaneMembership::merge)
+            .with(last.map(LaneEnding::configuration).orElse(LaneConfiguration.NONE));
+    configuration = membership.configuration().orFounding(layout.holders(lane));
+  }
+
+  public int lane() {
+    return lane;
+  }
+
+  /**
+   * Whether the lane can't go on, or may lack committed entries at its end. A node that is silent
+   * and was not named is taken to have its disk.
+   */
+  public boolean isStranded() {
+    if (!membership.configuration().exists()) {
+      // A lane is founded only with all of its holders, since any may know of an earlier life.
+      boolean lacksHolder =
+          configuration.voters().stream().anyMatch(node -> named.contains(node) || isGone(node));
+      return isJoining() ? lacksHolder && !isGone(lane) : lacksHolder || named.isEmpty();
+    }
+    return !configuration.isQuorum(node -> !isGone(node))
+        || membership.isRolledBack()
+        || awaitsWhatWasSetAside()
+        || (hasLived()
+            && (configuration.mayHaveLostEntries(this::isLost, lane)
+                || configuration.voters().stream().allMatch(this::hasNothing)));
+  }
+
+  /** A joining node saves events only once it knows that it has joined, and would have said so. */
+  public boolean mayHaveEvents() {
+    return !isJoining() || (membership.configuration().exists() && isLost(lane));
+  }
+
+  /** Owners may then have gone past events that the lane had, so their frontiers prove nothing. */
+  public boolean isRolledBack() {
+    return membership.isRolledBack();
+  }
+
+  /** The committed entries that no copy has, but for those whose loss has been accepted. */
+  public List<MissingEntries> onNoDisk(List<MissingEntries> accepted) {
+    Ranges lost = Ranges.of(0, mostCommitted()).without(MissingEntries.ranges(accepted));
+    return lost.without(present()).list().stream().map(this::withTimes).toList();
+  }
+
+  /**
+   * The latest cut that keeps no more than so many entries, and none in which copies may differ.
+   */
+  public Cut cut(long atMost) {
+    long limit = Math.min(atMost, mostCommitted());
+    long fromMicros = Micros.NEVER;
+    if (isRolledBack()) {
+      limit = Math.min(limit, membership.rollback().keptEntries());
+      fromMicros = membership.rollback().fromMicros();
+    }
+    long removed = copies.values().stream().mapToLong(StoredLane::removed).max().orElse(0);
+    long kept = Math.max(removed, present().within(0, limit).end());
+    if (kept == 0) {
+      return new Cut(0, OptionalInt.empty(), Micros.BEGINNING, true);
+    }
+    int source =
+        copies.keySet().stream()
+            .filter(node -> copy(node).present().contains(kept - 1))
+            .min(
+                Comparator.comparing((Integer node) -> !configuration.hasVoter(node))
+                    .thenComparing(node -> -copy(node).present().size()))
+            .orElseThrow();
+    if (kept < limit || !isRolledBack()) {
+      fromMicros = Math.min(fromMicros, withTimes(Range.at(kept)).fromMicros());
+    }
+    boolean isExact = !isRolledBack() && copy(source).committed() == kept;
+    return new Cut(kept, OptionalInt.of(source), fromMicros, isExact);
+  }
+
+  /** Whatever the copies have beyond a cut. An entry in which they agree is named only once. */
+  public List<Leftover> beyond(Cut cut) {
+    List<Leftover> leftovers = new ArrayList<>();
+    Ranges taken = Ranges.of(0, cut.kept());
+    for (int node : copies.keySet()) {
+      StoredLane copy = copy(node);
+      for (Range range : copy.present().without(taken).list()) {
+        leftovers.add(new Leftover(node, range.from(), range.until(), true));
+      }
+      taken = isRolledBack() ? taken : taken.with(copy.present());
+      long after = Math.max(cut.kept(), copy.committed());
+      if (after < copy.last().number()) {
+        leftovers.add(new Leftover(node, after, copy.last().number(), false));
+      }
+    }
+    return leftovers;
+  }
+
+  /**
+   * The next generation's holders: the cut's source first, then the voters that have entries, and
+   * then other nodes that have answered. Silent ones get only the seats that are left.
+   */
+  public List<Integer> nextHolders(Cut cut) {
+    return Stream.of(
+            cut.source().stream().boxed(),
+            configuration.voters().stream().filter(node -> copy(node).committed() > 0),
+            IntStream.of(layout.holders(lane, heard::contains)).boxed(),
+            heard.stream().sorted(),
+            IntStream.of(layout.holders(lane)).boxed())
+        .flatMap(nodes -> nodes)
+        .distinct()
+        .limit(layout.holders(lane).length)
+        .toList();
+  }
+
+  public int nextGeneration() {
+    return configuration.generation() + 1;
+  }
+
+  /** The present, or a later time if the next generation's terms need that to be the highest. */
+  public long nextSinceMicros(long nowMicros) {
+    long term =
+        copies.values().stream()
+            .mapToLong(StoredLane::term)
+            .reduce(configuration.term(), Math::max);
+    return Math.max(nowMicros, Terms.timeAbove(term));
+  }
+
+  private boolean isJoining() {
+    return layout.state(lane) == MemberState.JOINING;
+  }
+
+  private boolean isGone(int node) {
+    boolean isRemoved = node < layout.cluster().size() && !layout.isMember(node);
+    return !heard.contains(node)
+        && (named.contains(node) || isRemoved || membership.incarnationOf(node).isGone());
+  }
+
+  private boolean isLost(int node) {
+    return heard.contains(node) ? copy(node).blank() : isGone(node);
+  }
+
+  /**
+   * If all of a lane's voters are lost, the newest configuration that is left may be an old one.
+   */
+  private boolean hasNothing(int node) {
+    return heard.contains(node) ? copy(node).last().number() == 0 : isGone(node);
+  }
+
+  /** A change to the members is accepted only once every lane that is counted has run. */
+  private boolean hasLived() {
+    return configuration.hasRun() || (layout.version() > 0 && !isJoining()) || mostCommitted() > 0;
+  }
+
+  private boolean awaitsWhatWasSetAside() {
+    LogPosition best =
+        copies.values().stream().map(StoredLane::last).reduce(LogPosition.START, LogPosition::max);
+    List<Integer> voters = configuration.voters();
+    return voters.stream().allMatch(node -> heard.contains(node) || isGone(node))
+        && voters.stream().anyMatch(node -> !best.covers(copy(node).setAside()));
+  }
+
+  private StoredLane copy(int node) {
+    return copies.getOrDefault(node, StoredLane.empty(lane, LaneMembership.NONE));
+  }
+
+  private long mostCommitted() {
+    return copies.values().stream().mapToLong(StoredLane::committed).max().orElse(0);
+  }
+
+  private Ranges present() {
+    return copies.values().stream().map(StoredLane::present).reduce(Ranges.NONE, Ranges::with);
+  }
+
+  /** Each copy knows some bounds on the times of those entries, and the narrowest are taken. */
+  private MissingEntries withTimes(Range entries) {
+    long after = entries.from();
+    long upTo = entries.until();
+    long fromMicros = Micros.BEGINNING;
+    long untilMicros = Micros.NEVER;
+    for (StoredLane copy : copies.values()) {
+      if (copy.committed() <= after) {
+        fromMicros = Math.max(fromMicros, copy.frontierMicros());
+      }
+      for (MissingEntries gap : copy.missing()) {
+        fromMicros = gap.after() <= after ? Math.max(fromMicros, gap.fromMicros()) : fromMicros;
+        untilMicros = gap.upTo() >= upTo ? Math.min(untilMicros, gap.untilMicros()) : untilMicros;
+      }
+    }
+    return new MissingEntries(after, upTo, fromMicros, untilMicros);
+  }
+}

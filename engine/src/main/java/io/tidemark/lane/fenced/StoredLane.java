@@ -1,0 +1,78 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.history.Ranges;
+import io.tidemark.lane.MissingEntries;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.List;
+
+/**
+ * What one node has or knows of a lane, whether or not it holds it.
+ *
+ * @param blank whether the disk may lack entries that its node has acknowledged
+ * @param term the highest that it has seen
+ * @param removed the last entry that {@code keep} has removed
+ * @param frontierMicros the frontier of the entry {@code committed}
+ * @param last its last entry, committed or not
+ * @param setAside the last entry that it waits for since it has set a log aside, or entry 0
+ * @param missing the entries up to {@code committed} that it has not copied, or knows to be damaged
+ */
+public record StoredLane(
+    int lane,
+    LaneMembership membership,
+    boolean blank,
+    long term,
+    long removed,
+    long committed,
+    long frontierMicros,
+    LogPosition last,
+    LogPosition setAside,
+    List<MissingEntries> missing) {
+
+  /** For a lane of which the node has no entry. */
+  public static StoredLane empty(int lane, LaneMembership membership) {
+    return new StoredLane(
+        lane,
+        membership,
+        true,
+        0,
+        0,
+        0,
+        Micros.BEGINNING,
+        LogPosition.START,
+        LogPosition.START,
+        List.of());
+  }
+
+  public static StoredLane read(WireReader in) {
+    return new StoredLane(
+        in.natural(),
+        LaneMembership.read(in),
+        in.bool(),
+        Terms.read(in),
+        LogPosition.natural(in),
+        LogPosition.natural(in),
+        Micros.read(in),
+        LogPosition.read(in),
+        LogPosition.read(in),
+        in.list(MissingEntries::read));
+  }
+
+  public WireWriter writeTo(WireWriter out) {
+    Terms.write(membership.writeTo(out.varint(lane)).bool(blank), term);
+    last.writeTo(out.varint(removed).varint(committed).int64(frontierMicros));
+    setAside.writeTo(out);
+    return out.list(missing, (to, entries) -> entries.writeTo(to));
+  }
+
+  /** How many accepted losses have ended the lane, as far as this node knows. */
+  public int generation() {
+    return membership.configuration().generation();
+  }
+
+  /** The positions of the committed entries that it has, or that {@code keep} has removed. */
+  Ranges present() {
+    return Ranges.of(0, committed).without(MissingEntries.ranges(missing));
+  }
+}

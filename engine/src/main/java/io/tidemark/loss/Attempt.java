@@ -1,0 +1,186 @@
+package io.tidemark.loss;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
+import io.tidemark.lane.fenced.LaneEnding;
+import io.tidemark.lane.store.SkipPoint;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator's work for one ballot: freeze all, gather the salvage, have all save the record. It
+ * is one round of Paxos in which the only quorum is every remaining member. A refusal ends it.
+ */
+final class Attempt {
+  private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
+
+  private enum Step {
+    FREEZING,
+    GATHERING,
+    SAVING,
+    OVER
+  }
+
+  final Ballot ballot;
+
+  private final NodeParts node;
+  private final Host host;
+  private final LossRecords records;
+  private final Calls.Group calls;
+  private final Consumer<LossRecord> inForce;
+  private final NavigableMap<Integer, Report> reports = new TreeMap<>();
+  private final Set<Integer> asked = new HashSet<>();
+  private Step step = Step.FREEZING;
+
+  Attempt(
+      NodeParts node,
+      LossRecords records,
+      Calls calls,
+      Ballot ballot,
+      Consumer<LossRecord> inForce) {
+    this.node = node;
+    this.records = records;
+    this.ballot = ballot;
+    this.inForce = inForce;
+    host = node.host();
+    this.calls = calls.group(this::end);
+  }
+
+  /** The absent nodes are asked too. One that has just come back takes part, and loses nothing. */
+  void start() {
+    for (int member : host.layout().members()) {
+      if (asked.add(member)) {
+        calls.ask(
+            member,
+            Calls.Kind.FREEZE,
+            ballot::writeTo,
+            Report::read,
+            report -> take(member, report));
+      }
+    }
+  }
+
+  boolean isOver() {
+    return step == Step.OVER;
+  }
+
+  void end() {
+    step = Step.OVER;
+    calls.close();
+  }
+
+  /** The nodes without whose answers it can't go on. */
+  IntStream awaited() {
+    return step == Step.FREEZING
+        ? ballot.word().participants(host.layout()).filter(member -> !reports.containsKey(member))
+        : calls.awaited().filter(reports::containsKey);
+  }
+
+  /** Whether it relies on a node that another word does without. */
+  boolean needsAnyOf(List<Integer> absent) {
+    return absent.stream()
+        .anyMatch(one -> reports.containsKey(one) || !ballot.word().absent().contains(one));
+  }
+
+  private void take(int member, Report report) {
+    if (step != Step.FREEZING) {
+      return;
+    }
+    if (!host.layout().fits(report.changes().accepted())) {
+      LOG.error(
+          "No loss can be recorded while {} has another list of members.",
+          host.layout().cluster().name(member));
+      end();
+      return;
+    }
+    reports.put(member, report);
+    // The change may bring members that have not been asked.
+    node.changes().learn(report.changes().accepted(), Micros.BEGINNING);
+    start();
+    planOnceAllAreFrozen();
+  }
+
+  private void planOnceAllAreFrozen() {
+    if (step != Step.FREEZING || awaited().findAny().isPresent()) {
+      return;
+    }
+    // A record that any node has saved may be in force on one that is lost now.
+    Optional<Ballot.Vote> saved =
+        reports.values().stream()
+            .flatMap(report -> report.vote().stream())
+            .max(Comparator.comparing(Ballot.Vote::ballot, Ballot.ORDER));
+    long passedMicros = node.clock().passedMicros();
+    if (saved.isPresent()) {
+      save(saved.get().record());
+    } else if (passedMicros == Micros.BEGINNING
+        || 2 * reports.size() <= host.layout().cluster().replicas()) {
+      host.loop().schedule(Timing.RETRY_MICROS, this::planOnceAllAreFrozen);
+    } else {
+      gather(new LossPlan(host.layout(), records, ballot, reports, passedMicros));
+    }
+  }
+
+  private void gather(LossPlan plan) {
+    step = Step.GATHERING;
+    List<LaneEnding> gathered = new ArrayList<>();
+    Runnable saveIfComplete =
+        () -> {
+          if (gathered.size() == plan.endings().size()) {
+            save(plan.record(gathered));
+          }
+        };
+    for (LossPlan.Ending ending : plan.endings()) {
+      int source = ending.holders().get(0);
+      calls.ask(
+          source,
+          Calls.Kind.GATHER,
+          out ->
+              ending
+                  .salvage()
+                  .writeTo(token(out, source))
+                  .list(reports.keySet(), (to, member) -> token(to.varint(member), member)),
+          SkipPoint::read,
+          last -> {
+            gathered.add(ending.at(last));
+            saveIfComplete.run();
+          });
+    }
+    saveIfComplete.run();
+  }
+
+  private void save(LossRecord record) {
+    step = Step.SAVING;
+    Set<Integer> saved = new HashSet<>();
+    for (int member : reports.keySet()) {
+      calls.ask(
+          member,
+          Calls.Kind.SAVE,
+          out -> record.writeTo(token(out, member)),
+          nothing -> member,
+          saver -> {
+            saved.add(saver);
+            if (saved.equals(reports.keySet())) {
+              end();
+              inForce.accept(record);
+            }
+          });
+    }
+  }
+
+  private WireWriter token(WireWriter out, int member) {
+    return out.int64(Objects.requireNonNull(reports.get(member)).token());
+  }
+}

@@ -1,0 +1,182 @@
+package io.tidemark.loss;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.host.ReplacedException;
+import io.tidemark.lane.fenced.StoredLane;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's part in agreeing on records, and in passing them on. Use it on the node's loop. */
+public final class LossAgreement {
+  private static final Calls.Kind[] KINDS = Calls.Kind.values();
+  private static final Logger LOG = LoggerFactory.getLogger(LossAgreement.class);
+
+  private final NodeParts node;
+  private final Host host;
+  private final LossStore store;
+  private final Calls calls;
+  private final Participant participant;
+  private final Set<Integer> warnedOf = new HashSet<>();
+  private Optional<Attempt> attempt = Optional.empty();
+  private int highestRound;
+
+  public LossAgreement(NodeParts node, LossStore store) {
+    this.node = node;
+    this.store = store;
+    host = node.host();
+    calls = new Calls(host);
+    participant = new Participant(node, store, calls);
+  }
+
+  public LossRecords records() {
+    return store.records();
+  }
+
+  /**
+   * What is left on the nodes that have answered a survey, with all that this one knows of the
+   * lanes.
+   */
+  public Remains remains(Map<Integer, Holdings> surveyed, Set<Integer> named) {
+    Map<Integer, Holdings> all = new TreeMap<>(surveyed);
+    all.put(host.self(), participant.holdings());
+    return new Remains(host.layout(), records(), all, named);
+  }
+
+  /** For a survey. */
+  public Holdings holdings() {
+    List<StoredLane> lanes =
+        IntStream.of(node.journal().lanes())
+            .filter(lane -> lane < host.layout().cluster().size())
+            .mapToObj(node.lanes()::stored)
+            .toList();
+    boolean archivesMatter = !records().lostEntries().isEmpty();
+    return new Holdings(
+        store.frozen().isPresent(),
+        lanes,
+        archivesMatter ? PartitionTimes.archivedIn(node.history()) : PartitionTimes.NONE);
+  }
+
+  /**
+   * Has a record made. The nodes finish that by themselves once any is frozen. All who are told the
+   * same word pass it to the same node, so that attempts seldom compete.
+   */
+  public void accept(Word word) {
+    word.participants(host.layout())
+        .findFirst()
+        .ifPresent(first -> host.network().send(first, word.writeTo(Calls.Kind.LEAD.message(0))));
+  }
+
+  /** Why the node stands still, in words for an operator. */
+  public Optional<String> blocker() {
+    if (!store.isFrozen()) {
+      return Optional.empty();
+    }
+    List<String> awaited =
+        attempt.stream()
+            .flatMapToInt(Attempt::awaited)
+            .mapToObj(host.layout().cluster()::name)
+            .toList();
+    return Optional.of(
+        "This node stands still until every remaining member has saved the record of an accepted loss."
+            + (awaited.isEmpty() ? "" : " It waits for " + String.join(", ", awaited) + ".")
+            + " If one of them is lost too, run the command again and name it.");
+  }
+
+  /** Takes a message of {@link MessageTopic#LOSS}. */
+  public void receive(int from, WireReader in) {
+    Calls.Kind kind = in.oneOf(KINDS);
+    long id = in.int64();
+    if (store.isInstalling()) {
+      return;
+    }
+    switch (kind) {
+      case LEAD -> {
+        Word word = Word.read(in);
+        attempt.filter(open -> open.needsAnyOf(word.absent())).ifPresent(Attempt::end);
+        lead(word);
+      }
+      case REMIND -> {
+        Ballot ballot = Ballot.read(in);
+        highestRound = Math.max(highestRound, ballot.round());
+        if (!followsAnotherSince(ballot)) {
+          lead(
+              store
+                  .frozen()
+                  .map(LossState.Frozen::ballot)
+                  .filter(own -> own.round() > ballot.round())
+                  .orElse(ballot)
+                  .word());
+        }
+      }
+      case FREEZE, GATHER, READ_OWNER, READ_LOG, SAVE -> participant.onRequest(from, kind, id, in);
+      case ANSWER -> calls.onAnswer(id, in);
+      case REFUSAL -> {
+        highestRound = Math.max(highestRound, Ballot.readRound(in));
+        calls.onRefusal(id);
+      }
+    }
+  }
+
+  /** A reminder must not start an attempt against a later one of another coordinator. */
+  private boolean followsAnotherSince(Ballot ballot) {
+    return store
+        .frozen()
+        .map(LossState.Frozen::ballot)
+        .filter(own -> own.coordinator() != host.self() && Ballot.ORDER.compare(own, ballot) > 0)
+        .isPresent();
+  }
+
+  /** Nobody is frozen before the coordinator knows the time, which the record needs. */
+  private void lead(Word word) {
+    if (attempt.filter(open -> !open.isOver()).isEmpty()
+        && records().madeBy(word.run()).isEmpty()
+        && node.clock().passedMicros() != Micros.BEGINNING) {
+      store.frozen().ifPresent(own -> highestRound = Math.max(highestRound, own.ballot().round()));
+      var ballot = new Ballot(++highestRound, host.random().nextLong(), host.self(), word);
+      attempt = Optional.of(new Attempt(node, records(), calls, ballot, this::announce));
+      attempt.get().start();
+    }
+  }
+
+  /** Whoever misses this is told when it next sends a message to a node that has restarted. */
+  private void announce(LossRecord record) {
+    byte[] message = records().with(record).writeTo(MessageTopic.LOSS_RECORDS.message()).toBytes();
+    IntStream.of(host.layout().members())
+        .forEach(member -> host.network().send(member, message, 0));
+  }
+
+  /** Takes a message of {@link MessageTopic#LOSS_RECORDS}, from any epoch. */
+  public void receiveRecords(int from, WireReader in) {
+    LossRecords theirs = LossRecords.read(in);
+    if (!records().fits(theirs) && warnedOf.add(from)) {
+      LOG.error(
+          "{} has accepted other losses than this node, so the two ignore each other. Empty the folder of the one that the cluster has gone on without.",
+          host.layout().cluster().name(from));
+    }
+    LossRecords merged = records().merge(theirs);
+    if (merged.equals(records()) || store.isInstalling()) {
+      return;
+    }
+    attempt.ifPresent(Attempt::end);
+    boolean hasMissedOne = merged.agreed().size() > records().agreed().size() && !store.isFrozen();
+    if (hasMissedOne && Objects.requireNonNull(node.lanes().get(host.self())).caughtUp()) {
+      // A restart would make it its node's newest process, and stop the one that has replaced it.
+      String reason =
+          "An operator has accepted the loss of this node's disk while it ran, so this process is no longer listened to.";
+      host.halt(reason, new ReplacedException(reason));
+    } else {
+      store.adopt(merged, lane -> node.lanes().stored(lane).generation());
+    }
+  }
+}

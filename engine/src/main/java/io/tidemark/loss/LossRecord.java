@@ -1,0 +1,75 @@
+package io.tidemark.loss;
+
+import io.tidemark.lane.fenced.LaneEnding;
+import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.membership.KnownChanges;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One accepted loss. Every remaining member saves it before any acts on it.
+ *
+ * @param id a random number, which also names the files of its salvage
+ * @param run as {@link Word#run}
+ * @param participants the nodes from whose disks it was made
+ * @param endings the lanes that go on in a new generation
+ * @param lost the entries that no node waits for any more
+ * @param unknownFromMicros from this window on, a disk that took no part may have stored events
+ *     that the cluster has gone on without
+ * @param changes all that any participant knew of changes to the members
+ */
+public record LossRecord(
+    long id,
+    long run,
+    List<Integer> participants,
+    List<LaneEnding> endings,
+    List<LostEntries> lost,
+    IncompleteWindows incomplete,
+    long unknownFromMicros,
+    KnownChanges changes) {
+
+  static final LossRecord NOTHING = inherited(Stream.of(), Stream.of(), IncompleteWindows.NONE);
+
+  /** Equal losses give equal records, in whatever order a node has learnt of them. */
+  static LossRecord inherited(
+      Stream<LaneEnding> endings, Stream<LostEntries> lost, IncompleteWindows incomplete) {
+    Comparator<LaneEnding> order =
+        Comparator.comparingInt(LaneEnding::lane)
+            .thenComparingInt(LaneEnding::generation)
+            .thenComparingLong(LaneEnding::kept);
+    return new LossRecord(
+        0,
+        0,
+        List.of(),
+        endings.distinct().sorted(order).toList(),
+        lost.distinct().sorted(LostEntries.ORDER).toList(),
+        incomplete,
+        Micros.NEVER,
+        KnownChanges.NONE);
+  }
+
+  static LossRecord read(WireReader in) {
+    return new LossRecord(
+        in.int64(),
+        in.int64(),
+        in.list(WireReader::natural),
+        in.list(LaneEnding::read),
+        in.list(LostEntries::read),
+        IncompleteWindows.read(in),
+        Micros.read(in),
+        KnownChanges.read(in));
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    out.int64(id)
+        .int64(run)
+        .list(participants, (to, node) -> to.varint(node))
+        .list(endings, (to, ending) -> ending.writeTo(to))
+        .list(lost, (to, entries) -> entries.writeTo(to));
+    return changes.writeTo(incomplete.writeTo(out).int64(unknownFromMicros));
+  }
+}

@@ -1,0 +1,95 @@
+package io.tidemark.loss;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Disk;
+import io.tidemark.host.StateFile;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Format;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * A node's records and its part in the next one, as its disk has them.
+ *
+ * <pre>
+ *           a coordinator asks           the record is in force           its journal has it
+ * Running ---------------------> Frozen ------------------------> Installing ---------------> Running
+ *    |                                      (the engine restarts)     ^
+ *    '------------------ it hears of a record that it has missed -----'
+ * </pre>
+ */
+record LossState(LossRecords records, Stage stage) {
+  static final String FOLDER = "losses";
+
+  static final StateFile<LossState> FILE =
+      new StateFile<>(FOLDER + "/records", Format.LOSSES_FILE, LossState::read, LossState::writeTo);
+
+  sealed interface Stage {}
+
+  record Running() implements Stage {}
+
+  /** Its lanes and owners stand still, and it works for no lower ballot. */
+  record Frozen(Ballot ballot, Optional<Ballot.Vote> vote) implements Stage {}
+
+  /**
+   * Each start brings the disk in line with the records, until one has finished that.
+   *
+   * @param keptByLane the last entry that stays, for each lane that is cut
+   * @param archivesUntilMicros the windows from here on are dropped
+   * @param tookPart whether the last record was made from this very disk
+   */
+  record Installing(
+      NavigableMap<Integer, Long> keptByLane, long archivesUntilMicros, boolean tookPart)
+      implements Stage {}
+
+  /** Blocks. If the file is damaged, the other nodes have the records. */
+  static LossState savedOn(Disk disk, Settings settings) throws IOException {
+    Optional<LossState> saved = FILE.read(disk);
+    return saved.isPresent()
+        ? saved.get()
+        : new LossState(
+            new LossRecords(InheritedLosses.savedOn(disk, settings), List.of()), new Running());
+  }
+
+  static String stagedPath(long recordId, int lane) {
+    return "%s/staged/%016x-%d".formatted(FOLDER, recordId, lane);
+  }
+
+  private static LossState read(WireReader in) {
+    LossRecords records = LossRecords.read(in);
+    Stage stage =
+        switch (in.below(3)) {
+          case 0 -> new Running();
+          case 1 -> new Frozen(Ballot.read(in), Ballot.Vote.read(in));
+          default -> {
+            NavigableMap<Integer, Long> kept = new TreeMap<>();
+            for (int left = in.count(); left > 0; left--) {
+              kept.put(in.natural(), in.varint());
+            }
+            yield new Installing(kept, Micros.read(in), in.bool());
+          }
+        };
+    return new LossState(records, stage);
+  }
+
+  private void writeTo(WireWriter out) {
+    records.writeTo(out);
+    if (stage instanceof Frozen frozen) {
+      Ballot.Vote.write(frozen.ballot.writeTo(out.varint(1)), frozen.vote);
+    } else if (stage instanceof Installing installing) {
+      out.varint(2)
+          .list(
+              installing.keptByLane.entrySet(),
+              (to, cut) -> to.varint(cut.getKey()).varint(cut.getValue()))
+          .int64(installing.archivesUntilMicros)
+          .bool(installing.tookPart);
+    } else {
+      out.varint(0);
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package io.tidemark.loss;
+
+import io.tidemark.history.Boundary;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.History;
+import io.tidemark.history.SeriesId;
+import io.tidemark.history.SeriesKind;
+import io.tidemark.host.Host;
+import io.tidemark.host.StateSaver;
+import io.tidemark.host.Worker;
+import io.tidemark.lane.fenced.LaneEnding;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.lane.store.LogCut;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a node's {@link LossState}, and brings its disk in line with new records. */
+public final class LossStore {
+  private static final Logger LOG = LoggerFactory.getLogger(LossStore.class);
+
+  private final Host host;
+  private final LossRecords records;
+  private final StateSaver<LossState> saver;
+  private final Worker staging;
+  private LossState state;
+  private LossState saved;
+
+  /** Blocks while it reads the disk, and writes nothing. */
+  public LossStore(Host host) throws IOException {
+    this.host = host;
+    state = LossState.savedOn(host.disk(), host.layout().settings());
+    saved = state;
+    staging = host.worker("salvage", host.loop());
+    records = state.records();
+    saver = new StateSaver<>(host, LossState.FILE, this::onSaved);
+  }
+
+  /** Those with which this engine has started. */
+  public LossRecords records() {
+    return records;
+  }
+
+  /** Whether the node's lanes and feeds must stand still. */
+  public boolean isFrozen() {
+    return !(state.stage() instanceof LossState.Running
+        && saved.stage() instanceof LossState.Running);
+  }
+
+  /** What this start must do to the lanes' logs while it opens the journal. */
+  public List<LogCut> cuts() {
+    List<LogCut> cuts = new ArrayList<>();
+    if (state.stage() instanceof LossState.Installing installing) {
+      long id = records.list().get(records.list().size() - 1).id();
+      installing
+          .keptByLane()
+          .forEach(
+              (lane, kept) -> {
+                LaneEnding ending = records.lastEnding(lane).orElseThrow();
+                cuts.add(
+                    ending.cut(kept, isSeated(ending, installing), LossState.stagedPath(id, lane)));
+              });
+    }
+    return cuts;
+  }
+
+  /** The rest of that work. It blocks, and comes before anything else uses the logs or archives. */
+  public void install(Journal journal, History history) throws IOException {
+    if (journal.folder().isNewlyLost() && isFrozen()) {
+      forgetOwnPart();
+    }
+    if (!(state.stage() instanceof LossState.Installing installing)) {
+      deleteStagedIfRunning();
+      return;
+    }
+    for (int lane : journal.lanes()) {
+      if (installing.keptByLane().containsKey(lane)) {
+        LaneEnding ending = records.lastEnding(lane).orElseThrow();
+        ending.begin(journal.log(lane), isSeated(ending, installing));
+      }
+    }
+    for (int partition : history.numbers(SeriesKind.ARCHIVE)) {
+      Catalog archive = history.catalog(SeriesId.archive(partition));
+      if (installing.archivesUntilMicros() < Micros.NEVER) {
+        archive.requireLoaded();
+        archive.truncate(Boundary.ofTime(installing.archivesUntilMicros()));
+        archive.noteEnd();
+      }
+    }
+    journal.sync(() -> change(new LossState(records, new LossState.Running())));
+  }
+
+  /**
+   * The folder may be a backup from the middle of the steps. The word and the fence in it are out
+   * of date then, and its node may have acknowledged later entries.
+   */
+  private void forgetOwnPart() throws IOException {
+    LossState.Stage stage =
+        state.stage() instanceof LossState.Installing was
+            ? new LossState.Installing(was.keptByLane(), was.archivesUntilMicros(), false)
+            : new LossState.Running();
+    state = new LossState(records, stage);
+    LossState.FILE.write(host.disk(), state);
+    saved = state;
+  }
+
+  private boolean isSeated(LaneEnding ending, LossState.Installing installing) {
+    return installing.tookPart() && ending.holders().contains(host.self());
+  }
+
+  /** Whether it is on its way into other records, and so takes no part in the next. */
+  boolean isInstalling() {
+    return state.stage() instanceof LossState.Installing
+        || saved.stage() instanceof LossState.Installing;
+  }
+
+  Optional<LossState.Frozen> frozen() {
+    return state.stage() instanceof LossState.Frozen frozen
+        ? Optional.of(frozen)
+        : Optional.empty();
+  }
+
+  /** Whether a restart would find every change so far. */
+  boolean isSaved() {
+    return saver.isSaved();
+  }
+
+  void freeze(Ballot ballot) {
+    if (isInstalling()
+        || frozen().filter(old -> Ballot.ORDER.compare(old.ballot(), ballot) > 0).isPresent()) {
+      throw new IllegalStateException("A node can't freeze for " + ballot + " in " + state.stage());
+    }
+    Optional<Ballot.Vote> vote = frozen().flatMap(LossState.Frozen::vote);
+    change(new LossState(records, new LossState.Frozen(ballot, vote)));
+  }
+
+  void vote(LossRecord record) {
+    Ballot ballot = frozen().orElseThrow().ballot();
+    var vote = new Ballot.Vote(ballot, record);
+    change(new LossState(records, new LossState.Frozen(ballot, Optional.of(vote))));
+  }
+
+  /**
+   * Saves records that are in force, and then restarts the engine.
+   *
+   * @param generationOf a lane's generation on this disk. It is ahead of the records if their file
+   *     was lost, and nothing is then cut a second time
+   */
+  void adopt(LossRecords newer, IntUnaryOperator generationOf) {
+    boolean tookPart =
+        frozen()
+            .flatMap(LossState.Frozen::vote)
+            .map(Ballot.Vote::record)
+            .filter(
+                own ->
+                    own.participants().contains(host.self())
+                        && records.with(own).agreed().equals(newer.agreed()))
+            .isPresent();
+    NavigableMap<Integer, Long> keptByLane = new TreeMap<>();
+    long archivesUntilMicros = Micros.NEVER;
+    List<LaneEnding> installed = records.endings().toList();
+    for (LossRecord record : newer.list()) {
+      for (LaneEnding ending : record.endings()) {
+        if (!installed.contains(ending)
+            && generationOf.applyAsInt(ending.lane()) < ending.generation()) {
+          keptByLane.merge(ending.lane(), ending.kept(), Math::min);
+          archivesUntilMicros = Math.min(archivesUntilMicros, record.unknownFromMicros());
+        }
+      }
+    }
+    LOG.warn(
+        "An operator has accepted the loss of saved events, in record {}. These windows are incomplete: {}.",
+        newer.list().size(),
+        newer.incomplete().anywhere().pairs());
+    var installing =
+        new LossState.Installing(
+            keptByLane, tookPart ? Micros.NEVER : archivesUntilMicros, tookPart);
+    change(new LossState(newer, installing));
+  }
+
+  private void change(LossState next) {
+    state = next;
+    saver.save(next);
+  }
+
+  private void onSaved(LossState written) {
+    saved = written;
+    if (!written.records().equals(records)) {
+      host.restart();
+    } else {
+      deleteStagedIfRunning();
+    }
+  }
+
+  /** A frozen node may be staging entries. Its worker is this one, so those come after. */
+  private void deleteStagedIfRunning() {
+    if (!isFrozen() && !records.agreed().isEmpty()) {
+      String folder = LossState.FOLDER + "/staged";
+      Worker.Job<Void> delete =
+          () -> {
+            for (String name : host.disk().list(folder)) {
+              host.disk().delete(folder + "/" + name);
+            }
+            return null;
+          };
+      staging.attempt(delete, deleted -> {}, leftForTheNextStart -> {});
+    }
+  }
+
+  /** For all work on staged entries. */
+  Worker staging() {
+    return staging;
+  }
+}

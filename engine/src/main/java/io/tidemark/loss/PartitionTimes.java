@@ -1,0 +1,76 @@
+package io.tidemark.loss;
+
+import io.tidemark.history.Catalog;
+import io.tidemark.history.Coverage;
+import io.tidemark.history.History;
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
+import io.tidemark.history.SeriesId;
+import io.tidemark.history.SeriesKind;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Some times for each partition. One that is left out has none. */
+public record PartitionTimes(NavigableMap<Integer, Ranges> byPartition) {
+  public static final PartitionTimes NONE = new PartitionTimes(Collections.emptyNavigableMap());
+
+  /** The windows that a node's archives have, or that {@code keep} has removed from them. */
+  static PartitionTimes archivedIn(History history) {
+    NavigableMap<Integer, Ranges> archived = new TreeMap<>();
+    for (int partition : history.numbers(SeriesKind.ARCHIVE)) {
+      Catalog catalog = history.catalog(SeriesId.archive(partition));
+      Coverage coverage = catalog.coverage();
+      Ranges sound = coverage.present().without(catalog.damaged());
+      archived.put(partition, sound.with(Micros.BEGINNING, coverage.removed().position()));
+    }
+    return new PartitionTimes(archived);
+  }
+
+  static PartitionTimes union(Stream<PartitionTimes> all) {
+    NavigableMap<Integer, Ranges> union = new TreeMap<>();
+    all.forEach(
+        one -> one.byPartition.forEach((key, times) -> union.merge(key, times, Ranges::with)));
+    return new PartitionTimes(union);
+  }
+
+  static PartitionTimes read(WireReader in) {
+    NavigableMap<Integer, Ranges> read = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      read.put(in.natural(), Ranges.read(in));
+    }
+    return new PartitionTimes(read);
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    return out.list(
+        byPartition.entrySet(), (to, one) -> one.getValue().writeTo(to.varint(one.getKey())));
+  }
+
+  Ranges of(int partition) {
+    return byPartition.getOrDefault(partition, Ranges.NONE);
+  }
+
+  /** The times that each of so many partitions has. */
+  Ranges inAll(int partitions) {
+    return IntStream.range(0, partitions)
+        .mapToObj(this::of)
+        .reduce(Ranges.of(Range.ALL), Ranges::within);
+  }
+
+  boolean includes(PartitionTimes other) {
+    return other.byPartition.keySet().stream()
+        .allMatch(key -> other.of(key).without(of(key)).isEmpty());
+  }
+
+  /** Where the times end, for each partition that has any. */
+  LongStream ends() {
+    return byPartition.values().stream().filter(times -> !times.isEmpty()).mapToLong(Ranges::end);
+  }
+}

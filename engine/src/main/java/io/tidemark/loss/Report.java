@@ -1,0 +1,42 @@
+package io.tidemark.loss;
+
+import io.tidemark.membership.KnownChanges;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.Optional;
+
+/**
+ * A frozen node's answer to a coordinator.
+ *
+ * @param token must come with every later request of the attempt. A node that has restarted no
+ *     longer knows it, since it may no longer have what it reported
+ * @param owned the times of which its owners have every saved event
+ * @param storedBeforeMicros how far all partitions have been stored, as far as it has heard
+ * @param finalBeforeMicros how far any owner has come, as far as it has heard
+ */
+record Report(
+    long token,
+    Optional<Ballot.Vote> vote,
+    Holdings holdings,
+    PartitionTimes owned,
+    KnownChanges changes,
+    long storedBeforeMicros,
+    long finalBeforeMicros) {
+
+  static Report read(WireReader in) {
+    return new Report(
+        in.int64(),
+        Ballot.Vote.read(in),
+        Holdings.read(in),
+        PartitionTimes.read(in),
+        KnownChanges.read(in),
+        Micros.read(in),
+        Micros.read(in));
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    holdings.writeTo(Ballot.Vote.write(out.int64(token), vote));
+    return changes.writeTo(owned.writeTo(out)).int64(storedBeforeMicros).int64(finalBeforeMicros);
+  }
+}

@@ -1,0 +1,38 @@
+package io.tidemark.loss;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * An operator's word that the cluster is to go on with the disks that are left.
+ *
+ * @param run tells one run of the command from another, or is 0. A run makes at most one record
+ * @param named the nodes whose disks are lost
+ * @param absent those of them that do not run. Every other member takes part
+ */
+public record Word(long run, List<Integer> named, List<Integer> absent) {
+  public Word {
+    if (!named.containsAll(absent)) {
+      throw new MalformedException("Only a node that was named may be left out.");
+    }
+  }
+
+  static Word read(WireReader in) {
+    return new Word(in.int64(), in.list(WireReader::natural), in.list(WireReader::natural));
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    return out.int64(run)
+        .list(named, (to, node) -> to.varint(node))
+        .list(absent, (to, node) -> to.varint(node));
+  }
+
+  /** In ascending order. */
+  IntStream participants(Layout layout) {
+    return IntStream.of(layout.members()).filter(node -> !absent.contains(node));
+  }
+}
