@@ -37,6 +37,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [journal-format.md](journal-format.md) | How did lanes first lie on disk, and how is a torn tail told from damage? |
 | [one-history.md](one-history.md) | How do lanes and archives share one file format, copier, policy and scrubber? |
 | [chunks.md](chunks.md) | Why is each entry of a lane written twice, and what does that cost? |
+| [format-versions.md](format-versions.md) | How does old data stay readable, how does a test notice a changed format, and what does an upgrade cost? |
 | [copying-history.md](copying-history.md) | How does a new holder vote at once, and get a lane's past afterwards? |
 | [lost-history.md](lost-history.md) | How does `--gone` know what it would lose, and what becomes of history that no disk has? |
 | [incomplete.md](incomplete.md) | What are readers told after an accepted loss, and what do older programs make of it? |
