@@ -13,7 +13,7 @@ Narrowing it means removing modes, which would have been a change of behaviour. 
 `PartitionMarks` has the times as private fields, with one method for each step, and checks their order at each, in production too. The check is eight comparisons, and runs for a delivery or a window, never for an event.
 An immutable record was the other option. Each of its steps would have repeated 14 arguments of the same type.
 
-## What the check showed
+## What writing the check showed
 
 The comment's order was not quite true:
 

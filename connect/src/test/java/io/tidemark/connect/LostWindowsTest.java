@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cli.Main;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.client.IncompleteException;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.client.TidemarkException;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
@@ -25,12 +25,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.LongPredicate;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -63,7 +63,7 @@ class LostWindowsTest {
     try (var first = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
       long window = save(first, "before");
       // Later finals show that the survivor's lanes are well past it.
-      awaitFinal(first, window + first.layout().settings().horizonMicros());
+      awaitSettled(first, window + first.layout().settings().horizonMicros());
     }
     cluster.wipe(0);
     cluster.wipe(1);
@@ -80,8 +80,9 @@ class LostWindowsTest {
     cluster.awaitReady();
     client = TidemarkClient.connect(new ClientConfig(cluster.addresses()));
     long after = save(client, "after");
-    // The outage is then past the horizon.
-    awaitFinal(client, after + client.layout().settings().horizonMicros());
+    // The outage is then past the horizon, and new windows are final again.
+    awaitSettled(client, after + 3 * client.layout().settings().horizonMicros());
+    save(client, "last");
   }
 
   @AfterAll
@@ -144,43 +145,50 @@ class LostWindowsTest {
       reply = http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
     } while (reply.statusCode() == 503);
 
-    assertThat(reply.statusCode()).isEqualTo(410);
-    assertThat(reply.body()).contains("\"lost\"");
+    assertThat(reply.statusCode()).isEqualTo(404);
+    assertThat(reply.body()).contains("\"code\":\"incomplete\"", "\"final\":false");
     assertThatThrownBy(client.findEvent("m42", Kind.SIGNAL, "s", outageMicros, Duration.ZERO)::join)
-        .hasCauseInstanceOf(TidemarkException.class);
+        .hasCauseInstanceOf(IncompleteException.class);
   }
 
   @Test
-  void theSourceStopsAfterTheEarlierFinalsAndGoesOnFromTheWindowThatItNames() throws Exception {
-    List<Object> keys = new ArrayList<>();
-    long from = 0;
-    for (String stop; (stop = readUntilTheLastKey(from, keys)) != null; ) {
-      assertThat(keys).containsOnly("before");
-      Matcher next = Pattern.compile("first window after them is (\\d+)").matcher(stop);
-      assertThat(next.find()).as(stop).isTrue();
-      assertThat(Long.parseLong(next.group(1))).isGreaterThan(from);
-      from = Long.parseLong(next.group(1));
-    }
+  void theSourceNamesTheIncompleteWindowsAndGoesOnThroughThem() throws Exception {
+    List<SourceRecord> records = readUntilTheLastKey();
 
-    assertThat(from).isGreaterThan(outageMicros);
-    assertThat(keys).containsOnly("before", "after");
+    List<Struct> spans =
+        records.stream()
+            .filter(record -> record.topic().equals("finals-progress"))
+            .map(record -> ((Struct) record.value()).getStruct("incomplete"))
+            .filter(span -> span.getString("totals_status").equals("incomplete"))
+            .toList();
+    LongPredicate isNamed =
+        time ->
+            spans.stream()
+                .anyMatch(span -> span.getInt64("from") <= time && time < span.getInt64("until"));
+    assertThat(isNamed).accepts(outageMicros);
+    assertThat(records)
+        .filteredOn(record -> record.topic().equals("finals"))
+        .map(record -> (Struct) record.value())
+        .allSatisfy(
+            result ->
+                assertThat(result.getStruct("totals").getString("status"))
+                    .isEqualTo(isNamed.test(result.getInt64("window")) ? "incomplete" : "final"))
+        .map(
+            result -> result.getString("key") + " " + result.getStruct("pairs").getString("status"))
+        .containsSubsequence("before final", "after incomplete", "last final");
+    assertThat(records).map(record -> (Long) record.sourceOffset().get("window")).isSorted();
   }
 
-  /** Returns why the source stopped, or null if it came to the key "after". */
-  private static String readUntilTheLastKey(long from, List<Object> keys) throws Exception {
+  private static List<SourceRecord> readUntilTheLastKey() throws Exception {
     FinalsTask source = new FinalsTask();
     source.initialize(stub(SourceTaskContext.class, stub(OffsetStorageReader.class, null)));
-    source.start(settings(Map.of("topic", "finals", "tidemark.from", Long.toString(from))));
+    source.start(settings(Map.of("topic", "finals")));
+    List<SourceRecord> records = new ArrayList<>();
     try {
-      while (!keys.contains("after")) {
-        List<SourceRecord> records = source.poll();
-        if (records != null) {
-          records.forEach(record -> keys.add(record.key()));
-        }
+      while (records.stream().noneMatch(record -> record.key().equals("last"))) {
+        records.addAll(Objects.requireNonNullElse(source.poll(), List.of()));
       }
-      return null;
-    } catch (ConnectException stopped) {
-      return stopped.getMessage();
+      return records;
     } finally {
       source.stop();
     }
@@ -195,10 +203,14 @@ class LostWindowsTest {
     }
   }
 
-  private static void awaitFinal(TidemarkClient through, long window) throws Exception {
+  private static void awaitSettled(TidemarkClient through, long window) throws Exception {
     while (!through
         .result("m42", window, Duration.ofSeconds(1))
-        .handle((result, failure) -> failure == null && result.stage() == Stage.FINAL)
+        .handle(
+            (result, failure) ->
+                failure == null
+                    ? result.stage() == Stage.FINAL
+                    : failure.getCause() instanceof IncompleteException)
         .get()) {
       Thread.sleep(100);
     }
