@@ -92,7 +92,26 @@ class LostEntriesInFeedsTest {
     assertThat(found.pairs().certain()).isOne();
   }
 
+  @Test
+  void aLookUpAmongLostTimesThatAreStillToBeComputedDoesNotSearchTheArchiveForThem() {
+    restartAfterLoss(LOST, false);
+    fixture.settle(ms(160_000));
+    int feedsOpened = fixture.feedsOpened;
+
+    Query find =
+        new Query.FindEvent(fixture.partitionOf(KEY), KEY, Kind.SIGNAL, "s170", ms(170_000));
+
+    assertThat(fixture.ask(find, Answer.NotFound.class).mayBeLost()).isTrue();
+    assertThat(fixture.feedsOpened).as("it has not started again").isEqualTo(feedsOpened);
+  }
+
   private void startAfterLoss(Ranges inNoArchive, boolean skipsAhead) {
+    restartAfterLoss(inNoArchive, skipsAhead);
+    fixture.settle(ms(500_000));
+    fixture.fillGaps(ms(500_000));
+  }
+
+  private void restartAfterLoss(Ranges inNoArchive, boolean skipsAhead) {
     fixture.settle(ms(100_000));
     fixture.machine.kill();
     var incomplete =
@@ -101,8 +120,6 @@ class LostEntriesInFeedsTest {
     fixture.progress.columnStored(0, ms(skipsAhead ? 490_000 : 100_000));
     fixture.passed = ms(7_200_000);
     fixture.machine.start();
-    fixture.settle(ms(500_000));
-    fixture.fillGaps(ms(500_000));
   }
 
   private void assertWindow(long second, Status status, long count) {
