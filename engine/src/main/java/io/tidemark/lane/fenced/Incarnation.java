@@ -19,6 +19,9 @@ record Incarnation(int number, int nonce) {
   /** The nonce by which a newer process silences this incarnation without taking part itself. */
   private static final int FENCED = -2;
 
+  private static final int NUMBERS_PER_GENERATION = 1 << 20;
+  private static final int LAST_NUMBERED_GENERATION = 2_000;
+
   static Incarnation read(WireReader in) {
     return new Incarnation(in.below(Integer.MAX_VALUE - 1), in.int32());
   }
@@ -27,8 +30,13 @@ record Incarnation(int number, int nonce) {
     return out.varint(number).int32(nonce);
   }
 
-  Incarnation next(RandomGenerator random) {
-    return new Incarnation(number + 1, random.nextInt(Integer.MAX_VALUE));
+  /**
+   * An accepted loss may have taken every voter that knew a node's highest number, while a former
+   * holder still knows it. So each generation of the lane has higher numbers than the one before.
+   */
+  Incarnation next(int generation, RandomGenerator random) {
+    int first = Math.min(generation, LAST_NUMBERED_GENERATION) * NUMBERS_PER_GENERATION;
+    return new Incarnation(Math.max(number, first) + 1, random.nextInt(Integer.MAX_VALUE));
   }
 
   /** Silences this incarnation, until the node's next start takes a higher number. */
