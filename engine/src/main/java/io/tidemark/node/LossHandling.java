@@ -3,6 +3,7 @@ package io.tidemark.node;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.gossip.Gossip;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.fenced.LaneRemains;
 import io.tidemark.loss.Holdings;
@@ -10,6 +11,10 @@ import io.tidemark.loss.LossAgreement;
 import io.tidemark.loss.Remains;
 import io.tidemark.loss.Word;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -24,6 +29,9 @@ import java.util.stream.IntStream;
  * Takes an operator's word that disks are lost, and has a loss recorded if the word accepts one.
  */
 final class LossHandling {
+  private static final String NEEDS_CLOCKS =
+      "A loss is recorded only while all clocks agree, since the record says until when events may be lost. ";
+
   private final Host host;
   private final ChangeLog changes;
   private final Gossip gossip;
@@ -77,10 +85,11 @@ final class LossHandling {
             remains.lostHistory(),
             heard.values().stream().anyMatch(Holdings::frozen),
             blocker(
-                telling,
-                named,
-                silent,
-                stranded.isEmpty() ? 0 : host.layout().cluster().replicas() - heard.size()),
+                    telling,
+                    named,
+                    silent,
+                    stranded.isEmpty() ? 0 : host.layout().cluster().replicas() - heard.size())
+                .or(() -> clockConflict(seen)),
             agreement.records());
     if (loss.allows(word)) {
       if (isNewWord) {
@@ -115,6 +124,38 @@ final class LossHandling {
             .madeBy(telling.run())
             .filter(record -> record.participants().contains(node))
             .isPresent();
+  }
+
+  /**
+   * The lost disks may have given finals until now, and only clocks say when that is. A majority of
+   * them proves little here, since it may be all new machines.
+   */
+  private Optional<String> clockConflict(List<PeerStatus> seen) {
+    Map<String, Stamp> clocks = new TreeMap<>();
+    for (PeerStatus one : seen) {
+      String name = host.layout().cluster().name(one.node());
+      if (one.clock() == null || !one.clockTrusted()) {
+        return Optional.of(
+            NEEDS_CLOCKS + "That of %s is not trusted. Its status says why.".formatted(name));
+      }
+      clocks.put(name, one.clock());
+    }
+    if (clocks.isEmpty()) {
+      return Optional.empty();
+    }
+    var ahead =
+        Collections.max(
+            clocks.entrySet(), Comparator.comparingLong(one -> one.getValue().earliest()));
+    var behind =
+        Collections.min(
+            clocks.entrySet(), Comparator.comparingLong(one -> one.getValue().latest()));
+    long apartMicros = ahead.getValue().earliest() - behind.getValue().latest();
+    return apartMicros <= Timing.REFRESH_MICROS
+        ? Optional.empty()
+        : Optional.of(
+            NEEDS_CLOCKS
+                + "That of %s is %d ms ahead of that of %s. Repair the wrong one."
+                    .formatted(ahead.getKey(), apartMicros / Micros.MILLI, behind.getKey()));
   }
 
   private Optional<String> blocker(
