@@ -58,8 +58,9 @@ public final class Main implements Callable<Integer> {
       names = "--seeds",
       required = true,
       paramLabel = "A..B",
-      description = "The seeds to run, both ends included; or just one.")
-  private String seeds;
+      split = ",",
+      description = "The seeds to run, both ends included; or just one. Commas join several such.")
+  private List<String> seeds;
 
   @Option(
       names = "--nodes",
@@ -160,7 +161,7 @@ public final class Main implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    long[] range = parseSeeds();
+    long[] range = seeds.stream().flatMapToLong(this::parseRange).toArray();
     require(nodes >= 0 && threads > 0, "--nodes and --threads must be 1 or more.");
     require(nodes != 2, "A cluster has one node, or at least three.");
     require(calm || !restart, "--restart needs --calm: other runs draw their faults.");
@@ -173,6 +174,7 @@ public final class Main implements Callable<Integer> {
         absence == Absence.NOTHING || (calm && faults.isEmpty() && !restart),
         "--without needs --calm, and excludes --fault and --restart.");
     require(!calm || !disasters, "--disasters excludes --calm.");
+    require(!disasters || nodes != 1, "--disasters needs at least three nodes.");
     require(windows > 0, "--for must be 1 or more.");
     require(
         load >= 0 && load % HeavyLoad.EVENTS_PER_SECOND == 0,
@@ -275,15 +277,15 @@ public final class Main implements Callable<Integer> {
     return report;
   }
 
-  private long[] parseSeeds() {
-    Matcher range = RANGE.matcher(seeds);
-    require(range.matches(), "'" + seeds + "' is no range of seeds. Write one such as 1..500.");
+  private LongStream parseRange(String text) {
+    Matcher range = RANGE.matcher(text);
+    require(range.matches(), "'" + text + "' is no range of seeds. Write one such as 1..500.");
     long first = Long.parseLong(range.group(1));
     long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
     require(
         first <= last && last - first < MAX_SEEDS,
-        "--seeds " + seeds + " must count upwards, over at most a million seeds.");
-    return LongStream.rangeClosed(first, last).toArray();
+        "--seeds " + text + " must count upwards, over at most a million seeds.");
+    return LongStream.rangeClosed(first, last);
   }
 
   private void require(boolean holds, String message) {

@@ -40,7 +40,7 @@ record Scenario(
   static final long AMPLE = 64 << 20;
 
   /** Above this, runs are short and the faults few, so that they stay affordable. */
-  private static final int LARGE = 40;
+  static final int LARGE = 40;
 
   private static final List<Fault> WRONG_CLOCKS = List.of(Fault.NODE_CLOCK, Fault.REGION_CLOCKS);
   private static final List<Fault> OUTAGES =

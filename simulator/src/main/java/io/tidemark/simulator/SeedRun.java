@@ -19,6 +19,7 @@ import io.tidemark.simulator.client.SimulatedSubscriber;
 import io.tidemark.simulator.fault.BrokenLinks;
 import io.tidemark.simulator.fault.FaultSchedule;
 import io.tidemark.simulator.fault.FaultSequence;
+import io.tidemark.simulator.fault.Founder;
 import io.tidemark.simulator.fault.Nemesis;
 import io.tidemark.simulator.fault.OverloadFault;
 import io.tidemark.simulator.fault.RandomDraws;
@@ -46,6 +47,7 @@ final class SeedRun {
   private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
   private static final long MAX_HOLD_UP_MICROS = 2 * Micros.SECOND;
 
+  private static final int SEEDS_PER_DISASTER = 8;
   private static final int SEEDS_PER_OVERLOAD = 5;
   private static final int SEEDS_PER_RECOVERY_READER = 8;
 
@@ -97,6 +99,9 @@ final class SeedRun {
   }
 
   static SeedResult run(long seed, int nodes) {
+    if (seed % SEEDS_PER_DISASTER == 0 && nodes != 1 && nodes <= Scenario.LARGE) {
+      return runDisasters(seed, nodes);
+    }
     return run(seed, draws -> Scenario.draw(draws, nodes));
   }
 
@@ -178,11 +183,17 @@ final class SeedRun {
       machine.setMemoryBudget(scenario.memoryBudget());
       machine.setTuning(size -> sizes.getOrDefault(size, size.usual()));
     }
-    if (scenario.sequence() == FaultSequence.DISASTERS && draws.oneIn(2)) {
+    boolean hasDisasters = scenario.sequence() == FaultSequence.DISASTERS;
+    if (draws.oneIn(hasDisasters ? 2 : 10)) {
       LOG.info("Every node has a mark_dir");
       world.machines().forEach(machine -> machine.disk().addMarkDevice());
     }
-    nodes.boot(scenario.segmentBytes());
+    if (hasDisasters) {
+      nodes.bootEmpty(scenario.segmentBytes());
+      new Founder(nodes, draws.split()).found(nemesis);
+    } else {
+      nodes.boot(scenario.segmentBytes());
+    }
   }
 
   private void addRoamingSubscriber() {

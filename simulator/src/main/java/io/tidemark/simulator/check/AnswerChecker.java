@@ -50,6 +50,7 @@ public final class AnswerChecker {
   private final LossChecker losses;
   private final FinalsLedger ledger;
   private Oracle oracle;
+  private Oracle withRevived;
   private long heardAtMicros;
 
   AnswerChecker(World world, ReplicationChecker replication, LossChecker losses) {
@@ -59,6 +60,7 @@ public final class AnswerChecker {
     this.replication = replication;
     this.ledger = new FinalsLedger(layout);
     this.oracle = new Oracle(layout.settings(), List.of());
+    this.withRevived = oracle;
   }
 
   public void heard(int owner, Query query, long askedAtMicros, Answer answer) {
@@ -102,9 +104,14 @@ public final class AnswerChecker {
     return heard.size();
   }
 
-  public void compareWith(Oracle oracle) {
+  /**
+   * @param oracle what finals must be
+   * @param withRevived the same with the copies that only a salvage has made saved ones
+   */
+  void compareWith(Oracle oracle, Oracle withRevived) {
     ledger.requireWholeListings();
     this.oracle = oracle;
+    this.withRevived = withRevived;
     oracle.keysByWindow(Micros.BEGINNING, Micros.NEVER).forEach(this::sortByPartition);
     for (Heard one : heard) {
       heardAtMicros = one.timeMicros;
@@ -153,10 +160,10 @@ public final class AnswerChecker {
 
   /** A copy that counts among all that were ever saved also counts among any fewer. */
   private List<Event> mustHave(String key, long window) {
-    return losses.keptAt(heardAtMicros, counted(key, window));
+    return losses.keptAt(heardAtMicros, counted(withRevived, key, window));
   }
 
-  private List<Event> counted(String key, long window) {
+  private static List<Event> counted(Oracle oracle, String key, long window) {
     return oracle.counted(key).stream().filter(event -> oracle.filedIn(event) == window).toList();
   }
 
@@ -271,7 +278,7 @@ public final class AnswerChecker {
       requireMayBeIncomplete(result.window());
     }
     if (result.stage() == Stage.PROVISIONAL) {
-      int filed = oracle.copiesFiled(result.key(), result.window());
+      int filed = withRevived.copiesFiled(result.key(), result.window());
       long seen = result.totals().count() + result.totals().signals();
       require(seen <= filed, result, "at most " + filed + " events");
       if (result.totalsStatus() == Status.INCOMPLETE) {
@@ -331,12 +338,12 @@ public final class AnswerChecker {
   }
 
   private void judgeList(Query.Events query, Answer.Events list) {
-    int filed = oracle.copiesFiled(query.key(), query.window());
+    int filed = withRevived.copiesFiled(query.key(), query.window());
     require(list.events().size() <= filed, list, "at most " + filed + " events");
     if (list.isFinal()) {
       requireClosed(query.window() + layout.settings().windowMicros());
       List<Event> expected =
-          counted(query.key(), query.window()).stream().limit(query.limit()).toList();
+          counted(oracle, query.key(), query.window()).stream().limit(query.limit()).toList();
       require(list.events().equals(expected), list, expected);
     } else if (list.status() == Status.INCOMPLETE && list.events().size() < query.limit()) {
       for (Event kept : mustHave(query.key(), query.window())) {

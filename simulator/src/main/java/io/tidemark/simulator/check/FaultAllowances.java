@@ -24,6 +24,7 @@ public final class FaultAllowances {
   private final Map<Integer, SimulatedDisk> destroyedDisks = new HashMap<>();
   private final BitSet notYetWhole = new BitSet();
   private final BitSet everDamaged = new BitSet();
+  private final BitSet copied = new BitSet();
   private final BitSet corrupted = new BitSet();
   private final BitSet failedSyncs = new BitSet();
   private final Map<Integer, Integer> timesDamaged = new HashMap<>();
@@ -114,7 +115,18 @@ public final class FaultAllowances {
     return Optional.ofNullable(destroyedDisks.get(node));
   }
 
+  /** The node's next start will find that its folder is a copy. */
+  public void copied(int node) {
+    copied.set(node);
+  }
+
+  /** Whether a start may have to note that the folder is a copy, or act on the record of a loss. */
+  boolean mustWriteAtStart(int node) {
+    return copied.get(node) || entriesLost;
+  }
+
   void saidWhole(int node) {
+    copied.clear(node);
     notYetWhole.clear(node);
   }
 

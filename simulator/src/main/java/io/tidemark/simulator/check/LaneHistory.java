@@ -169,5 +169,6 @@ final class LaneHistory {
         entries.size(),
         lane);
     frontier = entry.frontier();
+    rewritten.promised(frontier);
   }
 }

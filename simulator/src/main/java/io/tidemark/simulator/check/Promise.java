@@ -10,6 +10,8 @@ public enum Promise {
   LOGS_AGREE,
   /** No lane is forced to go on without its quorum unless an operator has accepted a loss. */
   FORCED_ONLY_ON_REQUEST,
+  /** Empty nodes make a cluster only at an operator's word, and only one. */
+  FOUNDED_ONLY_ON_REQUEST,
   /** All nodes accept the same changes to the members, in the same order. */
   MEMBERS_AGREE,
   /** The logs hold every saved copy, no refused copy, and nothing that was never sent. */

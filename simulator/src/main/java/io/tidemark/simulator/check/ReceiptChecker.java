@@ -79,6 +79,10 @@ public final class ReceiptChecker {
     };
   }
 
+  boolean hasReceipt(Event copy) {
+    return saved.stream().anyMatch(one -> one.event.equals(copy));
+  }
+
   public int savedCopies() {
     return saved.size();
   }

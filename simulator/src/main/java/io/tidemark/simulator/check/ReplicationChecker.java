@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -332,6 +333,20 @@ public final class ReplicationChecker {
     Set<Event> later = new LinkedHashSet<>();
     histories.forEach(history -> later.addAll(history.rewritten.events()));
     return later;
+  }
+
+  /** The copies that no lane has taken in time, but only behind a frontier of its own. */
+  Set<Event> backdatedEvents() {
+    Set<Event> backdated = new HashSet<>();
+    histories.forEach(history -> backdated.addAll(history.rewritten.behindFrontier()));
+    for (LaneHistory history : histories) {
+      backdated.removeIf(
+          copy ->
+              history.entryNumber(copy) > 0
+                  || (history.rewritten.events().contains(copy)
+                      && !history.rewritten.behindFrontier().contains(copy)));
+    }
+    return backdated;
   }
 
   void requireNoNumberUsedTwice() {

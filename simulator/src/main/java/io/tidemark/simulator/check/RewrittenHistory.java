@@ -7,6 +7,7 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ final class RewrittenHistory {
   private final NavigableMap<Long, Long> passedAt = new TreeMap<>();
 
   private final List<String> conflicts = new ArrayList<>();
+  private final Set<Event> behindFrontier = new HashSet<>();
+  private long highestFrontier = Micros.BEGINNING;
 
   void committed(Lane copy, long nowMicros) {
     long frontier = copy.newest().frontier();
@@ -40,11 +43,26 @@ final class RewrittenHistory {
     EntryId id = new EntryId(copy.termAt(number), number);
     byte[] first = entries.putIfAbsent(id, entry.bytes().clone());
     if (!Arrays.equals(first, entry.bytes())) {
-      LaneHistory.eventsOf(entry).forEach(event -> savedAt.putIfAbsent(event, nowMicros));
+      for (Event event : LaneHistory.eventsOf(entry)) {
+        if (savedAt.putIfAbsent(event, nowMicros) == null
+            && event.savedStamp().earliest() < highestFrontier) {
+          behindFrontier.add(event);
+        }
+      }
+      promised(entry.frontier());
       if (first != null && id.term() != Lane.NO_TERM) {
         conflicts.add("lane %d has two entries %s".formatted(copy.id(), id));
       }
     }
+  }
+
+  void promised(long frontier) {
+    highestFrontier = Math.max(highestFrontier, frontier);
+  }
+
+  /** The copies that it first showed after it had promised to take none so early. */
+  Set<Event> behindFrontier() {
+    return behindFrontier;
   }
 
   Set<Event> events() {

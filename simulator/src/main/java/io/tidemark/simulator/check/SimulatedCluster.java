@@ -18,7 +18,6 @@ import io.tidemark.lane.Lane;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.node.GracefulShutdown;
 import io.tidemark.node.Node;
-import io.tidemark.node.NodeService;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.query.Answer;
 import io.tidemark.query.HedgedReads;
@@ -94,6 +93,11 @@ public final class SimulatedCluster {
     world.boot(host -> open(host, segmentBytes));
   }
 
+  /** The nodes wait for an operator to found the cluster. */
+  public void bootEmpty(long segmentBytes) {
+    world.bootEmpty(host -> open(host, segmentBytes));
+  }
+
   public World world() {
     return world;
   }
@@ -133,7 +137,7 @@ public final class SimulatedCluster {
   }
 
   /** A client's call. It waits while the node is paused, and is lost if the process ends first. */
-  public void call(int node, Consumer<NodeService> call) {
+  public void call(int node, Consumer<? super Node> call) {
     SimulatedMachine machine = world.machine(node);
     if (machine.isUp()) {
       Node process = nodes.get(node);
@@ -437,7 +441,7 @@ public final class SimulatedCluster {
     world.runUntil(replication::isUpToDate, Micros.SECOND);
     Oracle oracle = new Oracle(world.layout().settings(), replication.events());
     receipts.compareWithLogs(oracle);
-    answers.compareWith(oracle);
+    answers.compareWith(new Oracle(world.layout().settings(), withoutRevived()), oracle);
     replication.requireNoNumberUsedTwice();
     for (Host process : processes) {
       Promise.DAMAGE_IS_REAL.require(
@@ -461,6 +465,16 @@ public final class SimulatedCluster {
     }
   }
 
+  /**
+   * A salvage may revive a deposed leader's copies, since nobody can tell any more that they were
+   * never committed. Their windows are then incomplete, but were rightly final without them.
+   */
+  private List<Event> withoutRevived() {
+    Set<Event> revived = replication.backdatedEvents();
+    revived.removeIf(receipts::hasReceipt);
+    return replication.events().stream().filter(copy -> !revived.contains(copy)).toList();
+  }
+
   private NodeProgram.Receiver open(Host host, long segmentBytes) throws IOException {
     int self = host.self();
 
@@ -482,6 +496,10 @@ public final class SimulatedCluster {
     return new NodeProgram.Receiver() {
       @Override
       public void receive(int from, byte[] message) {
+        if (from >= host.layout().cluster().size() && nodes.containsKey(from)) {
+          // A real connection begins with a greeting, which names a sender that has joined.
+          node.greetedBy(world.layout().cluster().name(from), process(from).identity());
+        }
         node.receive(from, message);
       }
 
@@ -518,6 +536,7 @@ public final class SimulatedCluster {
     if (cause instanceof DiskUnavailableException error) {
       boolean needsRoom =
           allowances.wasCorrupted(node)
+              || allowances.mustWriteAtStart(node)
               || !world.machine(node).disk().paths().contains("lanes/cluster");
       Promise.NO_HALTS.require(
           starting && (needsRoom || !(error.getCause() instanceof SimulatedDisk.NoSpace)),

@@ -2,9 +2,12 @@ package io.tidemark.simulator.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.simulator.check.Inventory;
+import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.simulator.client.Resender;
 import io.tidemark.testkit.world.SimulatedDisk;
@@ -15,9 +18,11 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Some survivors fall behind, so that holders and owners are left with unequal parts.
  *   <li>Readers fetch every final, the disks are harmed, and producers begin to resend.
- *   <li>The operator gives the word. The command may die, or run twice, and nodes fail meanwhile.
+ *   <li>The operator adopts the folders that were only moved, and accepts the loss of the rest. The
+ *       command may die or run twice, and nodes fail meanwhile. The next disaster may come first.
  *   <li>Finals must flow, and every owner is asked for every window again.
  * </ol>
  */
@@ -41,16 +47,19 @@ final class Disasters {
     RESTORED,
     /** It goes back to a block snapshot, while the device of its {@code mark_dir} does not. */
     REVERTED,
-    /** Its machine stays down until it has been given up, and then starts with an empty disk. */
+    /** Its files are copied while its node is stopped, so nothing is lost. */
+    MOVED,
+    /** Its machine stays down until it has been given up. It is then removed, or starts empty. */
     DEAD,
-    /** The same, but it then starts with all that it had. */
-    MISLAID
+    /** The same, but it starts with all that it had. */
+    MISLAID;
+
+    boolean staysDown() {
+      return this == DEAD || this == MISLAID;
+    }
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(Disasters.class);
-  private static final long BACKUP_PERIOD_MICROS = 1_300 * Micros.MILLI;
-
-  private static final List<Fault> DURING_THE_COMMAND =
+  static final List<Fault> DURING_A_COMMAND =
       List.of(
           Fault.KILL,
           Fault.CRASH,
@@ -60,80 +69,115 @@ final class Disasters {
           Fault.ONE_WAY_CUT,
           Fault.SLOW_NODE,
           Fault.STORM,
-          Fault.SLOW_DISK);
+          Fault.SLOW_DISK,
+          Fault.FULL_DISK,
+          Fault.READ_ERRORS,
+          Fault.PLANNED_RESTART);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Disasters.class);
+  private static final long BACKUP_PERIOD_MICROS = 1_300 * Micros.MILLI;
 
   private final SimulatedCluster nodes;
   private final World world;
   private final Nemesis nemesis;
   private final PowerFaults power;
+  private final MemberOperators operators;
   private final RandomDraws draws;
   private final Resender resender;
+  private final Backups backups;
 
-  /** Each has the disks of all nodes at one moment. */
-  private final List<List<SimulatedDisk>> backups = new ArrayList<>();
+  /** The disks that were lost since finals last flowed, and the folders that were moved. */
+  private final Set<Integer> lost = new TreeSet<>();
+
+  private final Set<Integer> moved = new TreeSet<>();
+
+  /** What starts each node that is still down. */
+  private final Map<Integer, Runnable> down = new TreeMap<>();
 
   private LaneFaults lane;
+  private boolean hasGivenWord;
 
-  Disasters(SimulatedCluster nodes, Nemesis nemesis, PowerFaults power, RandomDraws draws) {
+  Disasters(
+      SimulatedCluster nodes,
+      Nemesis nemesis,
+      PowerFaults power,
+      MemberOperators operators,
+      RandomDraws draws) {
     this.nodes = nodes;
     this.world = nodes.world();
     this.nemesis = nemesis;
     this.power = power;
+    this.operators = operators;
     this.draws = draws;
     resender = new Resender(nodes, draws.split());
+    backups = new Backups(world, draws.split());
     lane = new LaneFaults(nodes, power, draws);
   }
 
   void run() {
-    backUp();
-    Cancellable backingUp = world.loop().every(BACKUP_PERIOD_MICROS, this::backUp);
-    for (int left = draws.pick(1, 1, 1, 2, 2, 3); left > 0; left--) {
-      world.runFor(draws.roughly(200 * Micros.MILLI, 6 * Micros.SECOND));
-      strikeAndRecover();
-      lane = draws.oneIn(2) ? lane : new LaneFaults(nodes, power, draws);
+    backups.take();
+    Cancellable backingUp = world.loop().every(BACKUP_PERIOD_MICROS, backups::take);
+    for (int left = draws.pick(1, 1, 2, 2, 3); left > 0; left--) {
+      if (lost.isEmpty() && moved.isEmpty()) {
+        passTime();
+      }
+      strike();
+      Cancellable adopting = world.loop().every(Micros.SECOND / 2, this::adoptMoved);
+      world.runFor(draws.roughly(300 * Micros.MILLI, 4 * Micros.SECOND));
+      if (left > 1 && !lost.isEmpty() && draws.oneIn(3)) {
+        GoneCommand command = acceptLoss();
+        world.runFor(draws.roughly(100 * Micros.MILLI, 3 * Micros.SECOND));
+        command.cancel();
+        // It may have made a record, and the next disaster may stop any node that it relied on.
+        nodes.losses().accepted(List.of(), List.of());
+      } else {
+        recover();
+      }
+      adopting.cancel();
     }
     backingUp.cancel();
     // Long enough for finals of new events and resends, unless the horizon makes that too dear.
-    long tailMicros = world.layout().settings().recomputeMicros() + Micros.SECOND;
+    long tailMicros = world.layout().settings().recomputeMicros() + 3 * Micros.SECOND;
     world.runFor(tailMicros < 20 * Micros.SECOND ? tailMicros : 3 * Micros.SECOND);
     resender.stop();
+    Inventory.takeAll(nodes, Micros.SECOND);
   }
 
-  private void backUp() {
-    backups.add(world.machines().stream().map(machine -> machine.disk().snapshot()).toList());
+  private void passTime() {
+    if (draws.oneIn(10) && members().size() < 7) {
+      changeMembers(operators.add());
+    }
+    // Now and then for so long that the oldest events are left only in archives.
+    world.runFor(
+        draws.roughly(200 * Micros.MILLI, 4 * Micros.SECOND)
+            + (draws.oneIn(5) ? 15 * Micros.SECOND : 0));
+    lane = draws.oneIn(2) ? lane : new LaneFaults(nodes, power, draws);
   }
 
-  private void strikeAndRecover() {
-    Map<Integer, Harm> harms = drawHarms(drawVictims());
-    List<Integer> survivors = members().stream().filter(node -> !harms.containsKey(node)).toList();
+  private void strike() {
+    Set<Integer> victims = drawVictims();
+    List<Integer> survivors = members().stream().filter(node -> !victims.contains(node)).toList();
     List<Cancellable> lags = new ArrayList<>();
-    for (int i = survivors.isEmpty() ? 0 : draws.below(4); i > 0; i--) {
+    for (int i = survivors.isEmpty() || !lost.isEmpty() ? 0 : draws.below(4); i > 0; i--) {
       lags.add(holdBack(survivors));
       world.runFor(draws.roughly(100 * Micros.MILLI, 2 * Micros.SECOND));
     }
     Inventory.takeAll(nodes, 20 * Micros.MILLI);
-    Map<Integer, Runnable> starts = strike(harms);
+    Map<Integer, Harm> harms = drawHarms(victims);
+    harm(harms);
     lags.forEach(Cancellable::cancel);
     resender.resendNewest();
-
-    List<Runnable> lateStarts = new ArrayList<>();
-    for (var start : draws.shuffled(List.copyOf(starts.entrySet()))) {
-      if (staysDown(requireNonNull(harms.get(start.getKey())))) {
-        lateStarts.add(start.getValue());
-      } else {
-        world.runFor(draws.roughly(Micros.MILLI, 500 * Micros.MILLI));
-        start.getValue().run();
-      }
+    startAgain(harms);
+    if (!backups.hasAnyToTake()) {
+      world.runFor(draws.roughly(Micros.SECOND, 6 * Micros.SECOND));
+      Promise.FOUNDED_ONLY_ON_REQUEST.require(
+          members().stream().noneMatch(node -> nodes.notReady(node).isEmpty()),
+          "emptied nodes are ready");
+      backups.discardThoseOfOtherMembers();
+      members().forEach(node -> harms.put(node, Harm.RESTORED));
+      harm(harms);
+      startAgain(harms);
     }
-    world.runFor(draws.roughly(300 * Micros.MILLI, 4 * Micros.SECOND));
-    giveTheWord(harms.keySet(), DiskLoss.Declaration.ACCEPT_LOSS);
-    lateStarts.forEach(Runnable::run);
-    lane.awaitWhole();
-    Inventory.takeAll(nodes, Micros.SECOND);
-  }
-
-  private static boolean staysDown(Harm harm) {
-    return harm == Harm.DEAD || harm == Harm.MISLAID;
   }
 
   /** Always a majority of one lane's voters, so that no disaster is harmless. */
@@ -149,76 +193,150 @@ final class Disasters {
       case 4 -> victims.addAll(members());
       default -> {}
     }
+    victims.addAll(down.keySet());
+    victims.retainAll(members());
+    if (victims.size() < 2) {
+      throw new IllegalStateException("The disaster finds nothing to harm among " + voters);
+    }
     return victims;
   }
 
   private Map<Integer, Harm> drawHarms(Set<Integer> victims) {
-    List<Harm> possible = draws.shuffled(List.of(Harm.values()));
-    if (world.machine(0).disk().markFolder().isEmpty()) {
-      possible.remove(Harm.REVERTED);
-    }
-    List<Harm> kinds = possible.subList(0, draws.pick(1, 1, 2, possible.size()));
+    List<Harm> kinds =
+        draws
+            .shuffled(List.of(Harm.values()))
+            .subList(0, draws.pick(1, 1, 2, Harm.values().length));
     Map<Integer, Harm> harms = new TreeMap<>();
-    victims.forEach(node -> harms.put(node, draws.pick(kinds)));
+    victims.forEach(
+        node -> harms.put(node, down.containsKey(node) ? Harm.DEAD : draws.pick(kinds)));
     // Running nodes need most regions to check their clocks, and every lane needs its voters.
-    long down = harms.values().stream().filter(Disasters::staysDown).count();
-    long running = members().size() - down;
-    if (running < world.layout().settings().replicas() || running <= down) {
-      harms.replaceAll((node, harm) -> staysDown(harm) ? Harm.EMPTIED : harm);
+    long absent = harms.values().stream().filter(Harm::staysDown).count();
+    long running = members().size() - absent;
+    boolean needsAll = running < world.layout().settings().replicas() || running <= absent;
+    boolean noneIsSpared =
+        members().stream().allMatch(node -> victims.contains(node) || lost.contains(node));
+    if (noneIsSpared) {
+      backups.discardThoseOfOtherMembers();
     }
+    harms.replaceAll(
+        (node, harm) -> {
+          if (harm == Harm.REVERTED && world.machine(node).disk().markFolder().isEmpty()) {
+            return Harm.RESTORED;
+          }
+          return harm.staysDown() && (needsAll || noneIsSpared) ? Harm.EMPTIED : harm;
+        });
     return harms;
   }
 
-  /** A survivor misses the lanes' entries, or its feeds, or everything. */
+  /** A survivor misses the lanes' entries, or its feeds, or all. The first two come much later. */
   private Cancellable holdBack(List<Integer> survivors) {
     List<Integer> voters = survivors.stream().filter(lane.voters()::contains).toList();
     int node = draws.pick(voters.isEmpty() || draws.oneIn(3) ? survivors : voters);
-    if (draws.oneIn(3)) {
+    if (draws.oneIn(4)) {
       LOG.info("Node {} is cut off", node);
       return world.network().isolate(node);
     }
     MessageTopic topic = draws.pick(List.of(MessageTopic.LANE, MessageTopic.ROUTE));
     LOG.info("Node {} gets no more messages of {}", node, topic);
-    return world.network().drop((from, to, message) -> to == node && message[0] == topic.code());
+    HeldMessages held = new HeldMessages(nodes, node, topic);
+    return () -> {
+      held.stopHolding();
+      world.loop().schedule(draws.between(Micros.SECOND, 10 * Micros.SECOND), held::deliver);
+    };
   }
 
-  /** Returns what starts each node again. */
-  private Map<Integer, Runnable> strike(Map<Integer, Harm> harms) {
+  private void harm(Map<Integer, Harm> harms) {
     LOG.info("Disaster: {}. The voters are {}", harms, lane.voters());
-    nodes.losses().strike();
-    Map<Integer, Runnable> starts = new TreeMap<>();
-    List<SimulatedDisk> common = anyBackup();
+    Backups.Backup common = backups.any();
     boolean ofOneMoment = !draws.oneIn(3);
     harms.forEach(
         (node, harm) -> {
-          starts.put(node, power.stop(SimulatedMachine::crash, node));
+          down.computeIfAbsent(node, running -> power.stop(SimulatedMachine::crash, node));
           nodes.allowances().damaged(node);
+          moved.remove(node);
+          (harm == Harm.MOVED && !lost.contains(node) ? moved : lost).add(node);
           SimulatedDisk disk = world.machine(node).disk();
-          SimulatedDisk backup = (ofOneMoment ? common : anyBackup()).get(node);
+          Backups.Backup backup = ofOneMoment ? common : backups.any();
+          if (harm == Harm.RESTORED || harm == Harm.REVERTED) {
+            LOG.info("Node {} gets {}", node, backup);
+          }
           switch (harm) {
             case EMPTIED, DEAD -> disk.wipe();
-            case RESTORED -> disk.restoreFiles(backup);
-            case REVERTED -> disk.rollBackTo(backup);
+            case RESTORED -> disk.restoreFiles(backup.of(node));
+            case REVERTED -> disk.rollBackTo(backup.of(node));
+            case MOVED -> disk.restoreFiles(disk.snapshot());
             case MISLAID -> {}
           }
         });
-    return starts;
+    if (!lost.isEmpty()) {
+      nodes.losses().strike();
+    }
   }
 
-  /** Most often a recent one. */
-  private List<SimulatedDisk> anyBackup() {
-    return backups.get(backups.size() - (int) draws.roughly(1, backups.size() + 1));
+  private void startAgain(Map<Integer, Harm> harms) {
+    for (Map.Entry<Integer, Harm> victim : draws.shuffled(List.copyOf(harms.entrySet()))) {
+      if (!victim.getValue().staysDown()) {
+        world.runFor(draws.roughly(Micros.MILLI, 500 * Micros.MILLI));
+        requireNonNull(down.remove(victim.getKey())).run();
+      }
+    }
   }
 
-  private void giveTheWord(Set<Integer> named, DiskLoss.Declaration word) {
+  /** A node that shows no code is catching up by itself, or has not yet heard enough. */
+  private void adoptMoved() {
+    for (int node : moved) {
+      nodes.call(
+          node,
+          service ->
+              Optional.ofNullable(service.status().adoptCode())
+                  .ifPresent(
+                      code ->
+                          service.adopt(
+                              code, refusal -> LOG.info("Adopted, unless: {}", refusal))));
+    }
+  }
+
+  private GoneCommand acceptLoss() {
+    hasGivenWord = true;
+    if (draws.oneIn(2)) {
+      world.loop().schedule(draws.roughly(100 * Micros.MILLI, 3 * Micros.SECOND), backups::take);
+    }
+    return new GoneCommand(nodes, lost, DiskLoss.Declaration.ACCEPT_LOSS);
+  }
+
+  private void recover() {
+    if (lost.isEmpty()) {
+      Promise.RECOVERY.require(lane.awaitWhole(), "the moved nodes %s are not whole", moved);
+    } else {
+      acceptLossAmidFaults();
+    }
+    if (lost.containsAll(members())) {
+      backups.startOver();
+    }
+    if (!down.isEmpty() && draws.oneIn(3)) {
+      changeMembers(operators.insist(new MemberChange.Leave(List.copyOf(down.keySet()))));
+    }
+    down.values().forEach(Runnable::run);
+    down.clear();
+    lost.clear();
+    moved.clear();
+    if (!draws.oneIn(3)) {
+      lane.awaitWhole();
+    }
+    Inventory.takeAll(nodes, Micros.SECOND);
+  }
+
+  private void acceptLossAmidFaults() {
     List<Inventory> survivors = new ArrayList<>(Inventory.takeAll(nodes, 300 * Micros.MILLI));
-    GoneCommand first = new GoneCommand(nodes, named, word);
+    // A backup may have what an earlier word has given up.
+    survivors.removeIf(one -> hasGivenWord && lost.contains(one.node()));
+    GoneCommand first = acceptLoss();
     long calmAtMicros = world.nowMicros();
     for (int i = draws.pick(0, 0, 1, 2, 4); i > 0; i--) {
       world.runFor(draws.roughly(30 * Micros.MILLI, 2 * Micros.SECOND));
       long lastingMicros = draws.roughly(10 * Micros.MILLI, 3 * Micros.SECOND);
-      int node = draws.pick(members());
-      nemesis.strike(draws.pick(DURING_THE_COMMAND), node, lastingMicros);
+      int node = draws.pick(members().stream().filter(one -> !down.containsKey(one)).toList());
+      nemesis.strike(draws.pick(DURING_A_COMMAND), node, lastingMicros);
       survivors.removeIf(one -> one.node() == node);
       calmAtMicros = Math.max(calmAtMicros, world.nowMicros() + lastingMicros);
     }
@@ -229,12 +347,24 @@ final class Disasters {
         first.cancel();
         world.runFor(draws.roughly(10 * Micros.MILLI, 2 * Micros.SECOND));
       }
-      last = new GoneCommand(nodes, named, word);
+      last = acceptLoss();
     }
     world.runFor(Math.max(0, calmAtMicros - world.nowMicros()));
     last.awaitFinals();
     first.cancel();
     nodes.losses().accepted(survivors, List.of());
+  }
+
+  /** Waits until a change that was asked for has been carried out, or has been refused. */
+  private void changeMembers(Runnable stopAsking) {
+    int before = world.layout().version();
+    lane.await(() -> world.layout().version() > before, 6 * Micros.SECOND);
+    stopAsking.run();
+    BooleanSupplier isOver =
+        () -> world.layout().nodes(MemberState.ACTIVE).length == members().size();
+    Promise.RECOVERY.require(
+        lane.await(isOver, 30 * Micros.SECOND), "waited 30 s for a change of members");
+    world.runFor(Micros.SECOND);
   }
 
   private List<Integer> members() {

@@ -60,8 +60,21 @@ final class DiskDamage {
     return restore(node, draws.oneIn(2) ? taken.get(taken.size() - 1) : draws.pick(taken));
   }
 
+  /** Mostly as a block snapshot, which is the harder case, since it does not look like a copy. */
   Runnable restore(int node, SimulatedDisk backup) {
-    return damage(node, disk -> disk.rollBackTo(backup));
+    boolean byFiles = draws.oneIn(4);
+    return damage(
+        node,
+        disk -> {
+          if (byFiles) {
+            disk.restoreFiles(backup);
+          } else {
+            disk.rollBackTo(backup);
+          }
+          if (byFiles || disk.markFolder().isPresent()) {
+            allowances.copied(node);
+          }
+        });
   }
 
   /**

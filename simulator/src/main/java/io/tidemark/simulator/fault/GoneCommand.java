@@ -44,7 +44,10 @@ public final class GoneCommand implements Cancellable {
     tellAll();
   }
 
-  /** Runs the world until finals flow on all nodes but the named ones, and ends the command. */
+  /**
+   * Runs the world until finals flow on all but the named nodes that are down, and ends the
+   * command.
+   */
   public void awaitFinals() {
     long sinceMicros = world.nowMicros();
     while (!stalled(sinceMicros).isEmpty()
@@ -70,21 +73,19 @@ public final class GoneCommand implements Cancellable {
 
   private List<String> stalled(long sinceMicros) {
     return IntStream.of(world.layout().members())
-        .filter(node -> !named.contains(node))
+        .filter(node -> !named.contains(node) || world.machine(node).isUp())
         .filter(node -> !world.machine(node).isUp() || nodes.status(node).frontier() < sinceMicros)
         .mapToObj(node -> node + ": " + nodes.notReady(node))
         .toList();
   }
 
   private void tellAll() {
+    named.stream().filter(node -> world.machine(node).isUp()).forEach(back::add);
     DiskLoss.Telling telling = new DiskLoss.Telling(true, run, new TreeSet<>(back));
     for (int node : world.layout().members()) {
       nodes.call(
           node,
           service -> {
-            if (named.contains(node)) {
-              back.add(node);
-            }
             if (!ended && word == DiskLoss.Declaration.GONE) {
               // With no survey, which would refuse a node that is cut off: a true word must be safe
               // there too.

@@ -65,7 +65,7 @@ public final class MemberOperators {
             draws.oneIn(4) && other != node ? List.of(node, other) : List.of(node)));
   }
 
-  private Runnable insist(MemberChange change) {
+  Runnable insist(MemberChange change) {
     LOG.info("An operator asks for {}", change);
     simulatedCluster.allowances().changeAskedFor();
     boolean[] decided = {false};

@@ -87,7 +87,7 @@ public final class Nemesis {
       case ONE_DISK_GONE -> new GoneDisks(nodes, power, damage, draws, this::heal).loseOne();
       case MOST_DISKS_GONE -> new GoneDisks(nodes, power, damage, draws, this::heal).loseMajority();
       case OWNERS_START_OVER -> new OwnersStartOver(nodes, power, damage, draws).run();
-      case DISASTERS -> new Disasters(nodes, this, power, draws).run();
+      case DISASTERS -> new Disasters(nodes, this, power, operators, draws).run();
       case NONE -> {}
     }
   }

@@ -1,0 +1,77 @@
+package io.tidemark.simulator.fault;
+
+import io.tidemark.host.SavedIdentity;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An operator's backups. Each has the disks of all nodes at one moment. */
+final class Backups {
+  /** A node that has joined since has an empty disk in it. */
+  record Backup(long timeMicros, int layoutVersion, List<SimulatedDisk> disks) {
+    SimulatedDisk of(int node) {
+      return node < disks.size() ? disks.get(node) : new SimulatedDisk(0);
+    }
+
+    @Override
+    public String toString() {
+      return "the backup of %d ms".formatted((timeMicros - World.EPOCH_MICROS) / Micros.MILLI);
+    }
+  }
+
+  private final World world;
+  private final RandomDraws draws;
+  private final List<Backup> taken = new ArrayList<>();
+
+  Backups(World world, RandomDraws draws) {
+    this.world = world;
+    this.draws = draws;
+  }
+
+  /** Whether any member's disk belongs to the cluster. */
+  boolean hasAnyToTake() {
+    try {
+      for (int node : world.layout().members()) {
+        if (SavedIdentity.read(
+                    world.machine(node).disk().snapshot(path -> path.startsWith("founding/")))
+                .number()
+            != SavedIdentity.NONE) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void take() {
+    if (!hasAnyToTake()) {
+      return;
+    }
+    List<SimulatedDisk> disks =
+        world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
+    taken.add(new Backup(world.nowMicros(), world.layout().version(), disks));
+  }
+
+  /** Most often a recent one. */
+  Backup any() {
+    return taken.get(taken.size() - (int) draws.roughly(1, taken.size() + 1));
+  }
+
+  /** The world has one list of members, which can't go back when all the nodes do. */
+  void discardThoseOfOtherMembers() {
+    take();
+    taken.removeIf(backup -> backup.layoutVersion() != world.layout().version());
+  }
+
+  /** After a restore of all nodes, the older ones may be of a history that was given up. */
+  void startOver() {
+    taken.clear();
+    take();
+  }
+}

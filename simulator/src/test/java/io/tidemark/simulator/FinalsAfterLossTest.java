@@ -1,0 +1,196 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.host.MessageTopic;
+import io.tidemark.simulator.check.Inventory;
+import io.tidemark.testkit.world.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** What readers are told once saved events have really been lost. All times are simulated. */
+@Tag("slow")
+class FinalsAfterLossTest {
+  private static final String KEY = "shop";
+  private static final List<Integer> LOST = List.of(0, 1);
+  private static final int SURVIVOR = 2;
+
+  @Test
+  void aFinalThatOnlyLostDisksHadBecomesIncompleteForEveryKey() {
+    var story = new LossStory(3, "2s");
+    long earlier = story.save(0, "earlier", KEY, 3);
+    story.world.runFor(3 * SECOND);
+    story.beginWindow();
+    long window = story.save(0, "kept", KEY, 500);
+    story.world.runFor(300 * MILLI);
+    story.world.network().isolate(SURVIVOR);
+    assertThat(story.save(0, "lost", KEY, 1200)).isEqualTo(window);
+    assertThat(story.save(0, "lost", "kiosk", 9)).isEqualTo(window);
+    assertThat(story.read(0, KEY, window)).isEqualTo("FINAL 1700");
+
+    story.empty(LOST);
+    story.world.network().heal();
+    story.acceptLoss(LOST);
+    story.awaitWhole();
+
+    assertThat(story.readOnAllOwners(KEY, earlier)).containsOnly("FINAL 3");
+    assertThat(story.readOnAllOwners(KEY, window)).containsOnly("INCOMPLETE 500");
+    assertThat(story.readOnAllOwners("kiosk", window)).containsOnly("INCOMPLETE 0");
+    story.end();
+  }
+
+  @Test
+  void anEventThatOnlyAnOwnerStillHasStaysFinalAndItsResendIsARepeat() {
+    var story = new LossStory(3, "15s");
+    story
+        .world
+        .network()
+        .drop((from, to, message) -> to == SURVIVOR && message[0] == MessageTopic.LANE.code());
+    story.world.runFor(3 * SECOND);
+    long window = story.save(0, "payment", KEY, 1200);
+    assertThat(story.readOnAllOwners(KEY, window)).containsOnly("FINAL 1200");
+
+    story.empty(LOST);
+    story.world.network().heal();
+    story.acceptLoss(LOST);
+    story.awaitWhole();
+    long again = story.save(1, "payment", KEY, 1200);
+
+    assertThat(story.readOnAllOwners(KEY, window)).containsOnly("FINAL 1200");
+    assertThat(story.readOnAllOwners(KEY, again)).containsOnly("INCOMPLETE 0");
+    story.end();
+  }
+
+  @Test
+  void theResendOfAnEventThatWasFinalAndIsLostCountsInNoSecondFinal() {
+    var story = new LossStory(3, "10s");
+    story.world.network().isolate(SURVIVOR);
+    story.world.runFor(3 * SECOND);
+    long window = story.save(0, "payment", KEY, 1200);
+    assertThat(story.read(0, KEY, window)).isEqualTo("FINAL 1200");
+
+    story.empty(LOST);
+    story.world.network().heal();
+    story.acceptLoss(LOST);
+    story.awaitWhole();
+    story.world.runFor(window + 20 * SECOND - story.world.nowMicros());
+    long again = story.save(1, "payment", KEY, 1200);
+
+    assertThat(story.readOnAllOwners(KEY, window)).containsOnly("INCOMPLETE 0");
+    assertThat(story.readOnAllOwners(KEY, again)).containsOnly("INCOMPLETE 1200");
+    story.end();
+  }
+
+  @Test
+  void ownersThatWereFedUnequallyAgreeOnAResendAfterAWholeLaneIsLost() {
+    var story = new LossStory(7, "15s");
+    List<Integer> lost = story.holders(0);
+    String key =
+        story.keyWhoseOwners(owners -> owners.stream().filter(lost::contains).count() == 1);
+    List<Integer> left = story.owners(key).stream().filter(node -> !lost.contains(node)).toList();
+    story.world.network().isolate(left.get(0));
+    long window = story.save(0, "payment", key, 1200);
+    assertThat(story.read(left.get(1), key, window)).isEqualTo("FINAL 1200");
+
+    story.empty(lost);
+    story.world.network().heal();
+    story.acceptLoss(lost);
+    story.awaitWhole();
+    story.beginWindow();
+    long again = story.save(1, "payment", key, 1200);
+    assertThat(story.save(1, "new", key, 5)).isEqualTo(again);
+
+    assertThat(story.readOnAllOwners(key, window)).allMatch(answer -> answer.endsWith(" 1200"));
+    assertThat(story.readOnAllOwners(key, again)).containsOnly("INCOMPLETE 5");
+    story.end();
+  }
+
+  @Test
+  void archivesStandForALostPastUntilTheyAreLostToo() {
+    var story = new LossStory(6, "1s");
+    List<Integer> holders = story.holders(0);
+    long window = story.save(0, "payment", KEY, 1200);
+    story.world.runFor(25 * SECOND);
+
+    story.empty(holders);
+    story.acceptLoss(holders);
+    story.awaitWhole();
+    assertThat(story.readOnAllOwners(KEY, window)).containsOnly("FINAL 1200");
+
+    story.empty(story.owners(KEY));
+    story.acceptLoss(story.owners(KEY));
+    story.awaitWhole();
+    assertThat(story.readOnAllOwners(KEY, window)).containsOnly("INCOMPLETE 0");
+    story.end();
+  }
+
+  @Test
+  void oneRunOfTheCommandEndsTheSecondLossOfALane() {
+    var story = new LossStory(5, "1s");
+    for (List<Integer> lost : List.of(story.holders(0).subList(0, 2), story.holders(0))) {
+      long window = story.save(0, "payment" + lost.size(), KEY, 1200);
+      story.world.runFor(3 * SECOND);
+
+      story.empty(lost);
+      story.acceptLoss(lost);
+      story.awaitWhole();
+
+      assertThat(story.readOnAllOwners(KEY, window)).containsOnly("FINAL 1200");
+      story.world.runFor(10 * SECOND);
+    }
+    story.end();
+  }
+
+  /** The mislaid disk knows of more starts of its peer than any that took part. */
+  @Test
+  void aDiskThatTurnsUpAfterItWasGivenUpStopsNoNode() {
+    var story = new LossStory(5, "1s");
+    List<Integer> holders = story.holders(0);
+    int mislaid = holders.get(2);
+    story.world.network().isolate(holders.stream().mapToInt(node -> node).toArray());
+    for (int starts = 0; starts < 5; starts++) {
+      story.world.machine(0).kill();
+      story.world.machine(0).start();
+      story.world.runFor(SECOND);
+    }
+    story.stop(List.of(mislaid));
+    story.harm(holders.subList(0, 2), (node, disk) -> disk.wipe());
+    story.world.runFor(SECOND);
+    story.world.network().heal();
+    story.world.runFor(4 * SECOND);
+    story.acceptLoss(holders);
+
+    story.world.machine(mislaid).start();
+
+    story.end();
+  }
+
+  @Test
+  void twoMachinesThatGoBackWithAllTheirDisksAreCaughtByAnOwner() {
+    var story = new LossStory(7, "2s");
+    List<Integer> reverted = story.holders(0).subList(0, 2);
+    String key =
+        story.keyWhoseOwners(
+            owners -> owners.stream().filter(story.holders(0)::contains).count() == 1);
+    List<SimulatedDisk> snapshots = story.backUp();
+    story.world.network().isolate(story.holders(0).get(2));
+    long window = story.save(0, "payment", key, 1200);
+    story.world.runFor(2 * SECOND);
+    Inventory.takeAll(story.nodes, 20 * MILLI);
+
+    story.harm(reverted, (node, disk) -> disk.rollBackTo(snapshots.get(node)));
+    story.world.network().heal();
+    story.world.runFor(8 * SECOND);
+    assertThat(story.nodes.notReady(0).toString()).contains("has gone back");
+    story.beginToAccept(reverted).awaitFinals();
+    // What a lane that has gone back shows is no proof that a window is whole.
+    story.nodes.losses().accepted(List.of(), List.of());
+    story.awaitWhole();
+
+    assertThat(story.readOnAllOwners(key, window)).allMatch(answer -> answer.endsWith(" 1200"));
+    story.end();
+  }
+}

@@ -1,0 +1,183 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.host.MessageTopic;
+import io.tidemark.node.NodeService;
+import io.tidemark.simulator.check.FaultAllowances;
+import io.tidemark.simulator.fault.GoneCommand;
+import io.tidemark.simulator.fault.HeldMessages;
+import io.tidemark.testkit.world.SimulatedDisk;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Things go wrong while a loss is being accepted. All times are simulated. */
+@Tag("slow")
+class InterruptedLossTest {
+  private static final String KEY = "shop";
+  private static final List<Integer> ALL = List.of(0, 1, 2);
+  private static final List<Integer> LOST = List.of(0, 1);
+  private static final int SURVIVOR = 2;
+
+  /** From before any node has heard the word until all have acted on the record. */
+  static IntStream millisAfterTheWord() {
+    return IntStream.range(0, 12).map(step -> 50 + 130 * step);
+  }
+
+  /** Returns the window of a final event that only the survivor's owner still has. */
+  private static long loseAnEntryThatTheSurvivorWasFed(LossStory story) {
+    story
+        .world
+        .network()
+        .drop((from, to, message) -> to == SURVIVOR && message[0] == MessageTopic.LANE.code());
+    story.world.runFor(3 * SECOND);
+    long window = story.save(0, "payment", KEY, 1200);
+    assertThat(story.readOnAllOwners(KEY, window)).containsOnly("FINAL 1200");
+    story.empty(LOST);
+    story.world.network().heal();
+    story.world.runFor(SECOND);
+    return window;
+  }
+
+  @ParameterizedTest
+  @MethodSource("millisAfterTheWord")
+  void theCommandDiesAndTwoMoreRunAtOnce(int millis) {
+    var story = new LossStory(3, "1s");
+    long window = loseAnEntryThatTheSurvivorWasFed(story);
+    GoneCommand first = story.beginToAccept(LOST);
+    story.world.runFor(millis * MILLI);
+    first.cancel();
+
+    GoneCommand second = story.beginToAccept(LOST);
+    story.acceptLoss(LOST);
+    second.cancel();
+    story.awaitWhole();
+
+    assertThat(story.readOnAllOwners(KEY, window)).containsOnly("FINAL 1200");
+    story.end();
+  }
+
+  @ParameterizedTest
+  @MethodSource("millisAfterTheWord")
+  void theOnlyOwnerThatHasTheEventLosesItsDiskToo(int millis) {
+    var story = new LossStory(3, "1s");
+    long window = loseAnEntryThatTheSurvivorWasFed(story);
+    GoneCommand first = story.beginToAccept(LOST);
+    story.world.runFor(millis * MILLI);
+    first.cancel();
+
+    story.empty(List.of(SURVIVOR));
+    story.acceptLoss(ALL);
+    story.awaitWhole();
+
+    assertThat(Set.copyOf(story.readOnAllOwners(KEY, window)))
+        .singleElement()
+        .isIn("FINAL 1200", "INCOMPLETE 1200", "INCOMPLETE 0");
+    story.end();
+  }
+
+  @ParameterizedTest
+  @MethodSource("millisAfterTheWord")
+  void aBackupOfThatMomentIsRestoredLaterOnAllNodes(int millis) {
+    restoreBackupOfThatMoment(millis, ALL);
+  }
+
+  @ParameterizedTest
+  @MethodSource("millisAfterTheWord")
+  void orOnTheTwoThatHaveALaterEvent(int millis) {
+    restoreBackupOfThatMoment(millis, LOST);
+  }
+
+  private static void restoreBackupOfThatMoment(int millis, List<Integer> restored) {
+    var story = new LossStory(3, "1s");
+    loseAnEntryThatTheSurvivorWasFed(story);
+    GoneCommand command = story.beginToAccept(LOST);
+    story.world.runFor(millis * MILLI);
+    List<SimulatedDisk> backup = story.backUp();
+    story.finish(command);
+    story.awaitWhole();
+    story.world.runFor(8 * SECOND);
+    story.world.network().isolate(SURVIVOR);
+    long later = story.save(0, "later", KEY, 900);
+    assertThat(story.read(0, KEY, later)).isEqualTo("FINAL 900");
+
+    story.harm(restored, (node, disk) -> disk.restoreFiles(backup.get(node)));
+    story.world.runFor(SECOND);
+    story.world.network().heal();
+    story.world.runFor(8 * SECOND);
+    assertThat(story.readOnAllOwners(KEY, later)).doesNotContain("FINAL 0");
+    story.acceptLoss(restored);
+    story.awaitWhole();
+
+    assertThat(story.readOnAllOwners(KEY, later)).containsOnly("INCOMPLETE 0");
+    story.end();
+  }
+
+  @ParameterizedTest
+  @MethodSource("millisAfterTheWord")
+  void aLateRelayBringsTheLostEventToOneOwner(int millis) {
+    var story = new LossStory(3, "8s");
+    story
+        .world
+        .network()
+        .drop((from, to, message) -> to == SURVIVOR && message[0] == MessageTopic.LANE.code());
+    story.world.runFor(3 * SECOND);
+    var feeds = new HeldMessages(story.nodes, SURVIVOR, MessageTopic.ROUTE);
+    long window = story.save(0, "payment", KEY, 1200);
+    assertThat(story.read(0, KEY, window)).isEqualTo("FINAL 1200");
+    story.empty(LOST);
+    story.world.network().heal();
+
+    story.world.loop().schedule(millis * MILLI, feeds::deliver);
+    story.acceptLoss(LOST);
+    feeds.deliver();
+    story.awaitWhole();
+    long again = story.save(1, "payment", KEY, 1200);
+
+    assertThat(
+            List.of(
+                Set.copyOf(story.readOnAllOwners(KEY, window)),
+                Set.copyOf(story.readOnAllOwners(KEY, again))))
+        .isIn(
+            List.of(Set.of("FINAL 1200"), Set.of("INCOMPLETE 0")),
+            List.of(Set.of("INCOMPLETE 0"), Set.of("INCOMPLETE 1200")));
+    story.end();
+  }
+
+  @Test
+  void theClocksOfTheNewMachinesAreBehind() {
+    var story = new LossStory(3, "1s");
+    story.world.network().isolate(SURVIVOR);
+    story.world.runFor(20 * SECOND);
+    long window = story.save(0, "payment", KEY, 1200);
+    assertThat(story.read(0, KEY, window)).isEqualTo("FINAL 1200");
+
+    story.nodes.allowances().clocksLie(FaultAllowances.Liars.MAJORITY);
+    story.stop(LOST);
+    LOST.forEach(node -> story.world.machine(node).clock().jump(-20 * SECOND));
+    story.empty(LOST);
+    story.world.network().heal();
+    GoneCommand command = story.beginToAccept(LOST);
+    story.world.runFor(8 * SECOND);
+    LOST.forEach(node -> story.world.machine(node).clock().jump(20 * SECOND));
+    story
+        .world
+        .loop()
+        .every(
+            SECOND,
+            () -> ALL.forEach(node -> story.nodes.call(node, NodeService::acceptClockJump)));
+    command.awaitFinals();
+    story.nodes.losses().accepted(List.of(), List.of());
+    story.awaitWhole();
+
+    assertThat(story.readOnAllOwners(KEY, window)).containsOnly("INCOMPLETE 0");
+    story.end();
+  }
+}
