@@ -158,7 +158,7 @@ final class ClusterFileReader {
 
   private static ClockSpec clock(TomlTable clock) {
     return new ClockSpec(
-        clock.number("offset_us"),
+        clock.timeMicros("offset_us"),
         clock.number("bound_us"),
         clock.number("drift_ppm"),
         clock.number("max_offset_us"),
