@@ -35,6 +35,7 @@ and take the file for damaged, so the settings' names are now a format. We had n
 A version does not help if it can't be read. A field was added in the middle of the peers' greeting, before the version, so a node of 926ea8bf looked like garbage. `PeerHelloTest` now keeps that release's greeting.
 
 The tests set the simulated clocks to the moment at which each recorded cluster stopped. Otherwise they would depend on today's date, and fail on a machine whose clock is before it.
+They still failed 35 minutes after the recording, because a clock's offset had to fit in 32 bits.
 
 ## The upgrade stops all nodes
 

@@ -8,12 +8,14 @@ public enum Format {
   /** The data folder as a whole. It rises in each release that adds or changes a stored format. */
   FOLDER(Scope.STORED, 8, 9),
   JOURNAL(Scope.STORED, 2, 2),
+  /** The body of the journal's record of a lane's membership. */
+  MEMBERSHIP_RECORD(Scope.STORED, 1, 2),
 
   // State files. Those that format 8 had began with its number.
   LAYOUT_FILE(Scope.STORED, 8, 9),
   LANES_FILE(Scope.STORED, 8, 9),
   GONE_FILE(Scope.STORED, 8, 8),
-  LOST_HISTORY_FILE(Scope.STORED, 8, 8),
+  LOST_HISTORY_FILE(Scope.RETIRED, 8, 8),
   PROGRESS_FILE(Scope.STORED, 8, 8),
   AGES_FILE(Scope.STORED, 8, 8),
   HOLDS_FILE(Scope.STORED, 8, 8),
@@ -53,6 +55,8 @@ public enum Format {
     REPLICATED,
     /** Disks, other nodes and clients: {@link #CLIENT_PROTOCOL} rises too. */
     EVERYWHERE,
+    /** Folders of earlier releases. It is read, and no longer written. */
+    RETIRED,
     PEERS,
     CLIENTS,
     /** Text that users keep and hand back. */

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
@@ -38,6 +37,10 @@ class FormatsTest {
   private static Map<String, ClassNode> classes;
   private static WriterOutlines outlines;
 
+  static Stream<Format> written() {
+    return Stream.of(Format.values()).filter(format -> format.scope() != Format.Scope.RETIRED);
+  }
+
   @BeforeAll
   static void readClasses() throws IOException {
     classes = ProductClasses.read();
@@ -45,7 +48,7 @@ class FormatsTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @MethodSource("written")
   void aFormatIsAsItsVersionWasRecorded(Format format) throws IOException {
     SortedMap<String, String> found = new TreeMap<>(outlines.of(format));
     FormatSamples.of(format).forEach(sample -> found.put(sample, "FormatSamples"));
@@ -122,7 +125,8 @@ class FormatsTest {
     Path path = folder.resolve(file.path());
     byte[] before = Files.readAllBytes(path);
     assertThat(file.read(disk)).as("%s", path).isPresent();
-    if (file.formatVersion(disk).orElseThrow() == file.format().version()) {
+    if (file.format().scope() != Format.Scope.RETIRED
+        && file.formatVersion(disk).orElseThrow() == file.format().version()) {
       file.write(disk, file.read(disk).orElseThrow());
       assertThat(path).hasBinaryContent(before);
     }
