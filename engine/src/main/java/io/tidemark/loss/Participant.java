@@ -1,7 +1,6 @@
 package io.tidemark.loss;
 
 import io.tidemark.event.EventBatch;
-import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
@@ -16,9 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -144,14 +141,7 @@ final class Participant {
 
   /** Empty until the owners have taken all that they were fed. */
   private Optional<PartitionTimes> owned() {
-    return node.owner()
-        .salvageable()
-        .map(
-            byPartition -> {
-              NavigableMap<Integer, Ranges> times = new TreeMap<>();
-              byPartition.forEach((partition, has) -> times.put(partition, has.times()));
-              return new PartitionTimes(times);
-            });
+    return node.owner().salvageable().map(PartitionTimes::new);
   }
 
   private void gather(Caller caller, Promise promise, WireReader in) {

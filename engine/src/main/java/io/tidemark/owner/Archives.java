@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -44,7 +43,7 @@ final class Archives implements SeriesRules {
   private final InfluenceBounds influence;
   private final FailureDetector failureDetector;
   private final History history;
-  private final Supplier<AcceptedLosses> losses;
+  private final AcceptedLosses losses;
   private final IntFunction<List<Integer>> computingNodes;
   private final GapFiller gapFiller;
   private final Map<Integer, ShardContext> contexts = new HashMap<>();
@@ -61,7 +60,7 @@ final class Archives implements SeriesRules {
       Feeds.Opener opener,
       FailureDetector failureDetector,
       History history,
-      Supplier<AcceptedLosses> losses,
+      AcceptedLosses losses,
       IntFunction<List<Integer>> computingNodes) {
     this.host = host;
     this.settings = host.layout().settings();
@@ -182,7 +181,7 @@ final class Archives implements SeriesRules {
   /** No node waits for these windows unless another has them, and none computes them. */
   @Override
   public Ranges lost(int partition) {
-    return losses.get().onlyInArchives(partition, settings);
+    return losses.onlyInArchives(partition, settings);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.history.History;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.membership.IncompleteWindows;
@@ -32,10 +33,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -55,7 +56,7 @@ public final class Owner {
   private final Host host;
   private final Settings settings;
   private final Clock clock;
-  private final Supplier<AcceptedLosses> losses;
+  private final AcceptedLosses losses;
   private final FailureDetector failureDetector;
   private final OtherOwners others;
   private final Archives archives;
@@ -88,7 +89,7 @@ public final class Owner {
       FailureDetector failureDetector,
       ClusterProgress progress,
       History history,
-      Supplier<AcceptedLosses> losses) {
+      AcceptedLosses losses) {
     this.host = host;
     this.settings = host.layout().settings();
     this.clock = clock;
@@ -130,24 +131,20 @@ public final class Owner {
       host.loop().execute(() -> call.reply(new Answer.Owners(computing(query.partition()))));
     } else {
       PartitionGroup group = found.get();
+      var filter = new IncompleteFilter(incomplete().of(query.partition()), settings);
       call.asked =
           group.ask(
-              filter(query).narrow(query),
+              filter.narrow(query),
               token,
               waitMicros,
-              answer ->
-                  call.reply(filter(query).label(query, withDirections(query, group, answer))));
+              answer -> call.reply(filter.label(query, withDirections(query, group, answer))));
     }
     return call;
   }
 
-  private IncompleteFilter filter(Query query) {
-    return new IncompleteFilter(incomplete().of(query.partition()), settings);
-  }
-
   /** The windows that it calls incomplete. */
   public IncompleteWindows incomplete() {
-    return losses.get().incomplete();
+    return losses.incomplete();
   }
 
   /**
@@ -283,10 +280,11 @@ public final class Owner {
   }
 
   /**
-   * What it has, by partition. Empty until some time after a {@link #freeze}. Damage makes it less,
-   * so only what it says after a {@link #salvage} tells how much that has read.
+   * For each partition, the times of which it has every copy, by {@code earliest}. They end at its
+   * frontier. Empty until some time after a {@link #freeze}. Damage makes it less, so only what it
+   * says after a {@link #salvage} tells how much that has read.
    */
-  public Optional<Map<Integer, Salvageable>> salvageable() {
+  public Optional<NavigableMap<Integer, Ranges>> salvageable() {
     return frozen ? salvage.survey() : Optional.empty();
   }
 

@@ -52,7 +52,7 @@ final class PartitionGroup extends ShardGroup {
       Feeds.Opener opener,
       ClusterProgress progress,
       OtherOwners others,
-      Supplier<AcceptedLosses> losses,
+      AcceptedLosses losses,
       Supplier<ShardMemoryUsage> nodeUsage,
       Supplier<ShardMemoryUsage> previewUsage,
       BooleanSupplier exactShardsSpill) {}
@@ -125,7 +125,7 @@ final class PartitionGroup extends ShardGroup {
 
   @Override
   void beforeFeeding() {
-    AcceptedLosses losses = context.losses().get();
+    AcceptedLosses losses = context.losses();
     if (!losses.missingFromLanes().isEmpty()) {
       tellAll(shard -> shard.allowFor(losses));
     }

@@ -9,7 +9,7 @@ import io.tidemark.owner.state.ShardJobs;
 import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -37,8 +37,8 @@ final class Salvage {
   }
 
   /** As {@link Owner#salvageable}. */
-  Optional<Map<Integer, Salvageable>> survey() {
-    Map<Integer, Salvageable> found = new TreeMap<>();
+  Optional<NavigableMap<Integer, Ranges>> survey() {
+    NavigableMap<Integer, Ranges> found = new TreeMap<>();
     for (Catalog catalog : archives.catalogs()) {
       Ranges times = catalog.coverage().present();
       Optional<ShardHandle> shard = frozenShardOf.apply(catalog.id().number());
@@ -50,7 +50,7 @@ final class Salvage {
       }
       times = times.without(catalog.coverage().gaps().with(catalog.damaged()));
       if (!times.isEmpty()) {
-        found.put(catalog.id().number(), new Salvageable(times));
+        found.put(catalog.id().number(), times);
       }
     }
     return Optional.of(found);

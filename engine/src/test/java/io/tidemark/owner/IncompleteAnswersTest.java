@@ -41,7 +41,7 @@ class IncompleteAnswersTest {
   void acceptTwoLosses() {
     Ranges totals = Ranges.of(second(42), second(50)).with(second(118), second(130));
     var incomplete = IncompleteWindows.inAllPartitions(totals, Ranges.of(second(40), second(42)));
-    fixture.losses = new AcceptedLosses(incomplete, Ranges.NONE);
+    fixture.accept(new AcceptedLosses(incomplete, Ranges.NONE));
     fixture.settle(second(120), second(125));
   }
 

@@ -111,10 +111,10 @@ class LookUpsTest {
             LongStream.of(copiesAt).mapToObj(at -> authorization("a", 100, at, at)).toList());
     fixture.settle(ms(from - 5000));
     Ranges later = Ranges.of(ms(until), Micros.NEVER);
-    fixture.losses =
+    var losses =
         new AcceptedLosses(
             IncompleteWindows.inAllPartitions(later, later), Ranges.of(ms(from), ms(until)));
-    ((PartitionGroup) fixture.feed().sink).beforeFeeding();
+    ((PartitionGroup) fixture.feed().sink).tellAll(shard -> shard.allowFor(losses));
     fixture.settle(ms(copiesAt[copiesAt.length - 1] + 4000));
     return fixture;
   }

@@ -50,7 +50,10 @@ final class OwnerFixture implements Clock {
   final ClusterProgress progress;
 
   Owner owner;
+
+  /** The owner learns of them when it starts. */
   AcceptedLosses losses = AcceptedLosses.NONE;
+
   boolean caughtUp = true;
   long removedBefore = Micros.BEGINNING;
   long passed = Micros.BEGINNING;
@@ -85,13 +88,7 @@ final class OwnerFixture implements Clock {
 
           owner =
               new Owner(
-                  spied,
-                  this,
-                  Feed::new,
-                  new FailureDetector(host),
-                  progress,
-                  history,
-                  () -> losses);
+                  spied, this, Feed::new, new FailureDetector(host), progress, history, losses);
           history.start(new NodeConditions(node -> false, node -> false, () -> false));
           return (from, message) -> {};
         });
@@ -134,6 +131,13 @@ final class OwnerFixture implements Clock {
 
   void settle(long frontier) {
     settle(frontier, frontier);
+  }
+
+  /** Restarts the owner, as the record of a loss does. */
+  void accept(AcceptedLosses accepted) {
+    machine.kill();
+    losses = accepted;
+    machine.start();
   }
 
   /** No feed that is opened from now on brings it. */

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
  * Finals are held at 5 s, the exact shard has the first 30 s, and only a preview passes barriers.
  */
 class PreviewLookUpsTest {
+  private AcceptedLosses losses = AcceptedLosses.NONE;
   private OwnerFixture fixture;
   private OwnerFixture.Feed preview;
 
@@ -32,6 +33,7 @@ class PreviewLookUpsTest {
     events.add(authorization("between", 1, 35_000, 35_000));
     events.add(authorization("new", 1, millis, millis));
     fixture = new OwnerFixture(1, Settings.of(Map.of("partitions", "1")), 512 << 10, events);
+    fixture.accept(losses);
     fixture.settle(ms(5_000), ms(30_000));
     fixture.passed = ms(millis);
     fixture.world.runFor(3 * Micros.SECOND);
@@ -106,9 +108,9 @@ class PreviewLookUpsTest {
 
   @Test
   void nothingIsDeniedIfThePreviewWasFedWithoutLostEvents() {
-    holdUntil(50_000);
     Ranges lost = Ranges.of(ms(36_000), ms(40_000));
-    fixture.losses = new AcceptedLosses(IncompleteWindows.inAllPartitions(lost, lost), lost);
+    losses = new AcceptedLosses(IncompleteWindows.inAllPartitions(lost, lost), lost);
+    holdUntil(50_000);
 
     assertThat(fixture.ask(find("absent"), Answer.NotFound.class).mayBeLost()).isTrue();
   }

@@ -31,7 +31,7 @@ class SalvageTest {
   void itGivesItsArchiveItsOpenWindowsAndWhatLiesBeyondTheFrontier() {
     fixture.settle(ms(350_300), ms(355_000));
 
-    assertThat(freeze().times()).isEqualTo(Ranges.of(Micros.BEGINNING, ms(350_300)));
+    assertThat(freeze()).isEqualTo(Ranges.of(Micros.BEGINNING, ms(350_300)));
     assertThat(fixture.feeds).isEmpty();
     assertThat(salvage(ms(400), ms(350_300))).isEqualTo(between(400, 350_300));
     assertThat(salvage(ms(400), ms(7_200))).isEqualTo(between(400, 7_200));
@@ -46,12 +46,12 @@ class SalvageTest {
     fixture.progress.columnStored(0, ms(300_000));
     fixture.machine.start();
 
-    assertThat(freeze().times()).isEqualTo(Ranges.of(Micros.BEGINNING, ms(20_000)));
+    assertThat(freeze()).isEqualTo(Ranges.of(Micros.BEGINNING, ms(20_000)));
     assertThat(fixture.feeds).isEmpty();
     assertThat(salvage(ms(0), Micros.NEVER)).isEqualTo(between(0, 20_000));
   }
 
-  private Salvageable freeze() {
+  private Ranges freeze() {
     fixture.owner.freeze();
     fixture.world.runFor(5 * Micros.SECOND);
     return fixture.owner.salvageable().orElseThrow().get(partition);
