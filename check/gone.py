@@ -137,7 +137,7 @@ def note_incomplete(faults, what, failed_at, accepted_at):
     last = web.now() + 2 * rules.horizon + MARGIN * web.SECOND
     faults.saw(what, all(first <= span["from"] and span["until"] <= last for span in spans), ["incomplete only near the loss", first, last, spans])
     faults.first_loss_at = faults.first_loss_at or failed_at
-    faults.client.note("given up", spans=spans, began=accepted_at)
+    faults.client.note("given up", spans=spans, began=accepted_at, near_from=failed_at - MARGIN * web.SECOND)
     faults.cluster.outlast_incomplete()
 
 

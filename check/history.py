@@ -77,7 +77,12 @@ class History:
             if match:
                 candidates.remove(match)
             found.append((record, match is not None))
-        return found
+        known = {frozen(saved_copy(copy.event, copy.receipt)) for copy in self.saved} | {frozen(record) for record, explained in found if explained}
+        return [(record, explained) for record, explained in found if explained or not (frozen(record) in known and self.may_be_salvaged(record))]
+
+    def may_be_salvaged(self, record):
+        """An accepted loss saves again what the owners have of its time, so the logs may have exact duplicates there."""
+        return any(loss["near_from"] <= record["earliest"] <= loss["at"] for loss in self.of["given up"])
 
     @cached_property
     def logged(self):

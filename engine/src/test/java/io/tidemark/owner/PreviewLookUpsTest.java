@@ -109,7 +109,11 @@ class PreviewLookUpsTest {
   @Test
   void nothingIsDeniedIfThePreviewWasFedWithoutLostEvents() {
     Ranges lost = Ranges.of(ms(36_000), ms(40_000));
-    losses = new AcceptedLosses(IncompleteWindows.inAllPartitions(lost, lost), lost);
+    losses =
+        new AcceptedLosses(
+            new IncompleteWindows(
+                IncompleteWindows.Windows.affectedBy(lost, Settings.DEFAULTS), Map.of()),
+            lost);
     holdUntil(50_000);
 
     assertThat(fixture.ask(find("absent"), Answer.NotFound.class).mayBeLost()).isTrue();

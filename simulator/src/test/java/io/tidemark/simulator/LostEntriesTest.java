@@ -9,6 +9,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Disk;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.Lane;
@@ -20,7 +21,7 @@ import io.tidemark.node.DiskLoss.Declaration;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
-import io.tidemark.result.Stage;
+import io.tidemark.result.Status;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -117,14 +119,14 @@ class LostEntriesTest {
     acceptLoss(restored);
     awaitWhole();
     assertThat(isStoppedOnDisk(holders)).isFalse();
-    assertThat(finalSums("before", before)).containsOnly(1_200L);
-    assertThat(finalSums("after", save("after"))).containsOnly(1_200L);
+    assertThat(settledSums("before", before)).containsOnly(1_200L);
+    assertNewEventsCountAndFinalsResume();
     assertSameEntries(holders);
     if (story != Rollback.AND_ONE_DISK_RETURNS) {
       sent.forEach(
           (key, receipts) -> {
             if (receipts.get(0) instanceof Receipt.Saved saved) {
-              assertThat(finalSums(key, windowOf(saved))).as(key).containsOnly(1_200L);
+              assertThat(settledSums(key, windowOf(saved))).as(key).containsOnly(1_200L);
             }
           });
     }
@@ -357,7 +359,8 @@ class LostEntriesTest {
 
     restoreTogether(backups);
 
-    assertThat(world.runUntil(nodes[0].lanes().get(0)::stranded, 20 * SECOND)).isTrue();
+    // The node's engine restarts when it hears of the record.
+    assertThat(world.runUntil(() -> nodes[0].lanes().get(0).stranded(), 20 * SECOND)).isTrue();
     assertThat(finalSums("shop", window)).isSubsetOf(-1L, 1_200L);
     assertStopsUntilTheLossIsAccepted(Set.of(0, 1, 2), window);
   }
@@ -412,7 +415,7 @@ class LostEntriesTest {
       acceptLoss(Set.of(2, 3));
     }
     awaitWhole();
-    assertThat(finalSums(meanwhile)).containsOnly(1_200L);
+    meanwhile.forEach((key, its) -> assertThat(settledSums(key, its)).containsOnly(1_200L));
     assertThat(finalSums("shop", window)).isSubsetOf(-1L, 1_200L);
   }
 
@@ -723,7 +726,7 @@ class LostEntriesTest {
         .allMatch(tail -> tail.fromMicros() < lostWindow);
     acceptLoss(restored);
     awaitWhole();
-    assertThat(finalSums("after", save("after"))).containsOnly(1_200L);
+    assertNewEventsCountAndFinalsResume();
   }
 
   /** Nothing runs through it all, and no other disk has the lane. */
@@ -748,7 +751,7 @@ class LostEntriesTest {
         .allMatch(tail -> tail.fromMicros() < window);
     acceptLoss(setOf(holders));
     awaitWhole();
-    assertThat(finalSums("after", save("after"))).containsOnly(1_200L);
+    assertNewEventsCountAndFinalsResume();
   }
 
   /** Nobody has saved how far the lane was read, so only the stored finals tell. */
@@ -793,7 +796,7 @@ class LostEntriesTest {
     assertThat(world.runUntil(nodes[0].lanes().get(0)::stranded, 20 * SECOND)).isTrue();
     acceptLoss(Set.of(0));
     awaitWhole();
-    assertThat(finalSums("after", save("after"))).containsOnly(1_200L);
+    assertNewEventsCountAndFinalsResume();
   }
 
   @Test
@@ -833,7 +836,9 @@ class LostEntriesTest {
 
     tellAll(Set.of(absent), Declaration.GONE, false);
 
-    assertThat(world.runUntil(nodes[0].lanes().get(0)::leads, 5 * SECOND)).isTrue();
+    assertThat(world.runUntil(nodes[0].lanes().get(0)::leads, 5 * SECOND))
+        .as("%s", nodes[0].status().notReady())
+        .isTrue();
   }
 
   @Test
@@ -854,6 +859,7 @@ class LostEntriesTest {
     world.runFor(5 * SECOND);
     acceptLoss(Set.of(0, 1, 2));
     awaitWhole();
+    assertNewEventsCountAndFinalsResume();
     long window = save("shop");
 
     cutPower();
@@ -969,8 +975,15 @@ class LostEntriesTest {
   private List<DiskLoss> tellAll(Set<Integer> named, Declaration word, boolean repeated) {
     List<DiskLoss> losses = new ArrayList<>();
     List<SimulatedMachine> up = world.machines().stream().filter(SimulatedMachine::isUp).toList();
+    Node[] asked = nodes.clone();
     up.forEach(machine -> nodes[machine.node()].considerGone(named, word, repeated, losses::add));
-    assertThat(world.runUntil(() -> losses.size() == up.size(), 10 * SECOND)).isTrue();
+    // An engine that restarts into the record does not answer.
+    BooleanSupplier restarted =
+        () -> word == Declaration.ACCEPT_LOSS && !Arrays.equals(asked, nodes);
+    assertThat(
+            world.runUntil(
+                () -> losses.size() == up.size() || restarted.getAsBoolean(), 10 * SECOND))
+        .isTrue();
     return losses;
   }
 
@@ -1007,6 +1020,28 @@ class LostEntriesTest {
 
   /** Each owner's final, or -1 if it gives none. */
   private List<Long> finalSums(String key, long window) {
+    return sums(key, window, Status.FINAL);
+  }
+
+  /** The same, but in a window that a loss has left incomplete, its incomplete sum. */
+  private List<Long> settledSums(String key, long window) {
+    return sums(
+        key, window, incompleteTotals().contains(window) ? Status.INCOMPLETE : Status.FINAL);
+  }
+
+  private Ranges incompleteTotals() {
+    return nodes[0].lossRecords().incomplete().anywhere().totals();
+  }
+
+  private void assertNewEventsCountAndFinalsResume() {
+    assertThat(settledSums("after", save("after"))).containsOnly(1_200L);
+    long leftMicros = incompleteTotals().end() - world.nowMicros();
+    assertThat(leftMicros).isLessThan(2 * world.layout().settings().horizonMicros());
+    world.runFor(Math.max(0, leftMicros) + SECOND);
+    assertThat(finalSums("later", save("later"))).containsOnly(1_200L);
+  }
+
+  private List<Long> sums(String key, long window, Status status) {
     var query = new Query.KeyResult(world.layout().partitionOf(key), key, window);
     world.runFor(Math.max(0, window + 5 * SECOND - world.nowMicros()));
     List<Long> sums = new ArrayList<>();
@@ -1015,8 +1050,7 @@ class LostEntriesTest {
       nodes[owner].querySender().ask(owner, query, 0, answers::add);
       world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
       sums.add(
-          answers.get(0) instanceof Answer.OneResult one
-                  && one.result().stage() != Stage.PROVISIONAL
+          answers.get(0) instanceof Answer.OneResult one && one.result().totalsStatus() == status
               ? one.result().totals().sum()
               : -1L);
     }
