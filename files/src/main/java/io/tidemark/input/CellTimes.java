@@ -18,8 +18,12 @@ final class CellTimes {
   private final String text;
   private int at;
 
+  /** The character there, or 0 at the end. */
+  private char next;
+
   private CellTimes(String text) {
     this.text = text;
+    next = text.charAt(0);
   }
 
   static long micros(String column, String text) throws BadCell {
@@ -42,18 +46,19 @@ final class CellTimes {
   }
 
   private long iso() {
-    long seconds = LocalDate.of(digits(4), after('-'), after('-')).toEpochDay() * DAY_SECONDS;
+    long seconds =
+        LocalDate.of(100 * pair() + pair(), after('-'), after('-')).toEpochDay() * DAY_SECONDS;
     long micros = 0;
     if (skip('T') || skip(' ') || skip('t')) {
-      int hour = digits(2);
+      int hour = pair();
       int minute = after(':');
       boolean hasSeconds = skip(':');
-      seconds += LocalTime.of(hour, minute, hasSeconds ? digits(2) : 0).toSecondOfDay();
+      seconds += LocalTime.of(hour, minute, hasSeconds ? pair() : 0).toSecondOfDay();
       if (hasSeconds && (skip('.') || skip(','))) {
         long worth = Micros.SECOND;
         do {
           worth /= 10;
-          micros += worth * digits(1);
+          micros += worth * digit();
         } while (atDigit());
       }
       seconds -= offsetSeconds();
@@ -66,8 +71,8 @@ final class CellTimes {
     skip(' ');
     int sign = skip('+') ? 1 : skip('-') ? -1 : 0;
     if (sign != 0) {
-      int hours = digits(2);
-      int minutes = skip(':') || atDigit() ? digits(2) : 0;
+      int hours = pair();
+      int minutes = skip(':') || atDigit() ? pair() : 0;
       return ZoneOffset.ofHoursMinutes(sign * hours, sign * minutes).getTotalSeconds();
     } else if (!skip('Z') && !skip('z') && text.startsWith("UTC", at)) {
       at += "UTC".length();
@@ -77,26 +82,34 @@ final class CellTimes {
 
   private int after(char separator) {
     expect(skip(separator));
-    return digits(2);
+    return pair();
   }
 
-  private int digits(int count) {
-    int number = 0;
-    for (int i = 0; i < count; i++) {
-      expect(atDigit());
-      number = 10 * number + text.charAt(at++) - '0';
-    }
-    return number;
+  private int pair() {
+    return 10 * digit() + digit();
+  }
+
+  private int digit() {
+    int digit = next - '0';
+    expect(atDigit());
+    advance();
+    return digit;
   }
 
   private boolean atDigit() {
-    return at < text.length() && text.charAt(at) >= '0' && text.charAt(at) <= '9';
+    return next >= '0' && next <= '9';
   }
 
   private boolean skip(char expected) {
-    boolean found = at < text.length() && text.charAt(at) == expected;
-    at += found ? 1 : 0;
+    boolean found = next == expected;
+    if (found) {
+      advance();
+    }
     return found;
+  }
+
+  private void advance() {
+    next = ++at < text.length() ? text.charAt(at) : 0;
   }
 
   private static void expect(boolean holds) {

@@ -129,13 +129,15 @@ final class CsvSource implements RawRow.Source {
 
     /** As in files that were joined with cat. */
     private boolean repeatsHeader() {
+      int alike = 0;
       for (int column = 0; column < cellByColumn.length; column++) {
         int cell = cellByColumn[column];
         if (cell >= 0 && !header.names().get(column).equals(cells[cell])) {
           return false;
         }
+        alike += cell >= 0 ? 1 : 0;
       }
-      return true;
+      return alike > 1;
     }
   }
 

@@ -31,6 +31,9 @@ public final class EventReader {
     RawRow.Source rowsOf(LineReader in) throws IOException;
   }
 
+  public static final String NO_EVENTS =
+      "The input is empty: it has no events. Did its export fail?";
+
   private final Syntax syntax;
   private final ColumnMap columns;
   private final RowConverter converter;

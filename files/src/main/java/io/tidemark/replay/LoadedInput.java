@@ -62,8 +62,7 @@ final class LoadedInput {
   /** Once all is loaded, judges what only the whole input can show. */
   ReplayReport.Input describe() {
     if (midpoints.getCount() == 0) {
-      throw new IllegalArgumentException(
-          "The input is empty: it has no events. Did its export fail?");
+      throw new IllegalArgumentException(EventReader.NO_EVENTS);
     }
     Optional<String> unit = Micros.mistakenUnit(midpoints.getMin());
     if (unit.isPresent() && unit.equals(Micros.mistakenUnit(midpoints.getMax()))) {

@@ -59,9 +59,8 @@ final class StepRows {
       for (int i = 0; i < view.keyColumns().size(); i++) {
         CopyRows.writeValue(requireNonNull(row[view.keyColumns().get(i)]), out);
       }
-      Partial partial = new Partial();
-      partial.add(view, row, hop.roles(stamp, start, end));
-      partial.write(Shuffle.endGroup(out).number(end).tail());
+      Shuffle.endGroup(out).number(end);
+      Partial.writeEvent(view, row, hop.roles(stamp, start, end), out.tail());
       steps.add(out);
       return end;
     }

@@ -40,8 +40,10 @@ public final class ExternalSorter {
 
   private void add(byte[] bytes, int length) throws IOException {
     if (!held.hasRoomFor(length)) {
-      spills.add(record(held.sorted()));
-      held.clear();
+      SpillFile spill = new SpillFile(scratch);
+      held.moveSortedTo(spill);
+      spill.endWriting();
+      spills.add(spill);
     }
     held.add(bytes, length);
     added++;
@@ -82,7 +84,7 @@ public final class ExternalSorter {
   public SpillFile record(Source source) throws IOException {
     SpillFile spill = new SpillFile(scratch);
     for (byte[] bytes = source.next(); bytes != null; bytes = source.next()) {
-      spill.write(bytes, 0, bytes.length);
+      spill.writeAlone(bytes, 0, bytes.length);
     }
     spill.endWriting();
     return spill;

@@ -1,6 +1,7 @@
 package io.tidemark.sort;
 
 import io.tidemark.wire.LittleEndian;
+import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -45,15 +46,16 @@ final class SortBuffer {
     starts[++count] = end;
   }
 
-  void clear() {
+  void moveSortedTo(SpillFile spill) throws IOException {
+    for (long entry : order()) {
+      spill.writeAlone(bytes, starts[indexOf(entry)], lengthOf(indexOf(entry)));
+    }
     count = 0;
   }
 
   /** Holds until the buffer is next changed. */
   ExternalSorter.Source sorted() {
-    long[] order = new long[count];
-    Arrays.setAll(order, index -> index);
-    sort(order, 0, count, 0);
+    long[] order = order();
     return new ExternalSorter.Source() {
       private int next;
 
@@ -79,6 +81,13 @@ final class SortBuffer {
       }
     }
     return prefix ^ Long.MIN_VALUE;
+  }
+
+  private long[] order() {
+    long[] order = new long[count];
+    Arrays.setAll(order, index -> index);
+    sort(order, 0, count, 0);
+    return order;
   }
 
   /** The strings, filled up with zeros, agree in their first {@code depth} bytes. */

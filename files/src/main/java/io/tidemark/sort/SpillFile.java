@@ -32,6 +32,11 @@ public final class SpillFile implements Closeable {
   }
 
   public synchronized void write(byte[] bytes, int offset, int length) throws IOException {
+    writeAlone(bytes, offset, length);
+  }
+
+  /** For a file that has only one writer. */
+  void writeAlone(byte[] bytes, int offset, int length) throws IOException {
     requireNonNull(out, "Writing has ended.");
     if (buffer.remaining() < Integer.BYTES + length) {
       out.write(buffer.array(), 0, buffer.position());

@@ -54,6 +54,9 @@ public sealed interface Condition {
     }
 
     private static int order(String a, String b) {
+      if (a.equals(b)) {
+        return 0;
+      }
       for (int i = 0; i < Math.min(a.length(), b.length()); i++) {
         if (a.charAt(i) != b.charAt(i)) {
           return a.codePointAt(i) - b.codePointAt(i);

@@ -48,6 +48,7 @@ public final class Partial {
   private static final int SUM_FORM = 0;
   private static final int STRING_FORM = 1;
   private static final int INTEGER_FORM = 2;
+  private static final int END_FORM = 3;
 
   private final List<Term> terms = new ArrayList<>(4);
   private @Nullable Map<Object, Term> byGroup;
@@ -62,17 +63,30 @@ public final class Partial {
    */
   public void add(View view, @Nullable Object[] row, int roles) {
     hasFiled |= (roles & Hop.FILED) != 0;
+    forEachTerm(view, row, (aggregate, group, weight) -> addTerm(aggregate, roles, group, weight));
+  }
+
+  /** Writes the partial of one event, without making it. */
+  public static void writeEvent(View view, @Nullable Object[] row, int roles, WireWriter out) {
+    forEachTerm(
+        view, row, (aggregate, group, weight) -> writeTerm(aggregate, roles, group, weight, out));
+    writeEnd((roles & Hop.FILED) != 0, out);
+  }
+
+  private interface EventTerms {
+    void accept(int aggregate, Object group, long weight);
+  }
+
+  private static void forEachTerm(View view, @Nullable Object[] row, EventTerms terms) {
     for (int i = 0; i < view.aggregates().size(); i++) {
       Aggregate aggregate = view.aggregates().get(i);
       Object value = aggregate.operand().of(row);
       if (value == null || !aggregate.filter().accepts(row)) {
         continue;
       }
-      if (aggregate.function() == Aggregate.Function.SUM) {
-        addTerm(i, roles, (Long) value < 0, (Long) value);
-      } else {
-        addTerm(i, roles, value, 1);
-      }
+      boolean isSum = aggregate.function() == Aggregate.Function.SUM;
+      long weight = isSum ? (Long) value : 1;
+      terms.accept(i, isSum ? weight < 0 : value, weight);
     }
   }
 
@@ -87,17 +101,14 @@ public final class Partial {
   }
 
   public void write(WireWriter out) {
-    out.bool(hasFiled).varint(terms.size());
-    for (int i = 0; i < terms.size(); i++) {
-      write(terms.get(i), out);
-    }
+    terms.forEach(term -> writeTerm(term.aggregate, term.roles, term.group, term.weight, out));
+    writeEnd(hasFiled, out);
   }
 
   /** Merges a partial that {@link #write} or {@link #writePiece} wrote into this one. */
   public void merge(WireReader in) {
-    hasFiled |= in.bool();
-    for (int left = in.count(); left > 0; left--) {
-      int head = in.natural();
+    int head = in.natural();
+    for (; head % (1 << FORM_BITS) != END_FORM; head = in.natural()) {
       long weight = in.zigzag();
       Object group =
           switch (head % (1 << FORM_BITS)) {
@@ -108,6 +119,7 @@ public final class Partial {
       head >>= FORM_BITS;
       addTerm(head >> Hop.ROLE_BITS, head % (1 << Hop.ROLE_BITS), group, weight);
     }
+    hasFiled |= head != END_FORM;
   }
 
   /** Into how many pieces it can be taken apart. Each has one distinct value, or none. */
@@ -122,22 +134,29 @@ public final class Partial {
 
   /** Writes a piece as a partial of its own, of which {@link #hasFiled} is false. */
   public void writePiece(int piece, WireWriter out) {
-    write(terms.get(piece), out.bool(false).varint(1));
+    Term term = terms.get(piece);
+    writeTerm(term.aggregate, term.roles, term.group, term.weight, out);
+    writeEnd(false, out);
   }
 
   List<Term> terms() {
     return terms;
   }
 
-  private static void write(Term term, WireWriter out) {
-    int head = ((term.aggregate << Hop.ROLE_BITS) | term.roles) << FORM_BITS;
-    if (term.group instanceof String text) {
-      out.varint(head | STRING_FORM).zigzag(term.weight).string(text);
-    } else if (term.group instanceof Long number) {
-      out.varint(head | INTEGER_FORM).zigzag(term.weight).zigzag(number);
-    } else {
-      out.varint(head | SUM_FORM).zigzag(term.weight);
+  private static void writeTerm(
+      int aggregate, int roles, Object group, long weight, WireWriter out) {
+    int form =
+        group instanceof Boolean ? SUM_FORM : group instanceof String ? STRING_FORM : INTEGER_FORM;
+    out.varint((((aggregate << Hop.ROLE_BITS) | roles) << FORM_BITS) | form).zigzag(weight);
+    if (form == STRING_FORM) {
+      out.string((String) group);
+    } else if (form == INTEGER_FORM) {
+      out.zigzag((Long) group);
     }
+  }
+
+  private static void writeEnd(boolean hasFiled, WireWriter out) {
+    out.int8(((hasFiled ? 1 : 0) << FORM_BITS) | END_FORM);
   }
 
   static long heapBytesOf(Object distinctValue) {

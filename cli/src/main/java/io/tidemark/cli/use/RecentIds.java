@@ -12,6 +12,12 @@ import java.util.Objects;
  * may never end, so it remembers hashes, and only for one to three periods.
  */
 final class RecentIds {
+  enum Verdict {
+    NEW,
+    REPEAT,
+    CONFLICT
+  }
+
   static final String REMEDY =
       "Only one of them would count. Give each event an id of its own, or number the rows with"
           + " --id-prefix TEXT --ignore id.";
@@ -30,28 +36,38 @@ final class RecentIds {
     this.periodMicros = periodMicros;
   }
 
-  /** Remembers the event and returns true, unless it conflicts with one that is remembered. */
-  boolean admit(Event event, long nowMicros) {
+  /** Remembers the event, unless it conflicts with one that is remembered. */
+  synchronized Verdict admit(Event event, long nowMicros) {
     if (nowMicros >= periodEndMicros) {
       previous = nowMicros - periodMicros < periodEndMicros ? present : new Long2LongOpenHashMap();
       present = new Long2LongOpenHashMap();
       periodEndMicros = nowMicros + periodMicros;
     }
-    HashValue128 identity =
-        Hashing.murmur3_128()
-            .hashStream()
-            .putString(event.key())
-            .putString(event.id())
-            .putInt(event.kind().ordinal())
-            .get();
+    HashValue128 identity = identityHash(event);
     long key = identity.getLeastSignificantBits();
     long value = (identity.getMostSignificantBits() & ~CONTENT_BITS) | contentHash(event);
     long differing = value ^ present.getOrDefault(key, previous.getOrDefault(key, value));
     if (differing != 0 && (differing & ~CONTENT_BITS) == 0) {
-      return false;
+      return Verdict.CONFLICT;
     }
+    boolean known = present.containsKey(key) || previous.containsKey(key);
     present.put(key, value);
-    return true;
+    return known ? Verdict.REPEAT : Verdict.NEW;
+  }
+
+  synchronized void forget(Event event) {
+    long key = identityHash(event).getLeastSignificantBits();
+    present.remove(key);
+    previous.remove(key);
+  }
+
+  private static HashValue128 identityHash(Event event) {
+    return Hashing.murmur3_128()
+        .hashStream()
+        .putString(event.key())
+        .putString(event.id())
+        .putInt(event.kind().ordinal())
+        .get();
   }
 
   private static long contentHash(Event event) {

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -110,7 +111,8 @@ public final class SendCommand implements Callable<Integer> {
         rows.requireNamedColumns();
       }
       long repeats = checked.findConflicts(report::addMalformed);
-      return report.finishCheck(count, repeats) && sendAll(checked::next, client, report);
+      return report.finishCheck(count, repeats)
+          && sendAll(checked::next, event -> send(client, event), report);
     }
   }
 
@@ -120,29 +122,41 @@ public final class SendCommand implements Callable<Integer> {
     Settings settings = client.layout().settings();
     var rows = new SendableRows(in, mapping, settings, true);
     var recent = new RecentIds(2 * settings.horizonMicros());
-    Rows withoutConflicts =
-        () -> {
-          InputRow row = rows.next();
-          if (row instanceof InputRow.Sound sound
-              && !recent.admit(sound.event(), System.nanoTime() / 1000)) {
-            String fault = "An earlier row has the id '%s' too, and differs from this one. %s";
-            return new InputRow.Faulty(
-                row.line(), row.id(), fault.formatted(row.id(), RecentIds.REMEDY));
-          }
-          return row;
-        };
-    return sendAll(withoutConflicts, client, report);
+    return sendAll(rows::next, event -> sendUnlessInConflict(client, event, recent), report);
+  }
+
+  private CompletableFuture<Receipt> sendUnlessInConflict(
+      TidemarkClient client, Event event, RecentIds recent) {
+    RecentIds.Verdict verdict = recent.admit(event, System.nanoTime() / 1000);
+    if (verdict == RecentIds.Verdict.CONFLICT) {
+      return malformed(
+          "An earlier row has the id '%s' too, and differs from this one. %s"
+              .formatted(event.id(), RecentIds.REMEDY));
+    }
+    return send(client, event)
+        .whenComplete(
+            (receipt, failure) -> {
+              // What was not saved may be mended and sent again.
+              if (verdict == RecentIds.Verdict.NEW && receipt instanceof Receipt.Refused) {
+                recent.forget(event);
+              }
+            });
   }
 
   /** Returns whether all were saved. */
-  private boolean sendAll(Rows rows, TidemarkClient client, SendReport report) throws IOException {
+  private boolean sendAll(
+      Rows rows, Function<Event, CompletableFuture<Receipt>> send, SendReport report)
+      throws IOException {
     // Receipts are reported by another thread, so that they show while a pipe is silent.
     ExecutorService reporter = Executors.newSingleThreadExecutor();
     boolean allSaved;
     try {
       for (InputRow next; (next = rows.next()) != null; ) {
         InputRow row = next;
-        CompletableFuture<Receipt> receipt = send(client, row);
+        CompletableFuture<Receipt> receipt =
+            row instanceof InputRow.Sound sound
+                ? send.apply(sound.event())
+                : malformed(((InputRow.Faulty) row).fault());
         room.acquireUninterruptibly();
         reporter.execute(() -> report(report, row, receipt));
       }
@@ -164,12 +178,11 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private CompletableFuture<Receipt> send(TidemarkClient client, InputRow row) {
-    if (row instanceof InputRow.Faulty faulty) {
-      return CompletableFuture.completedFuture(
-          new Receipt.Refused(Refusal.MALFORMED, faulty.fault()));
-    }
-    Event event = ((InputRow.Sound) row).event();
+  private static CompletableFuture<Receipt> malformed(String fault) {
+    return CompletableFuture.completedFuture(new Receipt.Refused(Refusal.MALFORMED, fault));
+  }
+
+  private CompletableFuture<Receipt> send(TidemarkClient client, Event event) {
     if (event.sent() != null || event.stamp() != null) {
       return client.send(event);
     }

@@ -5,6 +5,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
+import io.tidemark.input.EventReader;
 import io.tidemark.input.InputRow;
 import io.tidemark.server.http.ingest.ReceiptJson;
 import io.tidemark.time.Micros;
@@ -49,7 +50,7 @@ final class SendReport {
               "Nothing was sent, because %s of %s rows can't be. Mend them, and send the file again.%n",
               TextFormats.count(lines), TextFormats.count(rows));
     } else if (rows == 0) {
-      options.err().println("The file is empty: it has no events. Did its export fail?");
+      options.err().println(EventReader.NO_EVENTS);
     } else if (repeats > 0) {
       options
           .err()
@@ -99,6 +100,9 @@ final class SendReport {
     PrintWriter out = options.json ? options.err() : options.out();
     out.printf("Saved %s of %s events.%n", TextFormats.count(saved), TextFormats.count(lines));
     notSaved.forEach((code, count) -> out.printf("  %9s  %s%n", TextFormats.count(count), code));
+    if (lines == 0) {
+      options.err().println(EventReader.NO_EVENTS);
+    }
     if (longestDelayMicros > Math.max(Micros.SECOND, settings.windowMicros())) {
       options
           .err()

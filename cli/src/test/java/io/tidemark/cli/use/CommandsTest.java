@@ -107,6 +107,26 @@ class CommandsTest {
         .containsExactly("saved", "refused", "refused", "refused");
   }
 
+  @Test
+  void aRowThatANodeRefusedMayBeMendedInTheSamePipe(@TempDir Path folder) throws Exception {
+    Path pipe = folder.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    var out = new StringWriter();
+    var command = Main.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(out));
+    String dir = "--dir=" + SharedClusters.plain().dir();
+    var send = new FutureTask<>(() -> command.execute("send", dir, pipe.toString()));
+    new Thread(send).start();
+
+    try (var rows = Files.newBufferedWriter(pipe)) {
+      rows.append("id,key,kind,amount,sent\na,mended,authorization,1,5\n").flush();
+      SharedClusters.await(() -> out.toString().contains("past-horizon"));
+      rows.append("a,mended,authorization,2,\n");
+    }
+
+    assertThat(send.get()).isEqualTo(3);
+    assertThat(out.toString()).contains("Saved 1 of 2");
+  }
+
   private static String pipe(Path path, String text) throws Exception {
     assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
     new Thread(new FutureTask<>(() -> Files.writeString(path, text))).start();

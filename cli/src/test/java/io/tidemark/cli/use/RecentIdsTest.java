@@ -2,6 +2,7 @@ package io.tidemark.cli.use;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cli.use.RecentIds.Verdict;
 import io.tidemark.event.Event;
 import io.tidemark.time.Stamp;
 import org.junit.jupiter.api.Test;
@@ -11,15 +12,15 @@ class RecentIdsTest {
   void aCopyThatDiffersIsRefusedForAtLeastAPeriodAndThenForgotten() {
     var recent = new RecentIds(100);
     Event first = Event.authorization("a", "m", 5);
-    assertThat(recent.admit(Event.signal("a", "m"), 0)).isTrue();
-    assertThat(recent.admit(first, 99)).isTrue();
-    assertThat(recent.admit(first.withSent(7), 99)).isTrue();
-    assertThat(recent.admit(Event.authorization("a", "other", 6), 100)).isTrue();
+    assertThat(recent.admit(Event.signal("a", "m"), 0)).isEqualTo(Verdict.NEW);
+    assertThat(recent.admit(first, 99)).isEqualTo(Verdict.NEW);
+    assertThat(recent.admit(first.withSent(7), 99)).isEqualTo(Verdict.REPEAT);
+    assertThat(recent.admit(Event.authorization("a", "other", 6), 100)).isEqualTo(Verdict.NEW);
 
-    assertThat(recent.admit(Event.authorization("a", "m", 6), 199)).isFalse();
-    assertThat(recent.admit(first.withDevice("d"), 199)).isFalse();
-    assertThat(recent.admit(first.withStamp(new Stamp(1, 2)), 199)).isFalse();
+    assertThat(recent.admit(Event.authorization("a", "m", 6), 199)).isEqualTo(Verdict.CONFLICT);
+    assertThat(recent.admit(first.withDevice("d"), 199)).isEqualTo(Verdict.CONFLICT);
+    assertThat(recent.admit(first.withStamp(new Stamp(1, 2)), 199)).isEqualTo(Verdict.CONFLICT);
 
-    assertThat(recent.admit(Event.authorization("a", "m", 6), 400)).isTrue();
+    assertThat(recent.admit(Event.authorization("a", "m", 6), 400)).isEqualTo(Verdict.NEW);
   }
 }

@@ -37,6 +37,9 @@ final class SqlTokens {
   /** The parser recurses once for each. Items of a list don't count, so that IN may be long. */
   private static final int MAX_OPERATORS = 1_000;
 
+  /** The parser takes time in the square of a number's length. */
+  private static final int MAX_TOKEN_LENGTH = 1_000;
+
   private static final int MAX_SHOWN_LENGTH = 40;
   private static final Pattern LINE_END = Pattern.compile("\r\n?|\n");
 
@@ -191,6 +194,10 @@ final class SqlTokens {
         token.kind != SqlParserImplConstants.EOF && token.kind != SqlParserImplConstants.SEMICOLON;
         token = after(token)) {
       tokens.add(token);
+      if (token.image.length() > MAX_TOKEN_LENGTH) {
+        throw new SqlFault(
+            token, "A string or a number may have " + MAX_TOKEN_LENGTH + " characters.");
+      }
       switch (token.kind) {
         case SqlParserImplConstants.LPAREN -> nesting++;
         case SqlParserImplConstants.RPAREN -> nesting--;

@@ -11,6 +11,8 @@ import io.tidemark.views.Hop;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
 import java.util.stream.IntStream;
+import org.apache.calcite.sql.parser.impl.SqlParserImplConstants;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -149,6 +151,25 @@ class SqlScriptTest {
     for (String deep : new String[] {"(", "NOT ", "amount > 0 OR ", "- ", "ARRAY[", "CASE WHEN "}) {
       assertThatThrownBy(() -> apply(VIEW.replace("amount >", deep.repeat(20_000) + "amount >")))
           .isInstanceOf(SqlFault.class);
+    }
+  }
+
+  @Test
+  void aHugeNumberIsRefusedBeforeItIsParsed() {
+    assertThatThrownBy(() -> apply(VIEW + "9".repeat(900_000)))
+        .hasMessageContaining("1000 characters");
+  }
+
+  /** The build leaves out most of the jars that Calcite asks for. */
+  @Test
+  @Tag("slow")
+  void noWordOfTheGrammarNeedsAClassThatIsMissing() {
+    for (String word : SqlParserImplConstants.tokenImage) {
+      for (String use :
+          "@;@ '1';@'00';@();@('a');@(key, 1);key @ 'a';key IS @;CAST(key AS @)".split(";")) {
+        String sql = VIEW.replace("COUNT(*)", use.replace("@", word.replace("\"", "")));
+        assertThatThrownBy(() -> apply(sql)).isInstanceOf(SqlFault.class);
+      }
     }
   }
 
