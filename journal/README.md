@@ -42,6 +42,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [lost-history.md](lost-history.md) | How does `--gone` know what it would lose, and what becomes of history that no disk has? |
 | [incomplete.md](incomplete.md) | What are readers told after an accepted loss, and what do older programs make of it? |
 | [partition-state.md](partition-state.md) | What may queries read of a partition, and who checks the order of its marks? |
+| [copied-folders.md](copied-folders.md) | How does a node know that its data folder is a copy, and what does it do then? |
 | [disks-in-trouble.md](disks-in-trouble.md) | What does a node do when its disk fails a call, hangs or stays full? |
 | [unreadable-data.md](unreadable-data.md) | What does a node do with data that it can't read, and who may call a window removed? |
 | [owner-storage.md](owner-storage.md) | What does an owner store, and what if memory is short? |

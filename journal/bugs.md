@@ -567,6 +567,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [walk-back-misses-copy-at-window-edge](bugs/walk-back-misses-copy-at-window-edge.md): The walk over lost windows passed the copy that counts
 - [walk-back-stops-at-lost-windows](bugs/walk-back-stops-at-lost-windows.md): A look-up gave 503 for an intact event that was sent again after a loss
 - [websocket-keys-take-a-body](bugs/websocket-keys-take-a-body.md): Two old WebSocket headers gave a GET a body
+- [whole-cluster-restored-gives-final-zeros](bugs/whole-cluster-restored-gives-final-zeros.md): A cluster that was restored from a backup gave final zeros for the time since
 - [whole-though-a-chunk-is-missing](bugs/whole-though-a-chunk-is-missing.md): A node said `whole` before it had looked for its files
 - [whole-though-a-chunk-is-unreadable](bugs/whole-though-a-chunk-is-unreadable.md): A node that could not read a chunk said `whole`
 - [whole-with-a-damaged-journal](bugs/whole-with-a-damaged-journal.md): A node with a damaged journal said `whole`, and a saved event was lost

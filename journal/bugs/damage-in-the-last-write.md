@@ -18,7 +18,7 @@ went unnoticed if that write had nothing of it. The mark now counts for every la
 
 At first a power cut could still take the mark. It is [now synced](rot-in-last-write-loses-event.md) after a write with events.
 
-**What is left.** A lane's last entry is not noticed to be lost if the mark is destroyed as well.
+At first a lane's last entry was not noticed to be lost if the mark was destroyed as well. That now [counts as a lost disk](../copied-folders.md#two-more-ways-to-lose-without-a-word).
 
 **Test.** `JournalDamageTest.damageToTwoDifferentEntriesOfTheLastWriteLosesNeither` and `finalsWaitIfTheLastWriteBeforeAKillIsLostOnAllThatHadIt`,
 and `IncompleteFoldersTest.anEntryThatMayHaveHadAReceiptAndThatNoHolderCanReadIsDamage`.

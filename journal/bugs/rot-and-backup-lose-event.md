@@ -1,7 +1,5 @@
 # Rot on one holder and a restored backup on the other lost a saved event
 
-Fixed, unless the backup is from the last second before the event.
-
 **How it showed.** An event was saved on two holders, and the power failed before either had written that it was committed. Its bytes were then damaged on one, and the other was restored from a backup.
 All three started, and the window was final with 0 instead of 1,200.
 
@@ -17,6 +15,8 @@ status names the entry, and the audit fails. One lost disk can't bring that abou
 
 **Cost.** Two records of 46 bytes a second for each lane that a node holds. The folder's format changes, and `ENTRY` of `LANE_TAIL` has one more field.
 
-**What is left.** A backup that is newer than the last note is not seen to be one. The disks then hold just what one lost disk leaves if the entry never left its leader,
-and then the lane must go on (`UnreadableLogsTest.aDamagedEntryThatNoOtherHolderEverHadIsGivenUp`). To tell the two apart, each holder would have to sync the other's acknowledgement before the receipt, which is another round trip between regions.
-`JournalDamageTest.anEventThatRotsIsNotSilentlyLostToABackupFromTheMomentBeforeIt` shows it, as an expected failure.
+**What that left.** A backup that is newer than the last note was not seen to be one. The disks then hold just what one lost disk leaves if the entry never left its leader,
+and then the lane must go on (`UnreadableLogsTest.aDamagedEntryThatNoOtherHolderEverHadIsGivenUp`). We thought that telling the two apart needed another round trip before each receipt.
+
+**Second fix.** It needs none, since [the file system shows a copy](../copied-folders.md), and `mark_dir` a block snapshot. The restored holder is then blank, and its lack of the entry counts for nothing.
+`JournalDamageTest.anEventThatRotsIsNotSilentlyLostToABackupFromTheMomentBeforeIt` follows both through an accepted loss to new finals.

@@ -21,6 +21,9 @@ An operator who gives up entries by moving `*.damaged` files away now mostly nee
 **What is left.** The lane now [waits for every node that may have such proof](rolled-back-lane-commits-before-it-stops.md).
 A rollback goes unnoticed if no other disk has the entries, and every other node was cut off, or stopped before it had heard of them and saved that. Two of three nodes that go back while the third is cut off leave no trace at all. A `*.damaged` file is not taken as proof, since damage can make an entry in it look committed: it only gives a floor, and fails the audit.
 
-**Test of what is open.** `LostEntriesTest.aFinalDoesNotChangeWhenTwoOfThreeNodesGoBackWhileTheThirdIsCutOff`, an expected failure. One of three nodes is cut off, and the other two save an event
+**The case that stayed open.** One of three nodes is cut off, and the other two save an event
 and give its final of 1,200. Both are restored from backups made before that event, and all three then give the final 0. Gossip, the last thing that was tried, can't reach a node that is wholly cut off.
-No disk or process of the cluster then knows of the event, so a fix would need a witness outside it.
+No disk or process of the cluster then knows of the event, so a fix needs a witness outside it.
+
+**Second fix.** [The file system is such a witness](../copied-folders.md), and so is `mark_dir`. Both holders are blank, and the lane waits.
+`CopiedFoldersTest.noFinalChangesWhenTwoOfThreeNodesGoBackWhileTheThirdIsCutOff` follows it to new finals. A block snapshot without `mark_dir` still leaves no trace.

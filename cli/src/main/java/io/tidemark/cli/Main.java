@@ -15,6 +15,7 @@ import io.tidemark.cli.use.GetCommand;
 import io.tidemark.cli.use.MembersCommand;
 import io.tidemark.cli.use.PairsCommand;
 import io.tidemark.cli.use.ReplayCommand;
+import io.tidemark.cli.use.RestoreCommand;
 import io.tidemark.cli.use.SendCommand;
 import io.tidemark.cli.use.StatusCommand;
 import io.tidemark.cli.use.TailCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       FaultCommand.class,
       MembersCommand.class,
       AdoptCommand.class,
+      RestoreCommand.class,
       AuditCommand.class,
       ReplayCommand.class,
       SendCommand.class,

@@ -8,17 +8,21 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.lane.fenced.CopiedFolder.State;
+import io.tidemark.node.DiskLoss;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
-import io.tidemark.result.Stage;
+import io.tidemark.result.Result;
+import io.tidemark.result.Status;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -109,6 +113,109 @@ class CopiedFoldersTest {
     assertThat(status(0).notReady()).noneMatch(why -> why.contains("adopt"));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aClusterThatIsRestoredGivesNoFinalZeros(Restore how) {
+    boot(6, how);
+    long before = save(0, "before");
+    Map<Integer, SimulatedDisk> backups = new TreeMap<>();
+    for (int node : world.layout().members()) {
+      world.runFor(4 * SECOND);
+      backups.putAll(backUp(node));
+    }
+    long window = save(0, "paid");
+    assertThat(finals("paid", window)).containsExactly(1_200L, 1_200L, 1_200L);
+
+    // The second time, the backups know nothing of the first record either.
+    for (int time = 0; time < 2; time++) {
+      restore(backups);
+      assertWaitsAcrossRestarts(0, "tidemark restore --accept-loss");
+      assertThat(finals("paid", window)).isEmpty();
+
+      acceptLoss();
+      assertIncomplete("paid", window);
+      assertThat(finals("before", before)).containsExactly(1_200L, 1_200L, 1_200L);
+    }
+  }
+
+  /** The third node hears no gossip either, so no process or disk knows of the event. */
+  @ParameterizedTest
+  @EnumSource
+  void noFinalChangesWhenTwoOfThreeNodesGoBackWhileTheThirdIsCutOff(Restore how) {
+    boot(3, how);
+    world.network().isolate(2);
+    world.runFor(5 * SECOND);
+    Map<Integer, SimulatedDisk> backups = backUp(0, 1);
+    long window = save(0, "paid");
+    world.runFor(10 * SECOND);
+    assertThat(finals("paid", window)).containsExactly(1_200L, 1_200L);
+    restore(backups);
+    world.network().heal();
+
+    assertWaitsAcrossRestarts(0, "tidemark restore --accept-loss");
+    assertThat(finals("paid", window)).isEmpty();
+    acceptLoss();
+    assertIncomplete("paid", window);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noFinalIsWrongWhileTheOnlyNodeThatKnowsOfLostEntriesIsAway(Restore how) {
+    boot(6, how);
+    assertThat(world.layout().holders(2)).containsExactly(2, 3, 0);
+    Map<Integer, SimulatedDisk> backups = backUp(2, 3);
+    var cuts = IntStream.of(0, 1, 4).mapToObj(world.network()::isolate).toList();
+    long window = save(2, "paid");
+    world.runFor(2 * SECOND);
+    world.network().isolate(5);
+    restore(backups);
+    cuts.forEach(Cancellable::cancel);
+
+    assertWaitsAcrossRestarts(2, "tidemark restore --accept-loss");
+    assertThat(finals("paid", window)).isEmpty();
+    world.network().heal();
+    acceptLoss();
+    assertIncomplete("paid", window);
+  }
+
+  @Test
+  void nodesWithoutABackupStartEmptyAndOneThatKeptItsDiskKeepsItsEvents() {
+    boot(3, Restore.FILE_COPY);
+    Map<Integer, SimulatedDisk> backups = backUp(0);
+    backups.put(1, new SimulatedDisk(0));
+    long window = save(0, "paid");
+    world.runFor(5 * SECOND);
+    restore(backups);
+    assertWaitsAcrossRestarts(0, "tidemark restore --accept-loss");
+
+    acceptLoss();
+
+    assertThat(finals("paid", window)).containsExactly(1_200L, 1_200L, 1_200L);
+  }
+
+  /** As {@code restore} does. It returns when windows are final again. */
+  private void acceptLoss() {
+    for (int turn = 0; turn < 30 && !cluster.finalsFlow(); turn++) {
+      var telling = new DiskLoss.Telling(turn > 0, 1, Set.of());
+      for (int node : cluster.running()) {
+        cluster.on(
+            node,
+            engine ->
+                engine.considerGone(
+                    Set.of(), DiskLoss.Declaration.ACCEPT_LOSS, telling, any -> {}));
+      }
+      world.runFor(SECOND);
+    }
+    world.runFor(world.layout().settings().recomputeMicros() + 3 * SECOND);
+    assertFinalsFlow();
+  }
+
+  private void assertIncomplete(String key, long window) {
+    assertThat(results(key, window))
+        .extracting(Result::totalsStatus)
+        .containsExactly(Status.INCOMPLETE, Status.INCOMPLETE, Status.INCOMPLETE);
+  }
+
   private void boot(int size, Restore how) {
     way = how;
     cluster = new BareCluster(IntStream.range(0, size).toArray());
@@ -183,19 +290,25 @@ class CopiedFoldersTest {
 
   /** The sums that the key's owners call final. */
   private List<Long> finals(String key, long window) {
+    return results(key, window).stream()
+        .filter(result -> result.totalsStatus() == Status.FINAL)
+        .map(result -> result.totals().sum())
+        .toList();
+  }
+
+  private List<Result> results(String key, long window) {
     var query = new Query.KeyResult(world.layout().partitionOf(key), key, window);
     world.runFor(Math.max(0, window + 3 * SECOND - world.nowMicros()));
-    List<Long> sums = new ArrayList<>();
+    List<Result> results = new ArrayList<>();
     for (int owner : world.layout().owners(query.partition())) {
       List<Answer> answers = new ArrayList<>();
       cluster.on(owner, engine -> engine.querySender().ask(owner, query, 0, answers::add));
       assertThat(world.runUntil(() -> !answers.isEmpty(), 10 * SECOND)).isTrue();
-      if (answers.get(0) instanceof Answer.OneResult one
-          && one.result().stage() != Stage.PROVISIONAL) {
-        sums.add(one.result().totals().sum());
+      if (answers.get(0) instanceof Answer.OneResult one) {
+        results.add(one.result());
       }
     }
-    return sums;
+    return results;
   }
 
   private NodeStatus status(int node) {

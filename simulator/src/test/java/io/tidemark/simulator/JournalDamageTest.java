@@ -354,16 +354,29 @@ class JournalDamageTest {
   }
 
   /** The bytes are those of an entry that never left its leader, and then rotted there. */
-  @Test
-  void anEventThatRotsIsNotSilentlyLostToABackupFromTheMomentBeforeIt() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEventThatRotsIsNotSilentlyLostToABackupFromTheMomentBeforeIt(boolean isBlockSnapshot)
+      throws IOException {
+    if (isBlockSnapshot) {
+      disk(1).addMarkDevice();
+      world.machine(1).kill();
+      startAll();
+      world.runFor(15 * SECOND);
+    }
     SimulatedDisk backup = disk(1).snapshot();
     long window = saveInTheLastWrite("paid")[0];
     cutPower();
     world.runFor(5 * SECOND);
     disk(0).corrupt(LOG, journal(0).indexOf("paid"));
-    disk(1).restoreFiles(backup);
+    if (isBlockSnapshot) {
+      disk(1).rollBackTo(backup);
+    } else {
+      disk(1).restoreFiles(backup);
+    }
 
     assertFinalsWait(window, 0);
+    assertIncompleteOnceRestored(window);
   }
 
   @Test
@@ -381,6 +394,23 @@ class JournalDamageTest {
     assertThat(finalSum(window)).isNull();
     assertThat(nodes[0].status().notReady())
         .anyMatch(why -> why.contains("mark of what was synced"));
+    assertIncompleteOnceRestored(window);
+  }
+
+  /** Gives the word that {@code restore} gives, and waits until windows are final again. */
+  private void assertIncompleteOnceRestored(long window) {
+    startAll();
+    for (int turn = 0; turn < 10; turn++) {
+      world.runFor(SECOND);
+      for (Node node : nodes) {
+        node.considerGone(Set.of(), DiskLoss.Declaration.ACCEPT_LOSS, turn > 0, loss -> {});
+      }
+    }
+    world.runFor(world.layout().settings().recomputeMicros());
+    awaitWhole();
+    assertThat(nodes[0].lossRecords().incomplete().anywhere().totals().contains(window)).isTrue();
+    assertThat(finalSum(window)).isNull();
+    assertThat(sumOfFinals(savedWindow(submit("later")))).isEqualTo(1_200);
   }
 
   /** The disk that is gone may have had the entry, so only an operator can give it up. */

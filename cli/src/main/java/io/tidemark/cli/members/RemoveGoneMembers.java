@@ -53,6 +53,12 @@ public final class RemoveGoneMembers {
         .put("dry_run", true);
   }
 
+  /** Whether any saved events would be given up, or the record of a loss is unfinished. */
+  boolean isNeeded() {
+    EventsAtRisk risk = requireAllowed(list());
+    return !risk.isEmpty() || risk.isUnfinished();
+  }
+
   /** Returns once finals flow, and the nodes that can be removed have been. */
   public ObjectNode declare() {
     EventsAtRisk lost = requireAllowed(list());
@@ -67,7 +73,7 @@ public final class RemoveGoneMembers {
           lost.addAll(risk);
           return awaited(members, risk);
         });
-    waiting.say("Finals flow without those disks.");
+    waiting.say(names.isEmpty() ? "Finals flow again." : "Finals flow without those disks.");
     if (lost.losses() > lossesBefore) {
       waiting.say(
           "The loss is record number %d. %s".formatted(lost.losses(), lost.describeIncomplete()));

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
-import io.tidemark.server.local.NotFoundedException;
+import io.tidemark.server.local.OperatorNeededException;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.runtime.SecurityConfig;
@@ -92,8 +92,8 @@ public final class UpCommand implements Callable<Integer> {
     LocalCluster local = LocalCluster.start(spec());
     try {
       local.awaitReady(ProgressBar.ofNodes(err, local.nodes().size(), started));
-    } catch (NotFoundedException e) {
-      // The nodes go on running, so that `found` can reach them.
+    } catch (OperatorNeededException e) {
+      // The nodes go on running, so that the next command can reach them.
       if (detach) {
         throw e;
       }

@@ -15,6 +15,9 @@ import java.util.stream.Stream;
  * Each lane catches up by itself where most of its holders are current, and waits otherwise.
  */
 public final class CopiedFolder {
+  /** A node names this only while one of its lanes has too few current holders to go on. */
+  public static final String RESTORE_COMMAND = "tidemark restore --accept-loss";
+
   public enum State {
     /** The node last wrote this folder, or has caught up since. */
     CURRENT,
@@ -74,8 +77,9 @@ public final class CopiedFolder {
           found + "It catches up once it has heard the other holders of its lanes." + ifMoved);
     }
     return Optional.of(
-        "%sMost holders of %s's lane have copies or have lost their disks, so finals wait.%s If they are backups, and nothing newer is left, run 'tidemark restore --accept-loss %s'."
-            .formatted(found, stranded.get().name(), ifMoved, host.commandOptions()));
+        "%sMost holders of %s's lane have copies or have lost their disks, so finals wait.%s If they are backups, and nothing newer is left, run '%s %s'."
+            .formatted(
+                found, stranded.get().name(), ifMoved, RESTORE_COMMAND, host.commandOptions()));
   }
 
   /**

@@ -334,7 +334,7 @@ public final class LocalCluster implements AutoCloseable {
   /**
    * Founds a new folder's cluster, once every node waits for that.
    *
-   * @throws NotFoundedException if they all wait, and the folder is not new
+   * @throws OperatorNeededException if they all wait, and the folder is not new
    */
   void foundIfAllWait() {
     Optional<String> code = Optional.empty();
@@ -346,7 +346,9 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
     if (!isNew) {
-      throw new NotFoundedException(dir);
+      throw new OperatorNeededException(
+          "%1$s has had a cluster, but no node has its data, so they all wait. Stop them, and put the data back. Or give it up, and make a new cluster: ./tidemark found --dir %1$s"
+              .formatted(dir));
     }
     isNew =
         calls()

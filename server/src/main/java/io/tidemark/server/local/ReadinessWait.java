@@ -1,5 +1,6 @@
 package io.tidemark.server.local;
 
+import io.tidemark.lane.fenced.CopiedFolder;
 import io.tidemark.server.runtime.RemovalMark;
 import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
@@ -40,6 +41,11 @@ final class ReadinessWait {
       stopped.ifPresent(this::failAsStopped);
       if (waiting.size() == nodes.size()) {
         local.foundIfAllWait();
+      }
+      if (waiting.values().stream().anyMatch(why -> why.contains(CopiedFolder.RESTORE_COMMAND))) {
+        throw new OperatorNeededException(
+            "Too many data folders are copies, so the nodes wait. If they were only moved: ./tidemark adopt --dir %1$s NODE... If they are backups: ./%2$s --dir %1$s"
+                .formatted(local.dir(), CopiedFolder.RESTORE_COMMAND));
       }
       if (System.nanoTime() > deadline) {
         int node = waiting.keySet().iterator().next();

@@ -1,0 +1,89 @@
+package io.tidemark.cli.members;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.runtime.StoppedFolder;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Optional;
+
+/** Carries out {@code restore}: an accepted loss in which no member is given up. */
+public final class RestoreBackups {
+  private final MembersClient client;
+  private final PrintWriter progress;
+  private final RetryLoop waiting;
+
+  public RestoreBackups(MembersClient client, PrintWriter progress) {
+    this.client = client;
+    this.progress = progress;
+    waiting = new RetryLoop(progress);
+  }
+
+  /**
+   * Starts the nodes of a local cluster that do not run, and waits until they answer. If none runs,
+   * their folders are first marked as backups, since a block snapshot does not look like one.
+   */
+  public void start(LocalCluster local) {
+    if (!local.file().simulated()) {
+      return;
+    }
+    if (local.pids().isEmpty()) {
+      for (int node : local.nodes()) {
+        StoppedFolder.of(local.file(), local.cluster().name(node))
+            .ifPresent(StoppedFolder::declareBackup);
+      }
+      LocalCluster.start(new LocalSpec(local.dir()).detached(true));
+    } else {
+      local.nodes().stream().filter(node -> !local.running(node)).forEach(local::startNode);
+    }
+    waiting.until(
+        () -> {
+          local.requireRunning(local.nodes());
+          try {
+            local.addresses().forEach(url -> client.only(url).status());
+            return Optional.empty();
+          } catch (MembersClient.Unavailable e) {
+            return Optional.of("Waiting for the nodes to start.");
+          }
+        });
+  }
+
+  /** Returns once finals flow. Fails by {@link SetupException} if nothing waits for that word. */
+  public ObjectNode acceptLoss() {
+    waiting.until(this::unheardMembers);
+    var loss = new RemoveGoneMembers(client, List.of(), true, progress);
+    if (!loss.isNeeded()) {
+      throw new SetupException(
+          "No lane has lost most of its current holders, so there is nothing to restore. Nothing was changed. A node whose folder alone is a backup catches up by itself.");
+    }
+    return loss.declare().retain("at_risk", "losses", "incomplete");
+  }
+
+  private Optional<String> unheardMembers() {
+    MembersResponse members = client.list();
+    List<String> unheard =
+        members.nodes().stream()
+            .map(row -> row.get("name").asText())
+            .filter(name -> !members.answered(name))
+            .toList();
+    if (members.urls().stream().allMatch(this::waitsToBeFounded)) {
+      throw new SetupException(
+          "Every data folder is empty. Stop the nodes, and put the backups in place first.");
+    }
+    return unheard.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "Waiting to hear from %s. Start each, with its backup or with an empty folder."
+                .formatted(String.join(", ", unheard)));
+  }
+
+  private boolean waitsToBeFounded(String url) {
+    try {
+      return client.only(url).status().hasNonNull("found_code");
+    } catch (MembersClient.Unavailable e) {
+      return false;
+    }
+  }
+}

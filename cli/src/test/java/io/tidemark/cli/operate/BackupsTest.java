@@ -1,0 +1,173 @@
+package io.tidemark.cli.operate;
+
+import static io.tidemark.cli.operate.OperatorCalls.succeed;
+import static io.tidemark.cli.operate.OperatorCalls.tidemark;
+import static io.tidemark.cli.operate.OperatorCalls.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cli.Main;
+import io.tidemark.cli.operate.OperatorCalls.Outcome;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the commands in {@code docs/backups.md}, on real processes. */
+@Tag("slow")
+@Timeout(300)
+class BackupsTest {
+  private static final String RESTORE = "Restore the whole cluster";
+  private static final String MOVE = "Move several nodes at once";
+
+  @TempDir private Path top;
+  private final OperatorCalls calls = new OperatorCalls(null, null);
+  private LocalCluster cluster;
+
+  @AfterEach
+  void stop() {
+    cluster.stop();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Of a running cluster, 3", "Of a stopped cluster, 3"})
+  void aRestoreKeepsEarlierFinalsAndCallsTheTimeSinceIncomplete(String backup, int nodes)
+      throws Exception {
+    String before = startAndSave(nodes);
+    run(stepsUnder(backup));
+    String lost = saveUntilFinal("lost", 1_200);
+
+    assertThat(run(stepsUnder(RESTORE))).contains("These windows are incomplete");
+
+    assertRestored(before, lost);
+    Outcome again = tidemark("restore", "--accept-loss", "--dir", cluster.dir());
+    assertThat(again.exit()).isEqualTo(1);
+    assertThat(again.err()).contains("nothing to restore");
+  }
+
+  @Test
+  void aNodeThatIsStartedOnItsBackupWaitsAndNamesTheCommand() throws Exception {
+    String before = startAndSave(1);
+    run(stepsUnder("Of a running cluster"));
+    String lost = saveUntilFinal("lost", 1_200);
+    run(stepsUnder(RESTORE).replaceAll(".*tidemark restore.*", ""));
+
+    Outcome up = tidemark("up", "--dir", cluster.dir(), "--detach");
+
+    assertThat(up.exit()).isEqualTo(1);
+    assertThat(up.err()).contains("are copies", "adopt", "restore --accept-loss");
+    assertThat(tidemark("status", "--dir", cluster.dir()).out())
+        .contains("is a copy", "tidemark restore --accept-loss --url " + cluster.address(0));
+    assertThat(totalsStatus(0, lost)).isNotEqualTo("final");
+    assertThat(tidemark("restore", "--url", cluster.address(0)).exit()).isEqualTo(2);
+    succeed("restore", "--accept-loss", "--url", cluster.address(0));
+    assertRestored(before, lost);
+  }
+
+  @Test
+  void aMovedClusterIsAdoptedWhileItIsStoppedOrWithACodeThatWorksOnce() throws Exception {
+    String before = startAndSave(3);
+    run(stepsUnder(MOVE));
+    String between = saveUntilFinal("between", 8);
+    run(stepsUnder(MOVE).replaceAll(".*tidemark (adopt|up).*", ""));
+    assertThat(tidemark("up", "--dir", cluster.dir(), "--detach").exit()).isEqualTo(1);
+    String url = cluster.address(0);
+    String all = "virginia-0,us-west-0,london-0";
+    String code = status(1).get("adopt_code").asText();
+
+    assertThat(tidemark("adopt", "--url", url, all).exit()).isEqualTo(2);
+    assertThat(tidemark("adopt", "--url", url, "--code", "wrong", all).exit()).isEqualTo(1);
+    assertThat(status(0).get("folder").asText()).isEqualTo("copy");
+    succeed("adopt", "--url", url, "--code", code, all);
+    assertThat(tidemark("adopt", "--url", url, "--code", code, all).exit()).isEqualTo(1);
+
+    saveUntilFinal("after", 9);
+    calls.awaitFinalSum(url, before, 7);
+    calls.awaitFinalSum(url, between, 8);
+    succeed("audit", "--dir", cluster.dir());
+  }
+
+  private String startAndSave(int nodes) throws Exception {
+    var spec = new LocalSpec(top.resolve("cluster")).nodes(nodes).settings(Map.of("horizon", "3s"));
+    cluster = LocalCluster.start(spec);
+    cluster.awaitReady();
+    String saved = saveUntilFinal("before", 7);
+    // A window that ends just before a backup may have pairs with events that are lost.
+    long frontier = status(0).get("frontier").asLong();
+    until(() -> status(0).get("frontier").asLong() > frontier + 1_000_000);
+    return saved;
+  }
+
+  private String saveUntilFinal(String id, long cents) throws Exception {
+    String result = calls.save(cluster.address(0), id, cents);
+    calls.awaitFinalSum(cluster.address(0), result, cents);
+    return result;
+  }
+
+  private void assertRestored(String before, String lost) throws Exception {
+    for (int node : cluster.nodes()) {
+      until(
+          () -> {
+            String status = totalsStatus(node, lost);
+            assertThat(status).isNotEqualTo("final");
+            return status.equals("incomplete");
+          });
+      calls.awaitFinalSum(cluster.address(node), before, 7);
+      until(() -> status(node).get("whole").asBoolean());
+    }
+    long until =
+        status(0)
+            .get("incomplete")
+            .valueStream()
+            .mapToLong(span -> span.get("until").asLong())
+            .max()
+            .orElseThrow();
+    until(() -> status(0).get("frontier").asLong() > until);
+    saveUntilFinal("after", 9);
+    succeed("audit", "--dir", cluster.dir());
+  }
+
+  private JsonNode status(int node) throws Exception {
+    return calls.get(cluster.address(node) + "/v1/status");
+  }
+
+  private String totalsStatus(int node, String result) throws Exception {
+    return calls.get(cluster.address(node) + result + "?wait=1s").at("/totals/status").asText();
+  }
+
+  private static String stepsUnder(String heading) throws Exception {
+    Matcher block =
+        Pattern.compile("(?s)# " + heading + "\n.*?```sh\n(.*?)```")
+            .matcher(Files.readString(Path.of("../docs/backups.md")));
+    assertThat(block.find()).as(heading).isTrue();
+    return block.group(1);
+  }
+
+  /** Its {@code ./tidemark} runs the classes under test. Returns all that the script printed. */
+  private String run(String script) throws Exception {
+    Path launcher = top.resolve("tidemark");
+    Files.writeString(launcher, "#!/bin/sh\nexec \"$JAVA\" " + Main.class.getName() + " \"$@\"\n");
+    assertThat(launcher.toFile().setExecutable(true)).isTrue();
+    Path output = top.resolve("output");
+    var shell = new ProcessBuilder("sh", "-ec", script).directory(top.toFile());
+    shell
+        .environment()
+        .put("JAVA", Path.of(System.getProperty("java.home"), "bin/java").toString());
+    shell.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    shell.environment().put("D", cluster.dir().toString());
+    shell.environment().put("B", top.resolve("backup").toString());
+    int exit = shell.redirectErrorStream(true).redirectOutput(output.toFile()).start().waitFor();
+    assertThat(exit).as(Files.readString(output)).isZero();
+    return Files.readString(output);
+  }
+}
