@@ -71,6 +71,7 @@ LONG = [
     (109, "Numbers have one spelling, and no bytes on any port stop a node", attacks.hostile_bytes, (3,)),
     (110, "Two holders that are rolled back together are noticed", attacks.two_rolled_back, (6,)),
     (111, "A lane that has lost all its disks waits, and its past never reads as zeros", attacks.all_holders_lost, (6,)),
+    (129, "A cluster that is restored from backups gives no final zeros", attacks.all_restored, (6,)),
     (112, "A rolling restart stalls nothing", attacks.rolling_restart_stalls_nothing, (3,)),
     (113, "send and tail outlive each node", attacks.commands_outlive_nodes, (3,)),
     (114, "keep deletes in time", attacks.keep_deletes, (3, ("horizon=2s", "keep=8s"))),

@@ -8,6 +8,7 @@ import socket
 import struct
 import subprocess
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -18,7 +19,7 @@ from faults import ALERT_LAG, PATIENCE, STALL
 from gone import names_as_at_risk
 from polls import HELLO, MAGIC, frame, number, read_frame
 from rules import is_final, is_named
-from visitor import same
+from visitor import Visitor, same
 from web import MS, SECOND, now
 
 ERROR, SUBMIT, RECEIPTS = 0, 5, 6
@@ -197,7 +198,7 @@ def two_rolled_back(v):
         later += [copy for node in (home, v.random.choice(cluster.names)) for copy in save_on_many_keys(v, node, 5)]
         time.sleep(0.2)
     yield from ((final_count(v, copy) in (1, None), ("a final without", copy)) for copy in before + later)
-    if any("has gone back" in str(cluster.status(node).get("not_ready")) for node in cluster.names):
+    if any(cluster.status(node).get("folder") in ("copy", "old-copy") for node in pair):
         yield exits("the audit of a lane that has gone back", cluster.command("audit"), 1)
         yield exits("--gone without --accept-loss", refused := cluster.command("members remove", "--gone", *pair), 1)
         given_up = [copy for copy in before if names_as_at_risk(refused.stdout + refused.stderr, home, copy["window"], v.rules.window)]
@@ -213,6 +214,37 @@ def two_rolled_back(v):
     yield not any(is_named(spans, copy["window"], "pairs") for copy in earlier), ("incomplete long before the backups", spans)
     later += [copy for node in cluster.names for copy in save_on_many_keys(v, node)]
     yield from all_are_kept(v, earlier + salvageable + sum(beside.values(), []) + later, spans)
+
+
+def all_restored(v: Visitor) -> Iterator[tuple[bool, object]]:
+    """Each node is backed up at another moment, while events come in. Then all disks are lost, and one backup too."""
+    cluster, backups = v.cluster, v.cluster.folder.parent / "backups"
+    backups.mkdir()
+    earlier = [copy for node in cluster.names for copy in save_on_many_keys(v, node, 5)]
+    time.sleep(STALL)
+    since = []
+    for node in cluster.names:
+        with subprocess.Popen(["cp", "-a", cluster.data(node), backups / node], stderr=subprocess.DEVNULL):
+            since += [copy for other in cluster.names for copy in save_on_many_keys(v, other, 3)]
+        time.sleep(1)
+    since += save_on_many_keys(v, v.node)
+    yield same("finals before the loss", {final_count(v, copy, "20s") for copy in since}, {1})
+    cluster.must("down")
+    for node in cluster.names:
+        cluster.wipe(node)
+    for node in cluster.names[1:]:
+        (backups / node).rename(cluster.data(node))
+    cluster.start(cluster.names)
+    yield same("all name the command", web.eventually(
+        lambda: all("restore --accept-loss" in str(cluster.status(node).get("not_ready")) for node in cluster.names[1:]), 3 * PATIENCE), True)
+    yield from ((final_count(v, copy) in (1, None), ("a final without", copy)) for copy in since[-5:])
+    yield exits("restore", cluster.command("restore", "--accept-loss", timeout=180), 0)
+    yield same("ready again", cluster.await_ready(), True)
+    spans = cluster.outlast_incomplete()
+    for copy in since:
+        yield same(f"the final of {copy}", final_count(v, copy, "20s"), None if is_named(spans, copy["window"], "totals") else 1)
+    yield not any(is_named(spans, copy["window"], "pairs") for copy in earlier), ("incomplete long before the backups", spans)
+    yield from all_are_kept(v, earlier + save_on_many_keys(v, v.node), spans)
 
 
 def all_holders_lost(v):
