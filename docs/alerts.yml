@@ -132,6 +132,13 @@ groups:
           summary: Producers send events too late to be counted.
           description: A producer that brings its own stamps needs a hold, or the cluster needs `grace`.
 
+      - alert: TidemarkConflictingCopies
+        expr: sum(increase(tidemark_conflicting_copies_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Events were saved under one id with different amounts or devices, and only one of each counts.
+          description: "`tidemark audit --conflicts FILE` lists them. A correction or a refund needs an id of its own."
+
       - alert: TidemarkDiskErrors
         expr: increase(tidemark_disk_errors_total[10m]) > 0
         labels: {severity: warning}

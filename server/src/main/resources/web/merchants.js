@@ -2,6 +2,7 @@
 import { get } from "./api.js";
 import { byId, count, html, money, say, timeOfDay } from "./dom.js";
 import { drawWindow } from "./picture.js";
+import { isoTime, parseTime } from "./times.js";
 
 const MOST_EVENTS = 120;
 const MOST_PAIRS = 3000;
@@ -36,7 +37,7 @@ function rowOf({ key, window, totals, pairs }) {
 function choose(key, window, authorization = null) {
   chosen = { key, window, authorization };
   byId("key").value = key;
-  byId("window").value = window;
+  byId("window").value = isoTime(window);
   load(chosen);
 }
 
@@ -59,13 +60,17 @@ async function load(choice) {
       setTimeout(() => choice === chosen && load(choice), REFRESH_MS);
     }
   } catch (error) {
-    byId("merchant-result").replaceChildren();
-    byId("merchant-picture").replaceChildren();
-    say("merchant-note", error.message);
+    if (choice === chosen) showProblem(error.message);
   }
 }
 
-function showResult({ key, window, totals, pairs, computed_by }) {
+function showProblem(text) {
+  byId("merchant-result").replaceChildren();
+  byId("merchant-picture").replaceChildren();
+  say("merchant-note", text);
+}
+
+function showResult({ key, window, totals, pairs, computed_by, complete_before }) {
   const tag = (part, status) => html("span", { class: `tag ${status}` }, `${part} ${status}`);
   byId("merchant-result").replaceChildren(
     html("p", {}, html("b", {}, key), ` from ${timeOfDay(window)} UTC, computed by ${computed_by}`),
@@ -83,6 +88,11 @@ function showResult({ key, window, totals, pairs, computed_by }) {
       ` ${count(pairs.certain)} certain, ${count(pairs.likely)} likely, ${count(pairs.possible)} possible`,
     ),
   );
+  if (complete_before !== undefined) {
+    const known = `It has every event stamped before ${isoTime(complete_before - (complete_before % 1000))}.`;
+    const text = complete_before > 0 ? `${known} Later ones may be missing.` : "Any event may still be missing.";
+    byId("merchant-result").append(html("p", { class: "quiet" }, text));
+  }
 }
 
 function showEvents({ key, window, authorization }, { totals }, events, neighbours, pairs) {
@@ -106,8 +116,14 @@ function showEvents({ key, window, authorization }, { totals }, events, neighbou
 
 byId("merchant-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  const time = Number(byId("window").value) || frontier - windowMicros;
-  choose(byId("key").value, time - (time % windowMicros));
+  const typed = byId("window").value.trim();
+  try {
+    const time = typed ? parseTime(typed, chosen?.window ?? frontier) : frontier - windowMicros;
+    choose(byId("key").value, time - (time % windowMicros));
+  } catch (error) {
+    chosen = null;
+    showProblem(error.message);
+  }
 });
 for (const [id, step] of [["earlier", -1], ["later", 1]]) {
   byId(id).addEventListener("click", () => {

@@ -72,7 +72,8 @@ paths:
         If every line's totals are final, no key is missing. No lines at all mean that the window
         was idle, or that it is not yet due to be final. The headers `Tidemark-Totals-Status` and
         `Tidemark-Pairs-Status` tell which: each gives the status of the whole listing, which is `final`,
-        `incomplete` or `provisional`. The body comes in chunks, or over HTTP/1.0 with a `Content-Length`, so
+        `incomplete` or `provisional`. A provisional listing also has `Tidemark-Complete-Before`, the least
+        `complete_before` of all partitions. The body comes in chunks, or over HTTP/1.0 with a `Content-Length`, so
         one that breaks off shows it.
       parameters:
         - $ref: "#/components/parameters/window"
@@ -110,7 +111,7 @@ paths:
         - $ref: "#/components/parameters/local"
         - $ref: "#/components/parameters/limit"
         - {name: grade, in: query, description: "The least grade; by default, possible.", schema: {$ref: "#/components/schemas/Grade"}}
-        - {name: cursor, in: query, description: "The `next` of the page before. Only a null `next` ends the list, even after a short page.", schema: {type: string}}
+        - $ref: "#/components/parameters/cursor"
         - {name: authorization, in: query, description: Only the pairs of this id., schema: {$ref: "#/components/schemas/Name"}}
       responses:
         "200":
@@ -122,6 +123,7 @@ paths:
                 required: [status, pairs, next]
                 properties:
                   status: {$ref: "#/components/schemas/Finality"}
+                  complete_before: {$ref: "#/components/schemas/CompleteBefore"}
                   next: {type: [string, "null"]}
                   pairs:
                     type: array
@@ -138,22 +140,25 @@ paths:
     get:
       operationId: listEvents
       x-right: read
-      summary: The first counted events of one key that are filed in the window.
+      summary: A page of one key's counted events in the window, by earliest, latest, id and kind.
       parameters:
         - $ref: "#/components/parameters/window"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/local"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
       responses:
         "200":
-          description: The events.
+          description: The page. `next` is null on the last.
           content:
             application/json:
               schema:
                 type: object
-                required: [status, events]
+                required: [status, events, next]
                 properties:
+                  complete_before: {$ref: "#/components/schemas/CompleteBefore"}
+                  next: {type: [string, "null"]}
                   status: {$ref: "#/components/schemas/Finality"}
                   events: {type: array, items: {$ref: "#/components/schemas/CountedEvent"}}
         default: {$ref: "#/components/responses/Problem"}
@@ -209,8 +214,10 @@ paths:
         the rest of the cluster; the code is then `behind`, and the reader should resume elsewhere.
         The stream goes on through the windows that an accepted loss has left incomplete. An event of type
         `incomplete` names them before their results, and also if they have none. Its `data` is an IncompleteSpan.
+        With `to`, its last event has the type `end`, an `id` and no `data`. A stream that stops without it is not whole.
       parameters:
         - {name: from, in: query, description: "A time in the first window; by default, the oldest window that is still open.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: to, in: query, description: "Only windows that start before this time; by default, no end. It may not be before `from`.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: key, in: query, description: "Only these keys; repeat it for several.", schema: {type: array, items: {$ref: "#/components/schemas/Name"}}}
         - {name: provisional, in: query, description: "Also send results that are not yet wholly final, without ids.", schema: {type: boolean, default: false}}
         - {name: Last-Event-ID, in: header, description: Wins over `from`., schema: {type: string}}
@@ -218,6 +225,7 @@ paths:
         "200":
           description: The `data` of each event without a type is a result.
           content: {text/event-stream: {schema: {$ref: "#/components/schemas/Result"}}}
+        "204": {description: "`Last-Event-ID` is already at `to`. An EventSource then stops."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/status:
@@ -555,6 +563,7 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    cursor: {name: cursor, in: query, description: "The `next` of the page before, from any node. Only a null `next` ends the list, even after a short page.", schema: {type: string}}
     window: {name: window, in: path, required: true, description: A window's start., schema: {$ref: "#/components/schemas/Time"}}
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
@@ -627,6 +636,7 @@ components:
       type: object
       required: [id, key, kind, earliest, latest, window]
       properties:
+        complete_before: {$ref: "#/components/schemas/CompleteBefore"}
         id: {$ref: "#/components/schemas/Name"}
         key: {$ref: "#/components/schemas/Name"}
         kind: {type: string}
@@ -645,6 +655,7 @@ components:
         key: {$ref: "#/components/schemas/Name"}
         window: {$ref: "#/components/schemas/Time"}
         computed_by: {type: string}
+        complete_before: {$ref: "#/components/schemas/CompleteBefore"}
         pairs: {$ref: "#/components/schemas/PairCounts"}
         totals:
           type: object
@@ -656,6 +667,13 @@ components:
             sum_low: {$ref: "#/components/schemas/Sum"}
             sum_high: {$ref: "#/components/schemas/Sum"}
             signals: {$ref: "#/components/schemas/Count"}
+
+    CompleteBefore:
+      type: integer
+      format: int64
+      description: >-
+        Present exactly if a part of the answer is provisional. It is the frontier of the node that computed it, or 0 if
+        that has none. Every event with a lower `earliest` is included. If it is old, that node is cut off or behind, or finals are stalled.
 
     PairCounts:
       type: object

@@ -10,6 +10,7 @@ import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.UpCommand;
 import io.tidemark.cli.use.AdoptCommand;
 import io.tidemark.cli.use.ClockCommand;
+import io.tidemark.cli.use.EventsCommand;
 import io.tidemark.cli.use.FoundCommand;
 import io.tidemark.cli.use.GetCommand;
 import io.tidemark.cli.use.MembersCommand;
@@ -49,6 +50,7 @@ import picocli.CommandLine.ScopeType;
       TailCommand.class,
       GetCommand.class,
       PairsCommand.class,
+      EventsCommand.class,
       StatusCommand.class,
       ClockCommand.class,
       InitCommand.class,

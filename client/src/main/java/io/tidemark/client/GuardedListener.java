@@ -40,4 +40,10 @@ record GuardedListener(Subscription.Listener listener, Runnable afterEnd)
     ClientLoop.runSafely(() -> listener.onEnd(why));
     afterEnd.run();
   }
+
+  @Override
+  public void onFinished() {
+    ClientLoop.runSafely(listener::onFinished);
+    afterEnd.run();
+  }
 }

@@ -16,6 +16,7 @@ import io.tidemark.query.Subscription;
 import io.tidemark.result.Grade;
 import io.tidemark.result.Result;
 import io.tidemark.result.Status;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Any thread may use it. It has one thread of its own, which completes its futures and calls its
  * listeners: they must not block.
  *
- * <p>{@link #result}, {@link #pairs} and {@link #findEvent} fail with an {@link
+ * <p>{@link #result}, {@link #pairs}, {@link #events} and {@link #findEvent} fail with an {@link
  * IncompleteException} where an accepted loss has left the answer incomplete.
  */
 public final class TidemarkClient implements AutoCloseable {
@@ -64,7 +65,9 @@ public final class TidemarkClient implements AutoCloseable {
     this.producer = new BatchProducer(loop, nodes, config);
 
     this.lingerMicros = config.linger.toNanos() / 1000;
-    this.reads = new HedgedReads(nodes::layout, nodes.region(), new RemoteQuerySender(nodes), loop);
+    this.reads =
+        new HedgedReads(nodes::layout, nodes.region(), new RemoteQuerySender(nodes), loop)
+            .withWallClock(() -> System.currentTimeMillis() * Micros.MILLI);
   }
 
   /**
@@ -252,6 +255,17 @@ public final class TidemarkClient implements AutoCloseable {
             new Query.Pairs(layout().partitionOf(key), key, window, grade, null, cursor, limit),
             wait)
         .thenApply(answer -> expect(Answer.PairPage.class, answer));
+  }
+
+  /**
+   * A page of a key's counted events in a window: final, or as it stands after {@code wait}. {@code
+   * cursor} is null, or the {@code next} of the page before. Only a null {@code next} ends the
+   * list.
+   */
+  public CompletableFuture<Answer.Events> events(
+      String key, long window, @Nullable String cursor, int limit, Duration wait) {
+    return ask(new Query.Events(layout().partitionOf(key), key, window, limit, cursor), wait)
+        .thenApply(answer -> expect(Answer.Events.class, answer));
   }
 
   /**

@@ -110,6 +110,52 @@ class JavaClientTest {
   }
 
   @Test
+  void aStreamWithAnEndFinishesAndItsEventsCanBeListed() throws Exception {
+    try (TidemarkClient client = connect(cluster.token())) {
+      var saved = (Receipt.Saved) client.send(Event.signal("s", "bounded")).get();
+      Answer.Found found =
+          client
+              .findEvent("bounded", Kind.SIGNAL, "s", saved.stamp().earliest(), WAIT)
+              .get()
+              .orElseThrow();
+      long window = found.event().savedStamp().window(Micros.SECOND);
+      List<Long> windows = new ArrayList<>();
+      CompletableFuture<List<Long>> finished = new CompletableFuture<>();
+      ResultStream stream =
+          client.subscribe(
+              Interest.ALL_FINALS.withKeys(KeyFilter.only(List.of("bounded"))).to(window + 1),
+              Position.at(window),
+              new Subscription.Listener() {
+                @Override
+                public void onFinal(ResultBlock block, int owner) {
+                  windows.add(block.window());
+                }
+
+                @Override
+                public void onFinished() {
+                  finished.complete(windows);
+                }
+
+                @Override
+                public void onEnd(Answer why) {
+                  finished.completeExceptionally(new AssertionError(why));
+                }
+              });
+
+      assertThat(finished).succeedsWithin(WAIT).isEqualTo(List.of(window));
+      assertThat(stream.position().get()).isEqualTo(Position.at(window + Micros.SECOND));
+      assertThat(client.events("bounded", window, null, 1, WAIT).get())
+          .isEqualTo(new Answer.Events(true, List.of(found.event())));
+      assertThat(
+              client
+                  .result("bounded", window + 3_600 * Micros.SECOND, Duration.ZERO)
+                  .get()
+                  .completeBeforeMicros())
+          .isBetween(window, now());
+    }
+  }
+
+  @Test
   void aStreamKeepsItsLastPositionOnceItsClientIsClosed() throws Exception {
     Finals finals = new Finals();
     long start = now();

@@ -47,15 +47,14 @@ record IncompleteFilter(Windows windows, Settings settings) {
           one.owner(), one.result().finalUpTo(lastStage(one.result().window())));
     } else if (answer instanceof Answer.PairPage page && query instanceof Query.Pairs pairs) {
       Status status = label(page.status(), windows.pairs(), pairs.window());
-      return new Answer.PairPage(status, page.pairs(), page.next());
+      return page.with(status, page.completeBeforeMicros());
     } else if (answer instanceof Answer.Events list && query instanceof Query.Events events) {
-      return new Answer.Events(
-          label(list.status(), windows.totals(), events.window()), list.events());
+      return list.with(
+          label(list.status(), windows.totals(), events.window()), list.completeBeforeMicros());
     } else if (answer instanceof Answer.Found found) {
       Ranges incomplete = found.event().kind() == Kind.SIGNAL ? windows.totals() : windows.pairs();
       long window = found.event().savedStamp().window(settings.windowMicros());
-      return new Answer.Found(
-          found.event(), label(found.status(), incomplete, window), found.pairs());
+      return found.with(label(found.status(), incomplete, window), found.completeBeforeMicros());
     } else if (answer instanceof Answer.NotFound absent && query instanceof Query.FindEvent find) {
       return labelAbsence(find, absent);
     } else if (answer instanceof Answer.Digest && query instanceof Query.Digest digest) {

@@ -22,6 +22,7 @@ import io.tidemark.time.Stamp;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -160,6 +161,29 @@ class CostlyReadsTest {
 
     // Begun again, it has seen that the window is final.
     assertThat(answers).singleElement().matches(answer -> ((Answer.Events) answer).isFinal());
+  }
+
+  @Test
+  void pagingThroughEventsWithOneStampReadsTheWindowOnlyAFewTimes() {
+    List<Event> events =
+        IntStream.range(0, 20_000).mapToObj(n -> at(ms(1), Event.signal("s" + n, "m"))).toList();
+    OwnerFixture fixture =
+        new OwnerFixture(1, ONE_PARTITION, 64 << 20, events, this::countingReads);
+    fixture.settle(ms(100_000));
+    fixture.settle(ms(101_000));
+    fileReads = 0;
+    Query.Events first = new Query.Events(0, "m", ms(0), 100);
+    Answer.Events page = fixture.ask(first, Answer.Events.class);
+    long readsOfOnePass = fileReads;
+
+    List<Event> listed = new ArrayList<>(page.events());
+    while (page.next() != null) {
+      page = fixture.ask(first.after(page.next()), Answer.Events.class);
+      listed.addAll(page.events());
+    }
+
+    assertThat(listed).isEqualTo(events.stream().sorted(Comparator.comparing(Event::id)).toList());
+    assertThat(fileReads).as("for 200 pages").isBetween(1L, 5 * readsOfOnePass);
   }
 
   /** A stored window in which all stamps overlap, but only three devices have a pair. */

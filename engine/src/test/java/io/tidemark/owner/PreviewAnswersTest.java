@@ -11,6 +11,7 @@ import io.tidemark.event.Event;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
+import io.tidemark.result.Status;
 import io.tidemark.time.Micros;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,7 +60,8 @@ class PreviewAnswersTest {
   void aFinalListIsNotReplacedByThePreviews() {
     feedThePreview();
     Query list = new Query.Events(partition, KEY, RESENT_IN, 10);
-    assertThat(fixture.ask(list, 0)).isEqualTo(new Answer.Events(false, List.of()));
+    assertThat(fixture.ask(list, 0))
+        .isEqualTo(new Answer.Events(Status.PROVISIONAL, List.of(), null, ms(0)));
     Query later = new Query.Events(partition, KEY, ms(56_000), 10);
     assertThat(fixture.ask(later, Answer.Events.class).events()).as("the preview's").hasSize(1);
 

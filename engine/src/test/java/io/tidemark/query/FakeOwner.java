@@ -86,7 +86,9 @@ final class FakeOwner implements QueryTransport.Local {
     if (query instanceof Query.KeyResult result) {
       Stage stage = isReady(query) ? Stage.FINAL : Stage.PROVISIONAL;
       return new Answer.OneResult(
-          node, new Result(result.key(), result.window(), stage, Totals.ZERO, PairCounts.ZERO));
+          node,
+          new Result(result.key(), result.window(), stage, Totals.ZERO, PairCounts.ZERO)
+              .completeBefore(world.nowMicros() - lag));
     }
     if (query instanceof Query.Finals finals) {
       List<ResultBlock> blocks = new ArrayList<>();

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,7 +66,9 @@ class HedgedReadsTest {
         host -> {
           QueryTransport queries = new QueryTransport(host, owners.get(host.self()));
           if (host.self() == reader) {
-            reads = HedgedReads.at(reader, host::layout, queries, host.loop());
+            reads =
+                HedgedReads.at(reader, host::layout, queries, host.loop())
+                    .withWallClock(world::nowMicros);
           }
           return (from, message) ->
               queries.receive(from, new WireReader(message, 1, message.length - 1));
@@ -318,6 +321,75 @@ class HedgedReadsTest {
                     .contains(lost.untilMicros(), EPOCH_MICROS + 15 * SECOND));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"LAGGING", "KILLED", "CUT_OFF"})
+  void aFinalIsFoundOnTheOnlyOwnerThatHasIt(Trouble ofTheOther) {
+    for (int skipped = 0; skipped < 2; skipped++) {
+      owners.clear();
+      start(1);
+      inflict(Trouble.LAGGING, nearest);
+      inflict(ofTheOther, fartherOwners().skip(skipped).findFirst().orElseThrow());
+      world.runFor(2 * SECOND);
+
+      assertThat(((Answer.OneResult) read(EPOCH_MICROS, 0)).result().stage())
+          .isEqualTo(Stage.FINAL);
+    }
+  }
+
+  @Test
+  void anOwnerThatWasSilentAMomentAgoIsAskedBeforeAStaleAnswerIsGiven() {
+    start(1);
+    inflict(Trouble.LAGGING, nearest);
+    world.runFor(2 * SECOND);
+    fartherOwners().forEach(reads.backoff()::failed);
+
+    assertThat(((Answer.OneResult) read(EPOCH_MICROS, 0)).result().stage()).isEqualTo(Stage.FINAL);
+  }
+
+  @Test
+  void inAStallTheOwnerWithTheLatestFrontierAnswersAndADeadOneIsNotLongAwaited() {
+    start(1);
+    int[] others = fartherOwners().toArray();
+    owners.get(nearest).lag = 5 * SECOND;
+    inflict(Trouble.LAGGING, others[0]);
+    inflict(Trouble.KILLED, others[1]);
+
+    assertThat(((Answer.OneResult) read(EPOCH_MICROS, 0)).owner()).isEqualTo(nearest);
+    assertThat(world.nowMicros()).isLessThan(EPOCH_MICROS + 3 * SECOND / 2);
+  }
+
+  @Test
+  void aRecentProvisionalAnswerTakesOnlyTwoOwners() {
+    start(1);
+
+    read(EPOCH_MICROS, 0);
+
+    assertThat(asks()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 4000, 4", "10, 4000, 4", "10, 4001, 5", "0, 0, 0", "10, -5000, 0"})
+  void aSubscriptionFinishesAfterTheLastWindowThatStartsBeforeItsEnd(
+      int ageSeconds, int toMillis, int windows) {
+    start(1);
+    world.runFor(ageSeconds * SECOND);
+    long to = EPOCH_MICROS + toMillis * MILLI;
+    subscribe(Interest.ALL_FINALS.to(to).withProvisional(), Position.at(EPOCH_MICROS));
+    world.runFor(8 * SECOND);
+    int asksAtEnd = asks();
+    world.runFor(8 * SECOND);
+
+    assertThat(recorder.delays).hasSize(windows * world.layout().partitions());
+    assertThat(recorder.completeBefore).isEqualTo(EPOCH_MICROS + windows * SECOND);
+    assertThat(recorder.newestProvisional).isLessThan(to);
+    assertThat(recorder.finishes).isOne();
+    assertThat(asks()).isEqualTo(asksAtEnd);
+  }
+
+  private IntStream fartherOwners() {
+    return IntStream.of(world.layout().owners(partition)).filter(node -> node != nearest);
+  }
+
   private Subscription subscribe(Interest interest, Position from) {
     return new Subscription(reads, interest, from, recorder);
   }
@@ -359,6 +431,8 @@ class HedgedReadsTest {
     final List<Long> delays = new ArrayList<>();
     long completeBefore = EPOCH_MICROS;
     int provisionals;
+    long newestProvisional;
+    int finishes;
     int lastOwner;
 
     @Override
@@ -374,6 +448,12 @@ class HedgedReadsTest {
       assertThat(block.window())
           .isGreaterThanOrEqualTo(next.getOrDefault(block.partition(), EPOCH_MICROS));
       provisionals++;
+      newestProvisional = Math.max(newestProvisional, block.window());
+    }
+
+    @Override
+    public void onFinished() {
+      finishes++;
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Status;
+import io.tidemark.time.Micros;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,12 @@ public sealed interface Answer {
   /** An answer that has one status as a whole. */
   sealed interface WithStatus extends Answer {
     Status status();
+
+    /** As {@link Result#completeBeforeMicros}. */
+    long completeBeforeMicros();
+
+    /** The same content, with another status and frontier. */
+    WithStatus with(Status status, long completeBeforeMicros);
 
     default boolean isFinal() {
       return status() == Status.FINAL;
@@ -48,16 +55,36 @@ public sealed interface Answer {
   record OneResult(int owner, Result result) implements Answer {}
 
   /** {@code next} is null on the last page. */
-  record PairPage(Status status, List<Pair> pairs, @Nullable String next) implements WithStatus {
+  record PairPage(Status status, List<Pair> pairs, @Nullable String next, long completeBeforeMicros)
+      implements WithStatus {
+    public PairPage {
+      completeBeforeMicros = ifProvisional(status, completeBeforeMicros);
+    }
+
     public PairPage(boolean isFinal, List<Pair> pairs, @Nullable String next) {
-      this(Status.of(isFinal), pairs, next);
+      this(Status.of(isFinal), pairs, next, 0);
+    }
+
+    @Override
+    public PairPage with(Status status, long completeBeforeMicros) {
+      return new PairPage(status, pairs, next, completeBeforeMicros);
     }
   }
 
   /** The copy that counts. {@code pairs} is null for a signal. */
-  record Found(Event event, Status status, @Nullable PairCounts pairs) implements WithStatus {
+  record Found(Event event, Status status, @Nullable PairCounts pairs, long completeBeforeMicros)
+      implements WithStatus {
+    public Found {
+      completeBeforeMicros = ifProvisional(status, completeBeforeMicros);
+    }
+
     public Found(Event event, boolean isFinal, @Nullable PairCounts pairs) {
-      this(event, Status.of(isFinal), pairs);
+      this(event, Status.of(isFinal), pairs, 0);
+    }
+
+    @Override
+    public Found with(Status status, long completeBeforeMicros) {
+      return new Found(event, status, pairs, completeBeforeMicros);
     }
   }
 
@@ -86,10 +113,22 @@ public sealed interface Answer {
     }
   }
 
-  /** A provisional list may still gain events, and lose them. */
-  record Events(Status status, List<Event> events) implements WithStatus {
+  /**
+   * A provisional list may still gain events, and lose them. {@code next} is null on the last page.
+   */
+  record Events(Status status, List<Event> events, @Nullable String next, long completeBeforeMicros)
+      implements WithStatus {
+    public Events {
+      completeBeforeMicros = ifProvisional(status, completeBeforeMicros);
+    }
+
     public Events(boolean isFinal, List<Event> events) {
-      this(Status.of(isFinal), events);
+      this(Status.of(isFinal), events, null, 0);
+    }
+
+    @Override
+    public Events with(Status status, long completeBeforeMicros) {
+      return new Events(status, events, next, completeBeforeMicros);
     }
   }
 
@@ -144,4 +183,9 @@ public sealed interface Answer {
 
   /** The query itself is wrong, as with a forged cursor. */
   record Invalid(String detail) implements Answer {}
+
+  /** Settled answers are equal whichever owner gives them, so they name no owner's frontier. */
+  private static long ifProvisional(Status status, long frontierMicros) {
+    return status == Status.PROVISIONAL ? frontierMicros : Micros.NEVER;
+  }
 }

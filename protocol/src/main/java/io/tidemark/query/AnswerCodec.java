@@ -12,6 +12,7 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Status;
 import io.tidemark.result.Totals;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -55,7 +56,7 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Page page) {
       blocks = List.of(page.block());
     }
-    return 128 + blocks.stream().mapToInt(block -> 24 + block.bytes().length).sum();
+    return 128 + blocks.stream().mapToInt(block -> 32 + block.bytes().length).sum();
   }
 
   public static WireWriter write(WireWriter out, Answer answer) {
@@ -97,7 +98,8 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Events events) {
       out.int8(EVENTS)
           .list(events.events(), AnswerCodec::writeEvent)
-          .varint(events.status().ordinal());
+          .varint(events.status().ordinal())
+          .optional(events.next());
     } else if (answer instanceof Answer.Unavailable unavailable) {
       out.int8(UNAVAILABLE).string(unavailable.detail());
     } else if (answer instanceof Answer.Removed removed) {
@@ -119,10 +121,20 @@ public final class AnswerCodec {
     } else {
       out.int8(INVALID).string(((Answer.Invalid) answer).detail());
     }
+    if (answer instanceof Answer.WithStatus whole && whole.status() == Status.PROVISIONAL) {
+      out.int64(whole.completeBeforeMicros());
+    }
     return out;
   }
 
   public static Answer read(WireReader in) {
+    Answer answer = readContent(in);
+    return answer instanceof Answer.WithStatus whole && whole.status() == Status.PROVISIONAL
+        ? whole.with(Status.PROVISIONAL, in.int64())
+        : answer;
+  }
+
+  private static Answer readContent(WireReader in) {
     int type = in.int8();
     return switch (type) {
       case BLOCKS ->
@@ -133,13 +145,13 @@ public final class AnswerCodec {
       case PAGE -> new Answer.Page(in.natural(), readBlock(in), in.optional());
       case ONE_RESULT -> new Answer.OneResult(in.natural(), readResult(in));
       case PAIR_PAGE ->
-          new Answer.PairPage(readStatus(in), in.list(AnswerCodec::readPair), in.optional());
+          new Answer.PairPage(readStatus(in), in.list(AnswerCodec::readPair), in.optional(), 0);
       case FOUND ->
-          new Answer.Found(readEvent(in), readStatus(in), in.bool() ? readCounts(in) : null);
+          new Answer.Found(readEvent(in), readStatus(in), in.bool() ? readCounts(in) : null, 0);
       case NOT_FOUND -> new Answer.NotFound(in.int64(), in.int64(), in.bool(), in.bool());
       case EVENTS -> {
         List<Event> events = in.list(AnswerCodec::readEvent);
-        yield new Answer.Events(readStatus(in), events);
+        yield new Answer.Events(readStatus(in), events, in.optional(), 0);
       }
       case UNAVAILABLE -> new Answer.Unavailable(in.string());
       case REMOVED -> new Answer.Removed(in.int64());
@@ -161,13 +173,20 @@ public final class AnswerCodec {
         .bool(block.hasPairs())
         .bytes(block.bytes())
         .varint(block.settled().ordinal());
+    if (block.settled().leavesOpen(block.hasPairs())) {
+      out.int64(block.completeBeforeMicros());
+    }
   }
 
   private static ResultBlock readBlock(WireReader in) {
     int partition = in.natural();
     long window = in.int64();
     Stage stage = in.oneOf(Stage.values());
-    return new ResultBlock(partition, window, stage, in.bool(), in.bytes(), readSettled(in, stage));
+    boolean hasPairs = in.bool();
+    byte[] bytes = in.bytes();
+    Stage settled = readSettled(in, stage);
+    long completeBefore = settled.leavesOpen(hasPairs) ? in.int64() : Micros.NEVER;
+    return new ResultBlock(partition, window, stage, hasPairs, bytes, settled, completeBefore);
   }
 
   private static Stage readSettled(WireReader in, Stage stage) {
@@ -211,19 +230,21 @@ public final class AnswerCodec {
         .varint(totals.signals());
     writeCounts(out, result.pairs());
     out.varint(result.settled().ordinal());
+    if (result.settled() != Stage.FINAL) {
+      out.int64(result.completeBeforeMicros());
+    }
   }
 
   private static Result readResult(WireReader in) {
     String key = in.string();
     long window = in.int64();
     Stage stage = in.oneOf(Stage.values());
-    return new Result(
-        key,
-        window,
-        stage,
-        Totals.of(in.varint(), in.wideZigzag(), in.wideZigzag(), in.wideZigzag(), in.varint()),
-        readCounts(in),
-        readSettled(in, stage));
+    Totals totals =
+        Totals.of(in.varint(), in.wideZigzag(), in.wideZigzag(), in.wideZigzag(), in.varint());
+    PairCounts pairs = readCounts(in);
+    Stage settled = readSettled(in, stage);
+    long completeBefore = settled != Stage.FINAL ? in.int64() : Micros.NEVER;
+    return new Result(key, window, stage, totals, pairs, settled, completeBefore);
   }
 
   private static void writeCounts(WireWriter out, PairCounts counts) {

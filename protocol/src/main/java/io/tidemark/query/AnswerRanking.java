@@ -16,10 +16,15 @@ final class AnswerRanking {
     return query instanceof Query.Busiest || settled(answer) == Stage.FINAL;
   }
 
-  /** The one nearer to final, or else the one that has seen more events, or else the newer. */
+  /**
+   * The one nearer to final, or else the one that has seen more events, or else the one with the
+   * later frontier, or else the newer.
+   */
   static Answer better(Answer older, Answer newer) {
     Comparator<Answer> order =
-        Comparator.comparing(AnswerRanking::settled).thenComparingLong(AnswerRanking::seen);
+        Comparator.comparing(AnswerRanking::settled)
+            .thenComparingLong(AnswerRanking::seen)
+            .thenComparingLong(CompleteBefore::of);
     return order.compare(older, newer) > 0 ? older : newer;
   }
 

@@ -62,6 +62,7 @@ final class ChangesPoller {
       ResultBlock block = undelivered.remove();
       subscription.countUndelivered(-block.memoryBytes());
       if (block.window() >= finals.nextMicros()
+          && block.window() < subscription.endMicros()
           && block.stage().compareTo(finals.query().stage()) < 0) {
         subscription.listener().onProvisional(block, owner);
       }

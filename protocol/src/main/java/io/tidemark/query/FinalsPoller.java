@@ -113,19 +113,22 @@ final class FinalsPoller {
       subscription.onLost();
       return;
     }
+    long next = Math.min(blocks.nextMicros(), subscription.endMicros());
+    List<ResultBlock> wanted =
+        next == blocks.nextMicros()
+            ? blocks.blocks()
+            : blocks.blocks().stream().filter(block -> block.window() < next).toList();
     isIncomplete = span != null;
     unannounced =
-        span == null
-            ? null
-            : new IncompleteSpan(query.fromMicros(), blocks.nextMicros(), span.totalsToo());
+        span == null ? null : new IncompleteSpan(query.fromMicros(), next, span.totalsToo());
     // Down at once and up slowly, so that one late window does not become the usual.
     long lag = loop.nowMicros() - blocks.nextMicros();
     usualLagMicros = Math.min(lag, usualLagMicros + (lag - usualLagMicros) / 16);
     waited = loop.nowMicros() - askedAtMicros > HedgedRead.SLICE_MICROS;
     owner = blocks.owner();
-    undelivered.addAll(blocks.blocks());
-    subscription.countUndelivered(ResultBlock.bytesOf(blocks.blocks()));
-    query = new Query.Finals(query.partition(), blocks.nextMicros(), query.stage(), query.keys());
+    undelivered.addAll(wanted);
+    subscription.countUndelivered(ResultBlock.bytesOf(wanted));
+    query = new Query.Finals(query.partition(), next, query.stage(), query.keys());
     deliver();
     subscription.onAnswer();
   }
@@ -172,7 +175,13 @@ final class FinalsPoller {
     ResultBlock first = pages.get(0);
     Stage stage = pages.stream().map(ResultBlock::stage).min(Stage::compareTo).orElseThrow();
     return new ResultBlock(
-        first.partition(), first.window(), stage, first.hasPairs(), all.array(), first.settled());
+        first.partition(),
+        first.window(),
+        stage,
+        first.hasPairs(),
+        all.array(),
+        first.settled(),
+        Micros.NEVER);
   }
 
   void wake() {

@@ -2,12 +2,14 @@ package io.tidemark.query;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class HedgedReads {
   /** How much later than expected an owner may be before the next is asked too. */
   static final long HEDGE_MICROS = 250 * Micros.MILLI;
+
+  /** A sound owner's frontier is within this of the present, apart from grace and uncertainty. */
+  private static final long USUAL_LAG_MICROS = 500 * Micros.MILLI;
 
   /** After a detour that was slow too, the next waits this many times as long. */
   private static final int DETOUR_REST_TIMES = 8;
@@ -37,6 +42,7 @@ public final class HedgedReads {
   private final NodeBackoff backoff;
   private final OwnerDirectory directory;
   private @Nullable Detour detour;
+  private LongSupplier wallMicros = () -> Micros.NEVER;
 
   /** For a client in {@code region}. {@code layout} gives the newest that it knows. */
   public HedgedReads(Supplier<Layout> layout, int region, QuerySender querySender, Loop loop) {
@@ -61,8 +67,27 @@ public final class HedgedReads {
   }
 
   /**
+   * Gives it the time since the Unix epoch, by which it tells that a provisional answer is recent.
+   * Without that, it hears all owners before it gives one. The clock only decides how many are
+   * asked.
+   */
+  public HedgedReads withWallClock(LongSupplier micros) {
+    wallMicros = micros;
+    return this;
+  }
+
+  /** Whether the answer is provisional, and its owner's frontier is further back than is usual. */
+  boolean isStale(Answer answer) {
+    Settings settings = layout().settings();
+    long usualLagMicros =
+        settings.graceMicros() + settings.maxUncertaintyMicros() + settings.paced(USUAL_LAG_MICROS);
+    return CompleteBefore.of(answer) < wallMicros.getAsLong() - usualLagMicros;
+  }
+
+  /**
    * Replies once, in a later turn: with the first final answer, or after the wait with the better
    * of two owners' provisional ones, or a few seconds after that with {@link Answer.Unavailable}.
+   * If that provisional answer is stale, it is the best of all owners that can be reached.
    */
   public Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
     return ask(query, waitMicros, 0, reply);

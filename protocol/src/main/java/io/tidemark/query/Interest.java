@@ -2,6 +2,7 @@ package io.tidemark.query;
 
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
+import io.tidemark.time.Micros;
 
 /**
  * What a {@link Subscription} delivers.
@@ -10,8 +11,11 @@ import io.tidemark.result.Stage;
  * @param provisional whether to deliver results before they reach that stage, too
  * @param incomplete whether to go on through windows that will never reach that stage, and deliver
  *     their results. If not, it ends there with {@link Answer.Lost}
+ * @param toMicros it delivers the windows that start before this, and then {@linkplain
+ *     Subscription.Listener#onFinished finishes}
  */
-public record Interest(Stage stage, KeyFilter keys, boolean provisional, boolean incomplete) {
+public record Interest(
+    Stage stage, KeyFilter keys, boolean provisional, boolean incomplete, long toMicros) {
   public static final Interest ALL_FINALS = new Interest(Stage.FINAL, KeyFilter.ALL, false);
 
   public Interest {
@@ -21,24 +25,29 @@ public record Interest(Stage stage, KeyFilter keys, boolean provisional, boolean
   }
 
   public Interest(Stage stage, KeyFilter keys, boolean provisional) {
-    this(stage, keys, provisional, false);
+    this(stage, keys, provisional, false, Micros.NEVER);
   }
 
   public Interest withKeys(KeyFilter keys) {
-    return new Interest(stage, keys, provisional, incomplete);
+    return new Interest(stage, keys, provisional, incomplete, toMicros);
+  }
+
+  /** Only the windows that start before that time. */
+  public Interest to(long timeMicros) {
+    return new Interest(stage, keys, provisional, incomplete, timeMicros);
   }
 
   // Off by default, as such results may still change. They bring news before a window is final; how
   // much sooner was not measured as such. Turn it on for displays and early warnings. See
   // journal/http.md.
   public Interest withProvisional() {
-    return new Interest(stage, keys, true, incomplete);
+    return new Interest(stage, keys, true, incomplete, toMicros);
   }
 
   // Keeps a subscription going after an accepted loss. Off by default, as a listener that knows
   // nothing of incomplete windows would take them for empty ones. Turn it on if the listener has
   // onIncompleteWindows and onIncomplete. See journal/incomplete.md.
   public Interest withIncomplete() {
-    return new Interest(stage, keys, provisional, true);
+    return new Interest(stage, keys, provisional, true, toMicros);
   }
 }

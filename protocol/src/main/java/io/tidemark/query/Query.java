@@ -78,8 +78,21 @@ public sealed interface Query {
     }
   }
 
-  /** A key's first counted events that are filed in a window. Answered by {@link Answer.Events}. */
-  record Events(int partition, String key, long window, int limit) implements OfWindow, OfKey {}
+  /**
+   * A page of a key's counted events that are filed in a window, by {@code earliest}, {@code
+   * latest}, id and kind. Answered by {@link Answer.Events}. {@code cursor} is null for the first.
+   */
+  record Events(int partition, String key, long window, int limit, @Nullable String cursor)
+      implements OfWindow, OfKey {
+    public Events(int partition, String key, long window, int limit) {
+      this(partition, key, window, limit, null);
+    }
+
+    /** The query for the page after the one whose {@code next} that is. */
+    public Events after(String next) {
+      return new Events(partition, key, window, limit, next);
+    }
+  }
 
   /**
    * The keys with the most events in the newest final window that ends by {@code untilMicros}, as

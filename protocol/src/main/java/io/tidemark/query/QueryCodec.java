@@ -62,6 +62,7 @@ public final class QueryCodec {
       }
     } else if (query instanceof Query.Events events) {
       out.int8(EVENTS).string(events.key()).int64(events.window()).varint(events.limit());
+      out.optional(events.cursor());
     } else if (query instanceof Query.Digest digest) {
       out.int8(DIGEST).int64(digest.fromMicros()).int64(digest.untilMicros());
     } else if (query instanceof Query.Locate) {
@@ -100,7 +101,8 @@ public final class QueryCodec {
               in.oneOf(Kind.values()),
               in.string(),
               in.bool() ? in.int64() : null);
-      case EVENTS -> new Query.Events(partition, in.string(), in.int64(), in.natural());
+      case EVENTS ->
+          new Query.Events(partition, in.string(), in.int64(), in.natural(), in.optional());
       case LOCATE -> new Query.Locate(partition);
       case BUSIEST -> new Query.Busiest(partition, in.natural());
       case BUSIEST_UNTIL -> new Query.Busiest(partition, in.natural(), in.int64());
@@ -141,6 +143,8 @@ public final class QueryCodec {
       return bytesOf(pairs.key()) + bytesOf(pairs.authorization()) + bytesOf(pairs.cursor());
     } else if (query instanceof Query.FindEvent find) {
       return bytesOf(find.key()) + bytesOf(find.id());
+    } else if (query instanceof Query.Events events) {
+      return bytesOf(events.key()) + bytesOf(events.cursor());
     }
     return query instanceof Query.OfKey one ? bytesOf(one.key()) : 0;
   }

@@ -41,6 +41,12 @@ public final class Subscription implements Cancellable {
      */
     default void onCompleteBefore(long window) {}
 
+    /**
+     * All windows before {@link Interest#toMicros} have been delivered. Nothing follows, not even
+     * {@link #onEnd}.
+     */
+    default void onFinished() {}
+
     /** An owner has answered, even if it is paused, so {@link #undeliveredBytes} may have grown. */
     default void onAnswer() {}
 
@@ -60,6 +66,10 @@ public final class Subscription implements Cancellable {
 
   private final Listener listener;
   private final long window;
+
+  /** The first window that is not wanted. */
+  private final long endMicros;
+
   private final List<FinalsPoller> finals = new ArrayList<>();
   private final List<ChangesPoller> changes = new ArrayList<>();
   private long completeBeforeMicros;
@@ -80,6 +90,7 @@ public final class Subscription implements Cancellable {
     Settings settings = reads.layout().settings();
     this.listener = listener;
     this.window = settings.windowMicros();
+    this.endMicros = windowOf(settings, Math.min(interest.toMicros(), Micros.NEVER) + window - 1);
     this.completeBeforeMicros = windowOf(settings, from.window());
     filtersByPartition(reads.layout(), interest.keys())
         .forEach(
@@ -96,7 +107,13 @@ public final class Subscription implements Cancellable {
                 changes.add(new ChangesPoller(this, reads, chain));
               }
             });
-    finals.forEach(FinalsPoller::ask);
+    for (FinalsPoller chain : finals) {
+      if (chain.nextMicros() < endMicros) {
+        chain.ask();
+      } else {
+        chain.wake();
+      }
+    }
     changes.forEach(ChangesPoller::ask);
   }
 
@@ -145,6 +162,10 @@ public final class Subscription implements Cancellable {
     return listener;
   }
 
+  long endMicros() {
+    return endMicros;
+  }
+
   boolean isFlowing() {
     return !paused && !cancelled;
   }
@@ -154,7 +175,9 @@ public final class Subscription implements Cancellable {
   }
 
   boolean mayAskFor(long nextMicros) {
-    return isFlowing() && nextMicros <= completeBeforeMicros + LEAD_WINDOWS * window;
+    return isFlowing()
+        && nextMicros < endMicros
+        && nextMicros <= completeBeforeMicros + LEAD_WINDOWS * window;
   }
 
   void countUndelivered(long moreBytes) {
@@ -176,7 +199,10 @@ public final class Subscription implements Cancellable {
       }
       finals.forEach(FinalsPoller::askIfIdle);
     }
-    if (hasMetLoss && isFlowing()) {
+    if (completeBeforeMicros >= endMicros && isFlowing()) {
+      cancel();
+      listener.onFinished();
+    } else if (hasMetLoss && isFlowing()) {
       endIfOnlyLostWindowsAreNext();
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.result;
 
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,16 +12,24 @@ import java.util.List;
  *
  * @param hasPairs false if the pairs were left out for speed; they then read as zero
  * @param settled as in {@link Result}
+ * @param completeBeforeMicros as in {@link Result}
  */
 public record ResultBlock(
-    int partition, long window, Stage stage, boolean hasPairs, byte[] bytes, Stage settled) {
+    int partition,
+    long window,
+    Stage stage,
+    boolean hasPairs,
+    byte[] bytes,
+    Stage settled,
+    long completeBeforeMicros) {
   public ResultBlock {
     stage.requireWithin(settled);
+    completeBeforeMicros = settled.leavesOpen(hasPairs) ? completeBeforeMicros : Micros.NEVER;
   }
 
   /** One that no loss has touched. */
   public ResultBlock(int partition, long window, Stage stage, boolean hasPairs, byte[] bytes) {
-    this(partition, window, stage, hasPairs, bytes, stage);
+    this(partition, window, stage, hasPairs, bytes, stage, 0);
   }
 
   public Status totalsStatus() {
@@ -33,7 +42,13 @@ public record ResultBlock(
 
   /** As {@link Result#finalUpTo}. */
   public ResultBlock finalUpTo(Stage last) {
-    return new ResultBlock(partition, window, stage.orEarlier(last), hasPairs, bytes, settled);
+    return new ResultBlock(
+        partition, window, stage.orEarlier(last), hasPairs, bytes, settled, completeBeforeMicros);
+  }
+
+  /** The same, as computed at that frontier. */
+  public ResultBlock completeBefore(long frontierMicros) {
+    return new ResultBlock(partition, window, stage, hasPairs, bytes, settled, frontierMicros);
   }
 
   public ResultCursor cursor() {
@@ -66,7 +81,8 @@ public record ResultBlock(
         cursor.copyTo(kept);
       }
     }
-    return new ResultBlock(partition, window, stage, hasPairs, kept.toBytes(), settled);
+    return new ResultBlock(
+        partition, window, stage, hasPairs, kept.toBytes(), settled, completeBeforeMicros);
   }
 
   /** Roughly what it takes on the heap. */

@@ -88,7 +88,8 @@ public final class ResultCursor {
         block.stage(),
         wide != null ? wide : new Totals(count, sum, sumLow, sumHigh, signals),
         new PairCounts(certain, likely, possible, digest),
-        block.settled());
+        block.settled(),
+        block.completeBeforeMicros());
   }
 
   public String key() {

@@ -7,6 +7,11 @@ public enum Stage {
   TOTALS_FINAL,
   FINAL;
 
+  /** Whether a result that has come this far, with or without pairs, has a provisional part. */
+  public boolean leavesOpen(boolean hasPairs) {
+    return this == PROVISIONAL || (this == TOTALS_FINAL && hasPairs);
+  }
+
   Stage orEarlier(Stage other) {
     return compareTo(other) <= 0 ? this : other;
   }

@@ -45,6 +45,7 @@ public enum Format {
   CLIENT_PROTOCOL(Scope.CLIENTS, 2, 2),
 
   PAIR_CURSOR(Scope.USERS, 1, 1),
+  EVENT_CURSOR(Scope.USERS, 1, 1),
   STREAM_ID(Scope.USERS, 1, 1);
 
   /** Who meets a format's bytes, and so which other versions must rise with it. */

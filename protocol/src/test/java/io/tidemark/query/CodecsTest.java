@@ -21,6 +21,7 @@ import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
+import io.tidemark.result.Status;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
@@ -53,6 +54,7 @@ class CodecsTest {
           new Query.FindEvent(6, "m42", Kind.SIGNAL, "s1", WINDOW),
           new Query.FindEvent(6, "m42", Kind.SIGNAL, "s1", null),
           new Query.Events(7, "m42", WINDOW, 10),
+          new Query.Events(7, "m42", WINDOW, 10, "cursor"),
           new Query.Digest(8, WINDOW, WINDOW + 1),
           new Query.Busiest(300, 20, WINDOW),
           new Query.Busiest(300, 20));
@@ -75,6 +77,19 @@ class CodecsTest {
           new Answer.BeforeStart(WINDOW),
           new Answer.Events(true, List.of(EVENT, Event.signal("s", "m42"))),
           new Answer.Events(false, List.of()),
+          new Answer.Events(Status.PROVISIONAL, List.of(EVENT), "next", WINDOW),
+          new Answer.PairPage(Status.PROVISIONAL, List.of(), null, WINDOW),
+          new Answer.Found(EVENT, Status.PROVISIONAL, COUNTS, WINDOW),
+          new Answer.Changes(
+              1,
+              List.of(
+                  new ResultBlock(3, WINDOW, Stage.PROVISIONAL, false, new byte[1])
+                      .completeBefore(WINDOW + 1)),
+              1),
+          new Answer.OneResult(
+              2,
+              new Result("m42", WINDOW, Stage.TOTALS_FINAL, Totals.ZERO, COUNTS)
+                  .completeBefore(WINDOW + 2)),
           new Answer.Unavailable("catching up"),
           new Answer.Removed(WINDOW),
           new Answer.Lost(WINDOW, 2 * WINDOW),

@@ -41,6 +41,14 @@ import picocli.CommandLine.Spec;
       "  tidemark audit --data /backup/* --from 2027-01-04T09:00Z --to 2027-01-04T10:00Z"
     })
 public final class AuditCommand implements Callable<Integer> {
+  static final JsonMapper JSON =
+      JsonMapper.builder()
+          .addModule(new SimpleModule().addSerializer(IncompleteSpan.class, new SpanSerializer()))
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
+          .build();
+
   private static final int FINDINGS_SHOWN = 20;
 
   @Spec private CommandSpec spec;
@@ -84,6 +92,13 @@ public final class AuditCommand implements Callable<Integer> {
   private Path results;
 
   @Option(
+      names = "--conflicts",
+      paramLabel = "FILE",
+      description =
+          "Exports every copy that differs from the one that counts under its id, as NDJSON.")
+  private @Nullable Path conflicts;
+
+  @Option(
       names = "--scratch",
       paramLabel = "DIR",
       defaultValue = "${sys:java.io.tmpdir}",
@@ -105,15 +120,7 @@ public final class AuditCommand implements Callable<Integer> {
     }
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
-      out.println(
-          JsonMapper.builder()
-              .addModule(
-                  new SimpleModule().addSerializer(IncompleteSpan.class, new SpanSerializer()))
-              .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-              .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
-              .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
-              .build()
-              .writeValueAsString(report));
+      out.println(JSON.writeValueAsString(report));
     } else {
       print(report, out);
     }
@@ -136,6 +143,14 @@ public final class AuditCommand implements Callable<Integer> {
           .filter(finding -> finding.kind() == kind)
           .limit(FINDINGS_SHOWN)
           .forEach(finding -> out.println(kind + "  " + finding.detail()));
+    }
+    report.conflicts().stream()
+        .limit(FINDINGS_SHOWN)
+        .forEach(conflict -> out.println("CONFLICT  " + conflict.describe()));
+    if (report.conflictingCopies() > 0) {
+      out.printf(
+          "Conflicting copies: %,d. Each was saved under the id of an event with another amount or device, and is in no total. --conflicts FILE lists all.%n",
+          report.conflictingCopies());
     }
     out.printf(
         "Replayed %,d saved copies of %,d events into %,d results.%n",
@@ -170,6 +185,7 @@ public final class AuditCommand implements Callable<Integer> {
         .span(span)
         .records(records)
         .results(results)
+        .conflicts(conflicts)
         .scratch(scratch);
   }
 

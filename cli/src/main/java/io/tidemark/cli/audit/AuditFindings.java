@@ -18,6 +18,8 @@ final class AuditFindings {
   private final List<Finding> differences = new ArrayList<>();
   private final Set<String> notes = new TreeSet<>();
   private final Map<String, AuditFindings> byFolder = new TreeMap<>();
+  private final TreeSet<Conflict> conflicts = new TreeSet<>(Conflict.OLDEST_FIRST);
+  private long conflictCount;
   private long damageCount;
   private long differenceCount;
 
@@ -63,6 +65,14 @@ final class AuditFindings {
     }
   }
 
+  synchronized void conflict(Conflict conflict) {
+    conflictCount++;
+    conflicts.add(conflict);
+    if (conflicts.size() > KEPT) {
+      conflicts.pollLast();
+    }
+  }
+
   /** Something that limits what the audit proves, but is no fault. */
   synchronized void note(String note) {
     notes.add(note);
@@ -92,6 +102,8 @@ final class AuditFindings {
         allDamage,
         kept,
         List.copyOf(notes),
-        incomplete);
+        incomplete,
+        conflictCount,
+        List.copyOf(conflicts));
   }
 }

@@ -29,6 +29,9 @@ final class AuditReplay {
     /** Each copy that counts comes once, before all else, whatever its window. */
     default void counted(Event copy) {}
 
+    /** Comes once for each distinct copy, if it or the one that counts is filed in the span. */
+    default void conflict(Conflict conflict) throws IOException {}
+
     void result(Result result) throws IOException;
   }
 
@@ -92,13 +95,25 @@ final class AuditReplay {
   private long dropRepeats(Sink sink) throws IOException {
     long counted = 0;
     Event before = null;
+    Event counting = null;
     ExternalSorter.Source rows = byIdentity.sorted();
     for (byte[] row = rows.next(); row != null; row = rows.next()) {
       Event copy = read(new SortKey.Fields(row));
-      if (before == null || !repeats(copy, before)) {
+      if (before == null || counting == null || !repeats(copy, before)) {
         counted++;
         sink.counted(copy);
         file(copy);
+        counting = copy;
+      } else if (Conflict.isBetween(counting, copy)
+          && !copy.equals(before)
+          && (isFiledInSpan(counting) || isFiledInSpan(copy))) {
+        sink.conflict(
+            new Conflict(
+                copy.key(),
+                settings.nameOf(copy.kind()),
+                copy.id(),
+                Conflict.Content.of(counting),
+                Conflict.Content.of(copy)));
       }
       long window = settings.windowOf(copy.savedStamp().earliest());
       if (!copy.equals(before) && span.contains(window)) {
@@ -107,6 +122,10 @@ final class AuditReplay {
       before = copy;
     }
     return counted;
+  }
+
+  private boolean isFiledInSpan(Event copy) {
+    return span.contains(settings.windowOf(ResultCalculator.midpointMicros(copy.savedStamp())));
   }
 
   static Event read(SortKey.Fields fields) {

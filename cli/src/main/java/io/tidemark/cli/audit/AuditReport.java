@@ -12,6 +12,7 @@ import java.util.List;
  * @param findings the first hundred each of the {@code differences} and the {@code damage}
  * @param notes what was left unchecked, and why
  * @param incomplete the windows that accepted losses have left incomplete. They were not compared
+ * @param conflicts the oldest hundred of the {@code conflictingCopies}. They do not fail the audit
  */
 public record AuditReport(
     boolean ok,
@@ -23,4 +24,6 @@ public record AuditReport(
     long damage,
     List<Finding> findings,
     List<String> notes,
-    List<IncompleteSpan> incomplete) {}
+    List<IncompleteSpan> incomplete,
+    long conflictingCopies,
+    List<Conflict> conflicts) {}

@@ -2,6 +2,7 @@ package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.result.Status;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,15 +67,20 @@ public final class GetCommand implements Callable<Integer> {
     String path = window.path(node) + (key == null ? "" : "/keys/" + NodeHttp.encode(key));
     var table = new ResultTable(options.out(), options.json);
     Status status = Status.FINAL;
+    long completeBefore = Micros.NEVER;
     try (var lines = node.open(path + "?" + window.waitParameter(), window.waitMicros, Map.of())) {
       for (String line; (line = lines.readLine()) != null; ) {
         table.add(line);
-        status =
-            status.and(Status.parse(NodeHttp.JSON.readTree(line).at("/pairs/status").asText()));
+        JsonNode result = NodeHttp.JSON.readTree(line);
+        status = status.and(Status.parse(result.at("/pairs/status").asText()));
+        completeBefore =
+            Math.min(completeBefore, result.path("complete_before").asLong(Micros.NEVER));
       }
       // A listing may lack a key, so its header can say less than all its lines do.
       String ofListing = lines.header("Tidemark-Pairs-Status");
       status = ofListing == null ? status : status.and(Status.parse(ofListing));
+      String frontier = lines.header("Tidemark-Complete-Before");
+      completeBefore = frontier == null ? completeBefore : Long.parseLong(frontier);
     }
     if (table.rows() == 0) {
       options
@@ -86,6 +92,9 @@ public final class GetCommand implements Callable<Integer> {
                 case INCOMPLETE ->
                     "No event is left in that window. That is incomplete: a loss was accepted there.";
               });
+    }
+    if (completeBefore != Micros.NEVER) {
+      options.err().println(TextFormats.completeBefore(completeBefore));
     }
     return status;
   }
@@ -102,6 +111,9 @@ public final class GetCommand implements Callable<Integer> {
     try {
       JsonNode found = node.get(path, window.waitMicros);
       options.out().println(options.json ? found : describe(found));
+      if (found.has("complete_before")) {
+        options.err().println(TextFormats.completeBefore(found.get("complete_before").asLong()));
+      }
       return ExitCodes.of(Status.parse(found.path("status").asText()));
     } catch (NodeHttp.Refused refused) {
       if (refused.status != NOT_FOUND) {

@@ -23,9 +23,9 @@ import picocli.CommandLine.Parameters;
     footer = {
       "%nExamples:",
       "  tidemark tail --dir /tmp/six m42 m43 --provisional",
-      "  tidemark tail --dir /tmp/six --from 2027-01-04T13:40:00Z --count 100 --json",
+      "  tidemark tail --dir /tmp/six --from 2027-01-04T13:40:00Z --to 2027-01-04T14:00:00Z --json",
       "%nIt goes on through the windows that an accepted loss has left incomplete, and names them on stderr.",
-      "%nExits with 0 after --count results; " + ExitCodes.USUAL
+      "%nExits with 0 at --to or after --count results; " + ExitCodes.USUAL
     })
 public final class TailCommand implements Callable<Integer> {
   private static final long RETRY_MILLIS = 500;
@@ -42,6 +42,13 @@ public final class TailCommand implements Callable<Integer> {
       converter = TextFormats.TimeConverter.class,
       description = "Microseconds, or like 2027-01-04T13:40:00Z. Default: now.")
   private @Nullable Long from;
+
+  @Option(
+      names = "--to",
+      paramLabel = "TIME",
+      converter = TextFormats.TimeConverter.class,
+      description = "Stops after the last window that starts before this time. Default: never.")
+  private @Nullable Long to;
 
   // Off by default, as such results may still change. They bring news before a window is final; how
   // much sooner was not measured as such. Turn it on for displays and early warnings. See
@@ -99,7 +106,13 @@ public final class TailCommand implements Callable<Integer> {
   private String path(JsonNode status) {
     long start =
         from != null ? from : status.get("frontier").asLong(System.currentTimeMillis() * 1000);
+    if (to != null && to < start) {
+      throw options.misspelt(
+          "--to is %s, which is before the start, %s. Give an earlier --from."
+              .formatted(TextFormats.instant(to), TextFormats.instant(start)));
+    }
     return "/v1/results?from=%s&provisional=%s".formatted(start, provisional)
+        + (to == null ? "" : "&to=" + to)
         + keys.stream().map(key -> "&key=" + NodeHttp.encode(key)).collect(Collectors.joining());
   }
 
@@ -120,6 +133,8 @@ public final class TailCommand implements Callable<Integer> {
                 "Incomplete, after an accepted loss: %s.%n",
                 TextFormats.incompleteSpan(NodeHttp.JSON.readTree(fields.get("data"))));
         fields.clear();
+      } else if ("end".equals(fields.get("event"))) {
+        return;
       } else if (fields.containsKey("event")) {
         JsonNode problem = NodeHttp.JSON.readTree(fields.get("data"));
         String detail = problem.path("detail").asText();

@@ -12,6 +12,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import java.util.Optional;
 import picocli.CommandLine;
 
 /** Times, money and counts, as people read and write them. */
@@ -24,6 +25,14 @@ public final class TextFormats {
   /** In a form that {@code --window} and {@code --from} take. */
   static String instant(long micros) {
     return INSTANT.format(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+  }
+
+  /** What {@code complete_before} says of a provisional answer. */
+  static String completeBefore(long micros) {
+    return micros <= 0
+        ? "Provisional. The node that answered has no frontier yet, so any event may be missing."
+        : "Provisional. It has every event stamped before %s; later ones may be missing."
+            .formatted(instant(micros));
   }
 
   public static String timeOfDay(long micros) {
@@ -54,7 +63,14 @@ public final class TextFormats {
     @Override
     public Long convert(String text) {
       if (text.matches("\\d{1,18}")) {
-        return Long.valueOf(text);
+        long micros = Long.parseLong(text);
+        Optional<String> unit = Micros.mistakenUnit(micros);
+        if (unit.isPresent()) {
+          throw new CommandLine.TypeConversionException(
+              "%s looks like %s. Give microseconds, or a time like 2027-01-04T13:40:00Z."
+                  .formatted(text, unit.get()));
+        }
+        return micros;
       }
       try {
         Instant instant = Instant.parse(text);

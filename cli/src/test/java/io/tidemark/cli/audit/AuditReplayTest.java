@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.result.Result;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.nio.file.Files;
@@ -60,6 +61,50 @@ class AuditReplayTest {
             matchDevice
                 ? ReferenceProgram.results(file, "--match-device")
                 : ReferenceProgram.results(file));
+  }
+
+  @Test
+  void namesEachCopyThatDiffersFromTheOneThatCounts() throws Exception {
+    AuditReplay replay = new AuditReplay(Settings.DEFAULTS, WindowSpan.ALL, folder, 1 << 20);
+    for (Event copy :
+        List.of(
+            payment("corrected", 5_000, 0),
+            payment("corrected", 6_000, 1),
+            payment("corrected", 5_000, 2),
+            payment("reversed", 5_000, 0),
+            payment("reversed", -5_000, 0),
+            payment("moved", 1, 0),
+            payment("moved", 1, 1).withDevice("phone"),
+            payment("resent", 1, 0),
+            payment("resent", 1, 1),
+            payment("used-again", 1, 0),
+            payment("used-again", 2, 61))) {
+      replay.add(copy);
+    }
+    AuditFindings findings = new AuditFindings();
+
+    replay.run(
+        new AuditReplay.Sink() {
+          @Override
+          public void conflict(Conflict conflict) {
+            findings.conflict(conflict);
+          }
+
+          @Override
+          public void result(Result result) {}
+        });
+
+    AuditReport report = findings.report(0, 0, 0, 0, List.of());
+    assertThat(report.ok()).isTrue();
+    assertThat(report.conflictingCopies()).isEqualTo(3);
+    assertThat(report.conflicts())
+        .map(one -> one.id() + " " + one.counted().amount() + " " + one.ignored().amount())
+        .containsExactly("reversed -5000 5000", "corrected 5000 6000", "moved 1 1");
+  }
+
+  private static Event payment(String id, long cents, int second) {
+    long time = START + second * Micros.SECOND;
+    return Event.authorization(id, "m", cents).withStamp(new Stamp(time, time));
   }
 
   @Test

@@ -8,6 +8,8 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.event.Kind;
+import io.tidemark.join.EventListPosition;
 import io.tidemark.join.PairCursor;
 import io.tidemark.join.PairList;
 import io.tidemark.join.PairListPosition;
@@ -72,6 +74,11 @@ final class FormatSamples {
                       new PairListPosition(WINDOW + 1, WINDOW + 20, "a1"),
                       new PairListPosition(WINDOW - 300, WINDOW + 4_000, "s1"),
                       Grade.LIKELY)));
+      case EVENT_CURSOR ->
+          List.of(
+              new EventListPosition(
+                      new PairListPosition(WINDOW - 300, WINDOW + 4_000, "s1"), Kind.SIGNAL)
+                  .toCursor(KEY, WINDOW));
       case STREAM_ID -> List.of(StreamIdSample.of(WINDOW, KEY));
       default -> List.of();
     };

@@ -56,7 +56,7 @@ final class WriterOutlines {
           Map.entry("history/.*", Format.HISTORY_FILE),
           Map.entry("owner/archive/.*", Format.ARCHIVE_RECORD),
           Map.entry("result/.*", Format.RESULTS),
-          Map.entry("join/PairCursor", Format.PAIR_CURSOR),
+          Map.entry("join/CursorText", Format.PAIR_CURSOR),
           Map.entry("(client|binary|server/binary)/.*", Format.CLIENT_PROTOCOL));
 
   /** What follows an ordinal that the compiler takes for a {@code switch}. */

@@ -22,6 +22,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
@@ -47,6 +48,37 @@ class CommandsTest {
     assertThat(send.out()).contains("Saved 5 of 5 events.", "tidemark get --dir");
     assertThat(run("get", "csv-2", "--event", "a2", "--wait", "100s").out())
         .contains("35.00", "phone-9");
+  }
+
+  @Test
+  void eventsListsAKeysEventsAndSaysIfThereAreMore() {
+    Run all = run("events", "m42", window, "--wait=100s");
+
+    assertThat(all.exit()).isZero();
+    assertThat(all.out()).hasLineCount(6).contains("35.00", "phone", "s-possible");
+    assertThat(all.err()).contains("5 events, final.");
+    assertThat(run("events", "m42", window, "--limit=4").err()).contains("there are more");
+  }
+
+  @Test
+  void tailEndsAtTheGivenTime() {
+    String to = "--to=" + (SavedEventsFixture.window() + Micros.SECOND);
+
+    Run tail = run("tail", "m42", "--from=0", to, "--json");
+
+    assertThat(tail.exit()).isZero();
+    assertThat(tail.out()).hasLineCount(1).contains("4700");
+    assertThat(run("tail", "--to=2020-01-01T00:00:00Z").err()).contains("earlier --from");
+    assertThat(run("tail", "--to=1799070000").err()).contains("looks like seconds");
+  }
+
+  @Test
+  void aProvisionalAnswerSaysHowFarItIsComplete() {
+    String future = "--window=" + (SavedEventsFixture.window() + 3_600 * Micros.SECOND);
+    for (String command : List.of("get", "pairs", "events")) {
+      assertThat(run(command, "m42", future, "--wait=0").err())
+          .contains("every event stamped before 20");
+    }
   }
 
   @Test

@@ -105,6 +105,7 @@ public final class PendingQueries {
   private final ChangeAnswers changes;
   private final KeyAnswers keys;
   private final EventAnswers events;
+  private final EventLists lists;
 
   public PendingQueries(
       ShardContext context,
@@ -127,6 +128,7 @@ public final class PendingQueries {
 
     keys = new KeyAnswers(this, state, self);
     events = new EventAnswers(this, state);
+    lists = new EventLists(this, state, context.loop);
   }
 
   public void take(PendingQuery pending) {
@@ -305,6 +307,11 @@ public final class PendingQueries {
     return context.shareOf(context.host.memoryBudget() / 16);
   }
 
+  /** For the events that {@link EventLists} has read ahead. */
+  long readAheadBytes() {
+    return context.shareOf(context.host.memoryBudget() / 32);
+  }
+
   /** What the job that this question starts in its present turn may take for joining. */
   long joinBytes(PendingQuery pending) {
     return isInLongTurn(pending, LongTurn.Stage.BEGINNING) ? longJoinBytes() : shortJobsRoomBytes();
@@ -336,6 +343,7 @@ public final class PendingQueries {
   }
 
   private void attempt(PendingQuery pending) {
+    pending.frontierMicros = state.frontier();
     Query query = pending.query;
     if (query instanceof Query.OfWindow one
         && (rejects(pending, one.window()) || isPostponed(pending, one))) {
@@ -358,7 +366,7 @@ public final class PendingQueries {
     } else if (query instanceof Query.Pairs pairs) {
       keys.pairs(pending, pairs);
     } else if (query instanceof Query.Events list) {
-      events.list(pending, list);
+      lists.page(pending, list);
     } else {
       events.find(pending, (Query.FindEvent) query);
     }

@@ -3,6 +3,7 @@ package io.tidemark.owner.answers;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.query.Answer;
+import io.tidemark.query.CompleteBefore;
 import io.tidemark.query.Query;
 import io.tidemark.time.Cancellable;
 import java.util.function.Consumer;
@@ -52,6 +53,9 @@ public final class PendingQuery {
   /** It has started again since {@code keep} removed the earlier windows. */
   long knownRemovedBeforeMicros = Long.MIN_VALUE;
 
+  /** The shard's frontier when work on the answer last began. All that it reads is newer. */
+  long frontierMicros;
+
   Cancellable timer = Cancellable.NOTHING;
   Runnable onEnd = () -> {};
   Consumer<Answer> afterAnswer = answer -> {};
@@ -78,7 +82,8 @@ public final class PendingQuery {
   public void answer(Answer answer) {
     if (!ended) {
       end();
-      reply.accept(answer);
+      reply.accept(
+          query instanceof Query.Finals ? answer : CompleteBefore.set(answer, frontierMicros));
       afterAnswer.accept(answer);
     }
   }

@@ -1,6 +1,7 @@
 package io.tidemark.owner.pairs;
 
 import io.tidemark.event.Event;
+import io.tidemark.join.EventListPosition;
 import io.tidemark.join.PairListPosition;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
@@ -54,6 +55,16 @@ public final class TopEvents {
     return List.copyOf(kept.events);
   }
 
+  /** Up to {@code count} chosen events that follow a place. */
+  public List<Event> after(EventListPosition last, int count, Choice choice)
+      throws DamagedException {
+    // An event of each kind may lie at the place itself.
+    return from(last.place(), count + 2, choice).stream()
+        .filter(last::precedes)
+        .limit(count)
+        .toList();
+  }
+
   private void scan(PageView view, Choice choice, Kept kept) throws DamagedException {
     EventPage page = archive.load(view);
     for (int i = 0; i < view.count(); i++) {
@@ -68,8 +79,7 @@ public final class TopEvents {
   }
 
   static PairListPosition placeOf(Event event) {
-    return new PairListPosition(
-        event.savedStamp().earliest(), event.savedStamp().latest(), event.id());
+    return EventListPosition.of(event).place();
   }
 
   /** The best so far. */

@@ -91,11 +91,13 @@ public final class HttpApi {
             READ,
             read::pairs),
         HttpRoute.of(
-            "GET /v1/windows/{window}/keys/{key}/events?wait&local&limit", READ, read::events),
+            "GET /v1/windows/{window}/keys/{key}/events?wait&local&limit&cursor",
+            READ,
+            read::events),
         HttpRoute.of("GET /v1/keys/{key}/events/{id}?wait&local&kind&sent", READ, read::event),
         HttpRoute.of("GET /v1/busiest?limit", READ, read::busiest),
         HttpRoute.of(
-            "GET /v1/results?from&key&provisional",
+            "GET /v1/results?from&to&key&provisional",
             READ,
             call -> ResultEventStream.open(engine, call)),
         HttpRoute.of("GET /v1/status", READ, status::status),

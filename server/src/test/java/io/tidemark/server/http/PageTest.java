@@ -8,6 +8,9 @@ import io.tidemark.server.local.LocalSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,6 +90,30 @@ class PageTest {
                     "return performance.getEntriesByType('resource').map(r => r.name)"))
         .isNotEmpty()
         .allMatch(name -> name.toString().startsWith(url));
+  }
+
+  @Test
+  void showsTheWindowOfATypedTimeOrSaysThatItIsNone() {
+    Instant inside = Instant.ofEpochMilli(SavedEventsFixture.window() / 1000 + 250);
+    browser.get(SharedClusters.plain().address(3));
+    awaitText("#frontier", "UTC");
+    type("key", "m42");
+
+    for (Object time :
+        List.of(
+            inside,
+            inside.atOffset(ZoneOffset.ofHours(9)),
+            inside.atOffset(ZoneOffset.UTC).toLocalTime())) {
+      type("window", "2027-02-30T10:00:00Z\n");
+      awaitText("#merchant-note", "is not a time");
+      assertThat(text("#merchant-result")).isEmpty();
+      type("window", time + "\n");
+      awaitText("#merchant-result", "2 authorizations for 47.00");
+    }
+    type("window", inside.getEpochSecond() + "\n");
+    awaitText("#merchant-note", "looks like seconds");
+    type("window", inside.plus(Duration.ofHours(1)) + "\n");
+    awaitText("#merchant-result", "It has every event stamped before 20");
   }
 
   @Test

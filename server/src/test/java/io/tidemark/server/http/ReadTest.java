@@ -35,6 +35,50 @@ class ReadTest {
   }
 
   @Test
+  void aListOfEventsGoesOnAtAnyNode() {
+    String path = SavedEventsFixture.path("m42") + "/events?wait=100s&limit=2&cursor=";
+    List<List<String>> pages = new ArrayList<>();
+    for (String cursor = ""; cursor != null; ) {
+      JsonNode page = SharedClusters.node(pages.size()).get(path + cursor).json();
+      pages.add(page.findValuesAsText("id"));
+      cursor = page.get("next").textValue();
+    }
+
+    assertThat(pages)
+        .containsExactly(
+            List.of("s-likely", "a/1"), List.of("s-certain", "s-possible"), List.of("a2"));
+    String ofPairs =
+        node.get(SavedEventsFixture.path("m42") + "/pairs?limit=1").json().get("next").asText();
+    assertThat(node.get(path + ofPairs).problem()).startsWith("400 malformed");
+  }
+
+  @Test
+  void onlyProvisionalAnswersSayHowFarTheyAreComplete() {
+    long past = SavedEventsFixture.window();
+    long future = past + 3_600 * Micros.SECOND;
+    for (String rest : List.of("/keys/m42", "/keys/m42/pairs", "/keys/m42/events")) {
+      assertThat(node.get("/v1/windows/" + future + rest).json().path("complete_before").asLong())
+          .isBetween(past, SharedClusters.now());
+      assertThat(node.get("/v1/windows/" + past + rest + "?wait=100s").body())
+          .contains("final")
+          .doesNotContain("complete_before");
+    }
+    assertThat(Long.parseLong(node.get("/v1/windows/" + future).header("Tidemark-Complete-Before")))
+        .isBetween(past, SharedClusters.now());
+  }
+
+  @Test
+  void aTimeInAnotherUnitIsRefusedByName() {
+    for (String start :
+        List.of("/v1/keys/m42/events/a2?sent=", "/v1/results?from=", "/v1/results?from=0&to=")) {
+      assertThat(node.get(start + "1799070000").body()).contains("malformed", "looks like seconds");
+      assertThat(node.get(start + "1799070000000").body()).contains("looks like milliseconds");
+    }
+    assertThat(node.call("PUT", "/v1/holds/unit", "{\"from\": 1799070000}").body())
+        .contains("looks like seconds");
+  }
+
+  @Test
   void onlyOwnersAnswerLocally() {
     List<String> answers = new ArrayList<>();
     for (int number = 0; number < SharedClusters.NODES; number++) {

@@ -47,6 +47,23 @@ class ResultStreamTest {
   }
 
   @Test
+  void aStreamWithAnEndSaysWhenItHasSentAllAndIsNotResumedAfterThat() {
+    HttpTestClient node = SharedClusters.node(0);
+    long second = SavedEventsFixture.window() + Micros.SECOND;
+
+    String one = node.get(path + "&to=" + second).body();
+    String both = node.get(path + "&provisional=true&to=" + (second + 1)).body();
+
+    assertThat(one).endsWith("id: " + second + "-\nevent: end\n\n");
+    assertThat(one.lines()).filteredOn(line -> line.startsWith("data:")).hasSize(FINALS / 2);
+    assertThat(both.lines()).filteredOn(line -> line.matches("id: \\d+-.+")).hasSize(FINALS);
+    assertThat(node.get(path + "&to=" + second, "Last-Event-ID", second + "-").status())
+        .isEqualTo(204);
+    assertThat(node.get("/v1/results?from=" + second + "&to=" + (second - 1)).problem())
+        .startsWith("400 malformed");
+  }
+
+  @Test
   void aProvisionalSubscriberSeesEachStageInTurnAndOnlyTheLastHasAnId() {
     HttpTestClient node = SharedClusters.node(0);
     long window = SavedEventsFixture.holdFreshWindow(node, "stages");

@@ -7,7 +7,9 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
+import io.tidemark.join.EventListPosition;
 import io.tidemark.query.Answer;
+import io.tidemark.query.CompleteBefore;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Query;
 import io.tidemark.result.IncompleteSpan;
@@ -79,6 +81,16 @@ public final class AnswerChecker {
   /** All the pages of one listing, each of which was final. */
   public void listed(Query.Pairs query, List<Pair> pairs) {
     note(query, () -> judgeListing(query, pairs));
+  }
+
+  /** The same for a list of events. */
+  public void listedEvents(Query.Events query, List<Event> events) {
+    note(
+        query,
+        () -> {
+          List<Event> expected = counted(oracle, query.key(), query.window());
+          require(events.equals(expected), events, expected);
+        });
   }
 
   /**
@@ -190,6 +202,7 @@ public final class AnswerChecker {
 
   private void judge(Query query, Answer answer) {
     judgeLoss(query, answer);
+    judgeCompleteBefore(query, answer);
     if (answer instanceof Answer.Blocks blocks) {
       blocks.blocks().forEach(block -> block.toList().forEach(r -> judge(r, block.hasPairs())));
       judgeCoverage(query, blocks);
@@ -223,6 +236,53 @@ public final class AnswerChecker {
           age);
     }
     require(!(answer instanceof Answer.Invalid), answer, "an answer");
+  }
+
+  /**
+   * A provisional answer must have every event before the frontier that it names, unless some were
+   * lost.
+   */
+  private void judgeCompleteBefore(Query query, Answer answer) {
+    long frontier = CompleteBefore.of(answer);
+    if (frontier == Micros.NEVER || frontier == 0 || replication.allowances().isLossAccepted()) {
+      return;
+    }
+    requireClosed(frontier);
+    if (answer instanceof Answer.OneResult one) {
+      requireEarlierEvents(one.result());
+    } else if (answer instanceof Answer.Blocks blocks) {
+      blocks.blocks().forEach(block -> block.toList().forEach(this::requireEarlierEvents));
+    } else if (answer instanceof Answer.Changes changes) {
+      changes.blocks().forEach(block -> block.toList().forEach(this::requireEarlierEvents));
+    } else if (answer instanceof Answer.Events list && list.next() == null) {
+      Query.Events page = (Query.Events) query;
+      List<Event> owed = afterCursor(page, countedBefore(page.key(), page.window(), frontier));
+      Promise.COMPLETE_BEFORE.require(
+          list.events().containsAll(owed), "%s lacks some of %s", list, owed);
+    }
+  }
+
+  private void requireEarlierEvents(Result result) {
+    List<Event> owed = countedBefore(result.key(), result.window(), result.completeBeforeMicros());
+    Promise.COMPLETE_BEFORE.require(
+        result.totals().count() + result.totals().signals() >= owed.size(),
+        "%s lacks some of %s",
+        result,
+        owed);
+  }
+
+  private List<Event> countedBefore(String key, long window, long frontierMicros) {
+    return counted(oracle, key, window).stream()
+        .filter(event -> event.savedStamp().earliest() < frontierMicros)
+        .toList();
+  }
+
+  private static List<Event> afterCursor(Query.Events query, List<Event> events) {
+    if (query.cursor() == null) {
+      return events;
+    }
+    var last = EventListPosition.fromCursor(query.key(), query.window(), query.cursor());
+    return events.stream().filter(last::precedes).toList();
   }
 
   private void judgeCoverage(Query query, Answer.Blocks answer) {
@@ -342,11 +402,15 @@ public final class AnswerChecker {
     require(list.events().size() <= filed, list, "at most " + filed + " events");
     if (list.isFinal()) {
       requireClosed(query.window() + layout.settings().windowMicros());
-      List<Event> expected =
-          counted(oracle, query.key(), query.window()).stream().limit(query.limit()).toList();
+      List<Event> rest = afterCursor(query, counted(oracle, query.key(), query.window()));
+      List<Event> expected = rest.stream().limit(query.limit()).toList();
+      require(
+          (list.next() != null) == (rest.size() > expected.size()),
+          list,
+          "a cursor exactly if more events follow");
       require(list.events().equals(expected), list, expected);
-    } else if (list.status() == Status.INCOMPLETE && list.events().size() < query.limit()) {
-      for (Event kept : mustHave(query.key(), query.window())) {
+    } else if (list.status() == Status.INCOMPLETE && list.next() == null) {
+      for (Event kept : afterCursor(query, mustHave(query.key(), query.window()))) {
         Promise.SURVIVING_EVENTS_KEPT.require(
             list.events().contains(kept), "%s is not in %s", kept, list);
       }

@@ -33,6 +33,8 @@ public enum Promise {
   FINALS_NEVER_DIFFER,
   /** Every answer is the one that the logs give. A final is what it would be had none been lost. */
   RIGHT_ANSWERS,
+  /** A provisional answer has every event that is stamped before the frontier that it names. */
+  COMPLETE_BEFORE,
   /** A window is incomplete only after an accepted loss, and only if it may lack events. */
   INCOMPLETE_ONLY_WHERE_LOST,
   /** An incomplete window has every event that a survivor had, or that was saved afterwards. */

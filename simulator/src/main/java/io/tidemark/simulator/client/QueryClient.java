@@ -43,6 +43,8 @@ public final class QueryClient {
     Query query = anyAbout(generator.earlier());
     if (query instanceof Query.Pairs first) {
       turnPage(first, null, new ArrayList<>());
+    } else if (query instanceof Query.Events first) {
+      turnPage(first, new ArrayList<>());
     } else {
       ask(query, answer -> {});
     }
@@ -74,7 +76,7 @@ public final class QueryClient {
       case 1 -> new Query.Changes(partition, 0, generator.filter(), draws.oneIn(2));
       case 2 -> new Query.Window(partition, window);
       case 3 -> new Query.KeyResult(partition, key, window);
-      case 4 -> new Query.Events(partition, key, window, 1 + draws.below(50));
+      case 4 -> new Query.Events(partition, key, window, (int) draws.roughly(1, 50));
       case 5 -> new Query.Busiest(partition, 1 + draws.below(5));
       case 6 -> find(event, draws.oneIn(2) ? event.sent() : null);
       case 7 -> new Query.Digest(partition, window, window + settings.windowMicros());
@@ -158,6 +160,21 @@ public final class QueryClient {
               nodes.answers().listed(first, pairs);
             } else {
               turnPage(first, page.next(), pairs);
+            }
+          }
+        });
+  }
+
+  private void turnPage(Query.Events query, List<Event> events) {
+    ask(
+        query,
+        answer -> {
+          if (answer instanceof Answer.Events page && page.isFinal()) {
+            events.addAll(page.events());
+            if (page.next() == null) {
+              nodes.answers().listedEvents(query, events);
+            } else {
+              turnPage(query.after(page.next()), events);
             }
           }
         });

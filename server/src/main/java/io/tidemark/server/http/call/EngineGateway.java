@@ -82,7 +82,10 @@ public final class EngineGateway {
   /** Only on the loop. */
   public HedgedReads reads(Caller caller) {
     return reads.computeIfAbsent(
-        caller, key -> HedgedReads.at(self(), this::layout, askerOf(caller), loop()));
+        caller,
+        key ->
+            HedgedReads.at(self(), this::layout, askerOf(caller), loop())
+                .withWallClock(() -> System.currentTimeMillis() * Micros.MILLI));
   }
 
   private QuerySender askerOf(Caller caller) {

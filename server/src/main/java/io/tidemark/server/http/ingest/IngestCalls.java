@@ -74,7 +74,9 @@ public final class IngestCalls {
   public CompletableFuture<HttpReply> placeHold(HttpCall call) {
     String name = call.name("name");
     JsonNode body = call.object("{\"from\": 1799070000000000}");
-    long from = HttpCall.wholeNumber(body, "from", Micros.BEGINNING, Micros.NEVER);
+    long from =
+        HttpCall.requireMicros(
+            "from", HttpCall.wholeNumber(body, "from", Micros.BEGINNING, Micros.NEVER));
     return engine
         .change(service -> service.hold(name, from, call.caller().name()))
         .thenApply(

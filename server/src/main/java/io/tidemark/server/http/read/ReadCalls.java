@@ -195,14 +195,21 @@ public final class ReadCalls {
     String key = call.name("key");
     int limit = call.limit(USUAL_PAGE, MAX_PAGE);
     return engine
-        .ask(call, new Query.Events(layout.partitionOf(key), key, call.window(settings), limit))
+        .ask(
+            call,
+            new Query.Events(
+                layout.partitionOf(key),
+                key,
+                call.window(settings),
+                limit,
+                call.text("cursor").orElse(null)))
         .thenApplyAsync(
             answer -> {
               Answer.Events list = (Answer.Events) answer;
-              ObjectNode json = Json.object().put("status", list.status().text());
+              ObjectNode json = ResultJson.putStatus(Json.object(), list);
               ArrayNode events = json.putArray("events");
               list.events().forEach(event -> events.add(toJson(event)));
-              return HttpReply.json(json);
+              return HttpReply.json(json.put("next", list.next()));
             },
             JsonExecutor.of(call));
   }
@@ -248,6 +255,7 @@ public final class ReadCalls {
   private static void write(Answer.PairPage page, JsonGenerator out) throws IOException {
     out.writeStartObject();
     out.writeStringField("status", page.status().text());
+    ResultJson.writeCompleteBefore(out, page.completeBeforeMicros());
     out.writeArrayFieldStart("pairs");
     for (Pair pair : page.pairs()) {
       out.writeStartObject();
@@ -263,7 +271,7 @@ public final class ReadCalls {
   }
 
   private ObjectNode toJson(Answer.Found found) {
-    ObjectNode json = toJson(found.event()).put("status", found.status().text());
+    ObjectNode json = ResultJson.putStatus(toJson(found.event()), found);
     if (found.pairs() != null) {
       json.putObject("pairs")
           .put("status", found.status().text())

@@ -31,6 +31,9 @@ public final class ResultEventStream implements HttpReply.Chunks {
   private ResultChunks current = new ResultChunks(List.of(), ResultJson::writeLine);
   private boolean ended;
 
+  /** It ends before the first window that starts at this time or later. */
+  private final long toMicros;
+
   /** The last id that was sent is at the start of this window, or in the one before. */
   private long toldMicros;
 
@@ -42,7 +45,9 @@ public final class ResultEventStream implements HttpReply.Chunks {
       ResultQueue queue,
       @Nullable ResultEventId lastSeen,
       long startMicros,
+      long toMicros,
       boolean knowsStart) {
+    this.toMicros = toMicros;
     this.reachedMicros = engine.settings().windowOf(startMicros);
     this.toldMicros = knowsStart ? reachedMicros : Micros.BEGINNING;
     this.engine = engine;
@@ -55,6 +60,11 @@ public final class ResultEventStream implements HttpReply.Chunks {
     ResultEventId lastSeen =
         header == null || header.isEmpty() ? null : ResultEventId.parse(header);
     Optional<Long> from = lastSeen == null ? call.time("from") : Optional.of(lastSeen.window());
+    long to = call.time("to").orElse(Micros.NEVER);
+    if (lastSeen != null && lastSeen.window() >= to) {
+      // Only this status keeps a browser's EventSource from connecting again.
+      return CompletableFuture.completedFuture(HttpReply.NO_CONTENT);
+    }
     List<String> keys =
         call.all("key").stream().map(key -> NameValidator.require("key", key)).toList();
     KeyFilter filter = keys.isEmpty() ? KeyFilter.ALL : KeyFilter.only(keys);
@@ -62,7 +72,7 @@ public final class ResultEventStream implements HttpReply.Chunks {
     // window is final; how much sooner was not measured as such. Turn it on for displays and early
     // warnings. See journal/http.md.
     Interest interest =
-        new Interest(Stage.FINAL, filter, call.flag("provisional")).withIncomplete();
+        new Interest(Stage.FINAL, filter, call.flag("provisional")).withIncomplete().to(to);
     int partitions = engine.layout().partitions();
     int polled = keys.isEmpty() ? partitions : Math.min(partitions, keys.size());
     call.lease().take(Resource.STREAMS, 1);
@@ -70,11 +80,17 @@ public final class ResultEventStream implements HttpReply.Chunks {
     return engine.call(
         service -> {
           long start = from.orElseGet(() -> oldestOpenMicros(service.status(), engine.settings()));
+          if (to < start) {
+            throw Problem.malformed(
+                "to",
+                "'to' is %d, but the stream starts later, at %d. Give a 'from' that is before 'to'."
+                    .formatted(to, start));
+          }
           ResultQueue queue = new ResultQueue(engine, interest, start, call);
           engine.cancelWith(call, queue);
           return HttpReply.stream(
               HttpReply.EVENT_STREAM,
-              new ResultEventStream(engine, queue, lastSeen, start, from.isPresent()));
+              new ResultEventStream(engine, queue, lastSeen, start, to, from.isPresent()));
         });
   }
 
@@ -90,12 +106,14 @@ public final class ResultEventStream implements HttpReply.Chunks {
     if (ended || !current.isDone()) {
       return current.next();
     }
-    if (reachedMicros > toldMicros) {
+    ended = reachedMicros >= toMicros;
+    if (ended || reachedMicros > toldMicros) {
       // Without this, a quiet stream's place would grow old, until `keep` has removed it.
       toldMicros = reachedMicros;
       String id = ResultEventId.before(reachedMicros).format();
       return CompletableFuture.completedFuture(
-          ("id: " + id + "\n\n").getBytes(StandardCharsets.US_ASCII));
+          ("id: " + id + (ended ? "\nevent: end" : "") + "\n\n")
+              .getBytes(StandardCharsets.US_ASCII));
     }
     return engine
         .call(service -> queue.take())

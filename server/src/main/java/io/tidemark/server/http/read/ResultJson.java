@@ -2,17 +2,21 @@ package io.tidemark.server.http.read;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.query.Answer;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.Status;
 import io.tidemark.result.Totals;
 import io.tidemark.server.http.call.Json;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.HexFormat;
 
 /** Results in the contract's JSON. */
 public final class ResultJson {
+  private static final String COMPLETE_BEFORE = "complete_before";
+
   private ResultJson() {}
 
   /** No window starts before 0, so a span from the beginning is said to start there. */
@@ -29,10 +33,25 @@ public final class ResultJson {
     out.writeStringField("key", result.key());
     out.writeNumberField("window", result.window());
     out.writeStringField("computed_by", computedBy);
+    writeCompleteBefore(out, result.completeBeforeMicros());
     write(out, result.totals(), result.totalsStatus());
     write(out, result.pairs(), result.pairsStatus());
     out.writeEndObject();
     out.writeRaw('\n');
+  }
+
+  /** Only what is provisional has that member. */
+  static void writeCompleteBefore(JsonGenerator out, long micros) throws IOException {
+    if (micros != Micros.NEVER) {
+      out.writeNumberField(COMPLETE_BEFORE, micros);
+    }
+  }
+
+  static ObjectNode putStatus(ObjectNode json, Answer.WithStatus answer) {
+    json.put("status", answer.status().text());
+    return answer.status() == Status.PROVISIONAL
+        ? json.put(COMPLETE_BEFORE, answer.completeBeforeMicros())
+        : json;
   }
 
   private static void write(JsonGenerator out, Totals totals, Status status) throws IOException {

@@ -108,7 +108,8 @@ final class ResultQueue implements Cancellable {
     Position start = Position.at(completeBeforeMicros);
     subscriptions.add(new Subscription(engine.reads(caller), interest, start, new Finals()));
     if (interest.provisional()) {
-      Interest totals = new Interest(Stage.TOTALS_FINAL, keys, false).withIncomplete();
+      Interest totals =
+          new Interest(Stage.TOTALS_FINAL, keys, false).withIncomplete().to(interest.toMicros());
       subscriptions.add(new Subscription(engine.reads(caller), totals, start, new FinalTotals()));
     }
   }
@@ -131,7 +132,8 @@ final class ResultQueue implements Cancellable {
   /** Or else each of them would be read in pages, after another try that finds no room. */
   private void skipEmptyWindows() {
     unsubscribe();
-    Interest finals = new Interest(Stage.FINAL, keys, false).withIncomplete();
+    Interest finals =
+        new Interest(Stage.FINAL, keys, false).withIncomplete().to(interest.toMicros());
     Position start = Position.at(completeBeforeMicros);
     subscriptions.add(new Subscription(engine.reads(caller), finals, start, new Scout()));
   }

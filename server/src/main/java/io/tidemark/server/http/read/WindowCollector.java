@@ -6,6 +6,7 @@ import io.tidemark.result.Stage;
 import io.tidemark.result.Status;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.time.Micros;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -70,13 +71,21 @@ final class WindowCollector {
   static Map<String, String> statusHeaders(List<ComputedBlock> parts) {
     Status totals = Status.FINAL;
     Status pairs = Status.FINAL;
+    long completeBefore = Micros.NEVER;
     for (ComputedBlock part : parts) {
       ResultBlock block = part.block();
       totals = totals.and(block.totalsStatus());
+      completeBefore = Math.min(completeBefore, block.completeBeforeMicros());
       boolean awaitsNoPair = block.bytes().length == 0 && block.settled() == Stage.TOTALS_FINAL;
       pairs = pairs.and(awaitsNoPair ? block.totalsStatus() : block.pairsStatus());
     }
-    return Map.of("Tidemark-Totals-Status", totals.text(), "Tidemark-Pairs-Status", pairs.text());
+    Map<String, String> headers = new LinkedHashMap<>();
+    headers.put("Tidemark-Totals-Status", totals.text());
+    headers.put("Tidemark-Pairs-Status", pairs.text());
+    if (pairs == Status.PROVISIONAL) {
+      headers.put("Tidemark-Complete-Before", String.valueOf(completeBefore));
+    }
+    return headers;
   }
 
   /** Once its totals are settled, a partition gains no more keys. */

@@ -1,0 +1,190 @@
+package io.tidemark.owner.answers;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.join.EventListPosition;
+import io.tidemark.owner.archive.PageScope;
+import io.tidemark.owner.pairs.TopEvents;
+import io.tidemark.owner.pairs.WindowEventFilter;
+import io.tidemark.owner.state.PartitionView;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Status;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers {@link Query.Events}.
+ *
+ * <p>Events are stored as they came. Where their stamps are equal or shuffled, finding the next few
+ * means reading all of the window. So a reader that comes back for more of a final list has further
+ * pages found in the same pass, and more each time. A cursor does not depend on that. See
+ * journal/honest-reads.md.
+ */
+final class EventLists {
+  private static final int MAX_PAGE_EVENTS = 10_000;
+
+  /** About the most that an event takes while it is being listed. */
+  private static final long EVENT_BYTES = 400;
+
+  private static final int READ_AHEAD_GROWTH = 8;
+
+  /** Sorting more would take longer than a reader without a wait allows. */
+  private static final int MAX_READ_AHEAD_EVENTS = 1 << 18;
+
+  private static final long KEEP_UNUSED_MICROS = 30 * Micros.SECOND;
+
+  private record ListName(String key, long window) {}
+
+  private record Kept(ReadAhead events, Cancellable expiry) {}
+
+  private record Scanned(Answer page, @Nullable ReadAhead ahead) {}
+
+  private final PendingQueries pendingQueries;
+  private final PartitionView state;
+  private final Settings settings;
+  private final Loop loop;
+
+  /** The one that was used last comes last. */
+  private final Map<ListName, Kept> kept = new LinkedHashMap<>();
+
+  private long keptBytes;
+
+  EventLists(PendingQueries pendingQueries, PartitionView state, Loop loop) {
+    this.pendingQueries = pendingQueries;
+    this.state = state;
+    this.settings = state.settings();
+    this.loop = loop;
+  }
+
+  void page(PendingQuery pending, Query.Events query) {
+    String cursor = query.cursor();
+    EventListPosition last;
+    try {
+      last =
+          cursor == null
+              ? EventListPosition.BEFORE_ALL
+              : EventListPosition.fromCursor(query.key(), query.window(), cursor);
+    } catch (MalformedException e) {
+      pending.answer(KeyAnswers.badCursor(e));
+      return;
+    }
+    long end = query.window() + settings.windowMicros();
+    boolean isFinal = state.frontier() >= end || !state.isExactFor(query.window());
+    if (!isFinal && pendingQueries.putOffUntil(pending, pendingQueries.frontier, end)) {
+      return;
+    }
+    int wanted = limitOf(query) + 1;
+    Kept known = kept.get(nameOf(query));
+    if (!isFinal || cursor == null) {
+      scan(pending, query, last, wanted, isFinal);
+    } else if (known != null && known.events().covers(last, wanted)) {
+      answerFrom(known.events(), pending, query, last);
+    } else {
+      long more =
+          (long) READ_AHEAD_GROWTH * Math.max(wanted, known == null ? 0 : known.events().count());
+      long most = Math.min(MAX_READ_AHEAD_EVENTS, pendingQueries.longReadBytes() / 2 / EVENT_BYTES);
+      scan(pending, query, last, (int) Math.max(wanted, Math.min(more, most)), true);
+    }
+  }
+
+  private void answerFrom(
+      ReadAhead ahead, PendingQuery pending, Query.Events query, EventListPosition last) {
+    long bytes = limitOf(query) * EVENT_BYTES;
+    if (!pendingQueries.putOffIfLong(pending, bytes, 0)) {
+      keep(nameOf(query), ahead);
+      pendingQueries.read(
+          pending,
+          bytes,
+          List.of(),
+          archive -> toPage(query, true, ahead.after(last, limitOf(query) + 1)),
+          pending::answer);
+    }
+  }
+
+  /**
+   * Finds the next {@code count} events in the window. If that is more than a page needs, it keeps
+   * them.
+   */
+  private void scan(
+      PendingQuery pending,
+      Query.Events query,
+      EventListPosition last,
+      int count,
+      boolean isFinal) {
+    long bytes = count * EVENT_BYTES;
+    if (pendingQueries.putOffIfLong(pending, bytes, 0)) {
+      return;
+    }
+    PageScope scope = scopeOf(query.window());
+    long roomBytes = pendingQueries.readAheadBytes();
+    pendingQueries.read(
+        pending,
+        bytes,
+        scope.known(),
+        archive -> {
+          List<Event> events =
+              new TopEvents(archive, query.key(), scope.pages(archive))
+                  .after(last, count, WindowEventFilter.in(query.window(), settings));
+          boolean hasSpare = events.size() > limitOf(query) + 1;
+          return new Scanned(
+              toPage(query, isFinal, events),
+              hasSpare ? new ReadAhead(last, events, events.size() < count, roomBytes) : null);
+        },
+        scanned -> {
+          if (scanned.ahead() != null) {
+            keep(nameOf(query), scanned.ahead());
+          }
+          pending.answer(scanned.page());
+        });
+  }
+
+  private PageScope scopeOf(long window) {
+    long end = window + settings.windowMicros();
+    return state.isExactFor(window)
+        ? state.scope(window, end - 1)
+        : new PageScope(
+            settings.windowOf(window - settings.maxUncertaintyMicros()), end, List.of());
+  }
+
+  private void keep(ListName name, ReadAhead ahead) {
+    forget(name);
+    kept.put(name, new Kept(ahead, loop.schedule(KEEP_UNUSED_MICROS, () -> forget(name))));
+    keptBytes += ahead.sizeBytes();
+    while (keptBytes > pendingQueries.readAheadBytes()) {
+      forget(kept.keySet().iterator().next());
+    }
+  }
+
+  private void forget(ListName name) {
+    Kept old = kept.remove(name);
+    if (old != null) {
+      old.expiry().cancel();
+      keptBytes -= old.events().sizeBytes();
+    }
+  }
+
+  /** {@code events} has more than the limit, unless the list ends with them. */
+  private static Answer toPage(Query.Events query, boolean isFinal, List<Event> events) {
+    int size = Math.min(events.size(), limitOf(query));
+    String next =
+        size == events.size()
+            ? null
+            : EventListPosition.of(events.get(size - 1)).toCursor(query.key(), query.window());
+    return new Answer.Events(Status.of(isFinal), List.copyOf(events.subList(0, size)), next, 0);
+  }
+
+  private static int limitOf(Query.Events query) {
+    return Math.max(1, Math.min(query.limit(), MAX_PAGE_EVENTS));
+  }
+
+  private static ListName nameOf(Query.Events query) {
+    return new ListName(query.key(), query.window());
+  }
+}
