@@ -345,7 +345,7 @@ paths:
       description: >-
         It acts on this node alone, so call it on every node, and again until finals resume. `members remove --gone` does that.
         The node first asks all others what their disks have, which takes up to 1.2 seconds. 409 says that a named node answered
-        and still has its data.
+        and still has its data. With `accept_loss`, the members then record the loss by themselves, and each closes its clients' connections as it restarts its engine.
       requestBody:
         required: true
         content:
@@ -355,13 +355,13 @@ paths:
               required: [nodes]
               properties:
                 nodes: {type: array, items: {type: string}}
-                accept_loss: {type: boolean, description: Go on even if saved events may be on those disks alone.}
+                accept_loss: {type: boolean, description: Go on even if saved events may be on those disks alone. `nodes` may then be empty.}
                 repeated:
                   type: boolean
                   description: >-
                     The same call was accepted before, so a named node that has been filled again since is not refused.
                     Keep the names the same until finals resume. A node that has been heard since the first call is never marked as gone.
-                run: {type: integer, format: int32, description: "Any number that is the same in all repeats, and differs from that of an earlier word."}
+                run: {type: integer, format: int32, description: "Any number that is the same in all repeats, and differs from that of an earlier word. One run records at most one loss."}
                 back: {type: array, items: {type: string}, description: The named nodes that have answered the caller meanwhile. They are not marked as gone either.}
                 dry_run: {type: boolean}
       responses:
@@ -374,7 +374,7 @@ paths:
                 required: [declared, lanes_without_majority, at_risk, unheard]
                 properties:
                   declared: {type: boolean}
-                  lanes_without_majority: {type: array, items: {type: string}, description: Only among the lanes that this node holds.}
+                  lanes_without_majority: {type: array, items: {type: string}}
                   at_risk:
                     type: array
                     description: >-
@@ -385,21 +385,16 @@ paths:
                       type: object
                       required: [lane, from]
                       properties: {lane: {type: string}, from: {$ref: "#/components/schemas/Time"}, until: {$ref: "#/components/schemas/Time"}}
-                  results_withheld_from:
-                    $ref: "#/components/schemas/Time"
-                    description: The first window whose results may be withheld, for any key. Only if a lane without a majority may have lost events.
-                  lookups_withheld_from:
-                    $ref: "#/components/schemas/Time"
-                    description: The same for look-ups of saved events, and for lists of pairs.
-                  history_results_margin:
-                    type: integer
-                    description: For how many microseconds before and after an item with `until` results may be withheld, for any key. Only if `at_risk` has items.
-                  history_lookups_margin:
-                    type: integer
-                    description: The same for look-ups of saved events, and for lists of pairs.
-                  absence_margin:
-                    type: integer
-                    description: A look-up can't deny an event whose `sent` is within so many microseconds of a withheld window. Only if `at_risk` has items.
+                  losses: {type: integer, description: How many losses the cluster has recorded so far.}
+                  incomplete:
+                    type: array
+                    description: The windows that those have left incomplete, each from `from` up to `until`.
+                    items:
+                      type: object
+                      required: [from, until]
+                      properties: {from: {$ref: "#/components/schemas/Time"}, until: {$ref: "#/components/schemas/Time"}}
+                  unfinished: {type: boolean, description: Some node stands still until a loss has been recorded.}
+                  waits_for: {type: string, description: "What keeps a loss from being recorded, if one has to be."}
                   unheard: {type: array, items: {type: string}, description: The members that were not named and did not answer. No loss is acted on until they do.}
         default: {$ref: "#/components/responses/Problem"}
 

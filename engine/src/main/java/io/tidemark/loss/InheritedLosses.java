@@ -9,6 +9,7 @@ import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -22,9 +23,7 @@ final class InheritedLosses {
           "members/lost-history",
           Format.LOST_HISTORY_FILE,
           in -> in.list(Item::read),
-          (items, out) -> {
-            throw new UnsupportedOperationException("Only format 8 wrote this file.");
-          });
+          (items, out) -> out.list(items, (to, item) -> item.writeTo(to)));
 
   /** Stands for a lane whose number the node was not told. */
   private static final int UNKNOWN_LANE = Integer.MAX_VALUE - 1;
@@ -32,13 +31,21 @@ final class InheritedLosses {
   /**
    * Lost entries.
    *
-   * @param isTail whether they ended the generation before. Both their numbers are then that of the
+   * @param kind 0 unless they ended the generation before. Both their numbers are then that of the
    *     first
    */
-  private record Item(int generation, LostEntries lost, boolean isTail) {
+  private record Item(int generation, LostEntries lost, int kind) {
     static Item read(WireReader in) {
       int lane = in.natural();
-      return new Item(in.natural(), new LostEntries(lane, MissingEntries.read(in)), in.bool());
+      return new Item(in.natural(), new LostEntries(lane, MissingEntries.read(in)), in.natural());
+    }
+
+    void writeTo(WireWriter out) {
+      lost.entries().writeTo(out.varint(lost.lane()).varint(generation)).varint(kind);
+    }
+
+    boolean isTail() {
+      return kind != 0;
     }
   }
 
@@ -51,7 +58,7 @@ final class InheritedLosses {
     items.forEach(item -> newest.merge(item.lost.lane(), item.generation, Math::max));
     Stream<LaneEnding> endings =
         items.stream()
-            .filter(item -> item.isTail && item.lost.lane() != UNKNOWN_LANE)
+            .filter(item -> item.isTail() && item.lost.lane() != UNKNOWN_LANE)
             .map(
                 item ->
                     LaneEnding.inherited(
@@ -59,7 +66,8 @@ final class InheritedLosses {
     Stream<LostEntries> numbered =
         items.stream()
             .filter(
-                item -> !item.isTail && item.generation == newest.getOrDefault(item.lost.lane(), 0))
+                item ->
+                    !item.isTail() && item.generation == newest.getOrDefault(item.lost.lane(), 0))
             .map(Item::lost)
             .filter(lost -> lost.entries().after() < lost.entries().upTo());
     Ranges times = LostEntries.times(items.stream().map(Item::lost).toList());

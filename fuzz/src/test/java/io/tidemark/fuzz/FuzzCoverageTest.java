@@ -39,11 +39,11 @@ class FuzzCoverageTest {
 
   @Test
   void aMessageThatIsCutOrReplacedKeepsItsClustersNumber() {
-    byte[] message = {0, 1, 2, 3, 9, 8, 7, 6};
+    byte[] message = {0, 1, 2, 3, 4, 4, 4, 4, 9, 8, 7, 6};
     assertThat(PeerMessages.edit(message, new Edit(0, 0, Edit.Action.CUT, 2, new byte[0])))
-        .containsExactly(0, 1, 9, 8, 7, 6);
+        .containsExactly(0, 1, 4, 4, 4, 4, 9, 8, 7, 6);
     assertThat(PeerMessages.edit(message, new Edit(0, 0, Edit.Action.REPLACE, 0, new byte[] {5})))
-        .containsExactly(5, 9, 8, 7, 6);
+        .containsExactly(5, 4, 4, 4, 4, 9, 8, 7, 6);
   }
 
   @Test

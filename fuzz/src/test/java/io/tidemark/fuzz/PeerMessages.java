@@ -3,6 +3,7 @@ package io.tidemark.fuzz;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.event.Kind;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.loss.LossRecords;
 import io.tidemark.node.MessageTrailer;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.world.World;
@@ -84,11 +85,15 @@ final class PeerMessages implements FuzzTarget {
     // So light a load strains no owner, and so no holder would plead by itself.
     forge(cluster, MessageTopic.BACKPRESSURE.message().bool(true));
     // No node has left a lane either, so one is made to ask where lane 0's terms end.
-    forge(cluster, MessageTopic.LANE_TAIL.message().raw(new byte[3]));
+    forge(cluster, MessageTopic.LANE_TAIL.message().raw(new byte[2]));
     // And no producer has placed a hold.
     forge(cluster, MessageTopic.HOLDS.message().int64(Micros.NEVER));
     // The cluster was founded before it started, so a node is made to offer another identity.
     forge(cluster, MessageTopic.FOUNDING.message().bool(false).int32(1).string("code"));
+    // No loss is accepted, so a node is asked for a log that it never reported, and sent no
+    // records.
+    forge(cluster, MessageTopic.LOSS.message().varint(5).int64(1).int64(1).raw(new byte[3]));
+    forge(cluster, LossRecords.NONE.writeTo(MessageTopic.LOSS_RECORDS.message()));
     // A look-up of an absent event has every lane asked for its read index.
     Query find =
         new Query.FindEvent(world.layout().partitionOf("k"), "k", Kind.SIGNAL, "none", null);

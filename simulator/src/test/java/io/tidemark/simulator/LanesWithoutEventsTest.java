@@ -132,7 +132,8 @@ class LanesWithoutEventsTest {
 
     List<DiskLoss> answers = cluster.tellAll(Set.of(3), Declaration.DRY_RUN);
     assertThat(answers).anyMatch(loss -> !loss.allows(Declaration.GONE));
-    List<DiskLoss.Tail> named = answers.stream().flatMap(loss -> loss.tails().stream()).toList();
+    List<DiskLoss.Tail> named =
+        answers.stream().flatMap(loss -> loss.tails().stream()).distinct().toList();
     acceptLoss(Set.of(3));
 
     assertThat(named)

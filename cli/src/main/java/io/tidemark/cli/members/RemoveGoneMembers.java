@@ -126,7 +126,7 @@ public final class RemoveGoneMembers {
     }
     List<String> unheard = unheard(members);
     throw new SetupException(
-        "Events that were confirmed as saved may be on those disks alone:%s%n%s%sIf one of those disks can be brought back, do that: it loses nothing. If not, run this again with --accept-loss."
+        "Events that were confirmed as saved may be on those disks alone:%s%n%s%sIf one of those disks can be brought back, do that: it loses nothing. If not, run this again with --accept-loss. Windows from just before those times until two horizons after them may then be incomplete."
             .formatted(
                 risk.describe(),
                 risk.lanesWithoutMajority().isEmpty()

@@ -50,7 +50,7 @@ final class WriterOutlines {
           Map.entry("host/StateFile", Format.FOLDER),
           Map.entry("event/.*", Format.EVENTS),
           Map.entry("ingest/EntryBuilder|lane/LaneEntry", Format.LANE_ENTRY),
-          Map.entry("lane/fenced/(LaneReplica|SavedMembership)", Format.MEMBERSHIP_RECORD),
+          Map.entry("lane/fenced/(LaneReplica|LaneEnding)", Format.MEMBERSHIP_RECORD),
           Map.entry("lane/store/StagedEntries", Format.LOSSES_FILE),
           Map.entry("lane/store/.*", Format.JOURNAL),
           Map.entry("history/.*", Format.HISTORY_FILE),

@@ -28,42 +28,24 @@ class EventsAtRiskTest {
   }
 
   @Test
-  void theEarliestTimesThatAnyNodeMayWithholdAreNamed() throws IOException {
-    String answer =
+  void theIncompleteWindowsAreThoseOfTheNodeWithTheNewestRecord() throws IOException {
+    String behind =
         """
-        {"unheard": [], "at_risk": [{"lane": "%s", "from": 1800000030000000}],
-         "results_withheld_from": %d, "lookups_withheld_from": %d}
+        {"unheard": [], "at_risk": [{"lane": "a", "from": 0}], "losses": 0, "incomplete": []}
         """;
-    var first =
-        MembersClient.JSON.readTree(answer.formatted("a", 1800000020000000L, 1800000010000000L));
-    var second =
-        MembersClient.JSON.readTree(answer.formatted("b", 1800000021000000L, 1800000011000000L));
-
-    var risk = EventsAtRisk.of(List.of());
-    risk.addAll(EventsAtRisk.of(List.of(first, second)));
-
-    assertThat(risk.describe())
-        .endsWith(
-            "Results may be withheld, for any key, as far back as 2027-01-15T08:00:20Z, and look-ups and lists of pairs as far back as 2027-01-15T08:00:10Z.");
-  }
-
-  @Test
-  void soAreTheMarginsAroundOlderHistoryAndForAbsentEvents() throws IOException {
-    String answer =
+    String restarted =
         """
-        {"unheard": [], "at_risk": [{"lane": "a", "from": 0, "until": 1800000001000000}],
-         "history_results_margin": 123020000, "history_lookups_margin": 124020000,
-         "absence_margin": 60000000}
+        {"unheard": ["b"], "at_risk": [], "losses": 1,
+         "incomplete": [{"from": 1800000020000000, "until": 1800000090000000}]}
         """;
 
-    var risk = EventsAtRisk.of(List.of());
-    risk.addAll(EventsAtRisk.of(List.of(MembersClient.JSON.readTree(answer))));
+    var risk =
+        EventsAtRisk.of(
+            List.of(MembersClient.JSON.readTree(behind), MembersClient.JSON.readTree(restarted)));
 
-    assertThat(risk.describe().strip().lines())
-        .containsExactly(
-            "the lane of a, from its beginning until 2027-01-15T08:00:01Z",
-            "Before and after each span that ends, results may be withheld, for any key, for another 124 s, and look-ups and lists of pairs for 125 s.",
-            "A look-up can't deny an event that was sent within 60 s of withheld results.");
+    assertThat(risk.isEmpty()).isTrue();
+    assertThat(risk.describeIncomplete())
+        .endsWith("from 2027-01-15T08:00:20Z until 2027-01-15T08:01:30Z");
   }
 
   @Test

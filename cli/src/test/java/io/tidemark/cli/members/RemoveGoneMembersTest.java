@@ -30,7 +30,7 @@ class RemoveGoneMembersTest {
         "/",
         call -> {
           JsonNode request = MembersClient.JSON.readTree(call.getRequestBody().readAllBytes());
-          if (request.has("accept_loss")) {
+          if (request.has("run")) {
             words.add(request);
           }
           byte[] body = answer(call.getRequestURI().getPath(), url).getBytes(UTF_8);
@@ -56,7 +56,7 @@ class RemoveGoneMembersTest {
   }
 
   @Test
-  void aStallThatNoForcedChangeEndsNamesTheRemedyForDamagedJournals() throws IOException {
+  void aStallThatNeedsNoRecordIsNamed() throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
     String url = "http://127.0.0.1:" + server.getAddress().getPort();
     var said = new StringWriter();
@@ -78,7 +78,7 @@ class RemoveGoneMembersTest {
 
       new RemoveGoneMembers(client, List.of("c"), true, new PrintWriter(said)).declare();
 
-      assertThat(said.toString()).contains("has no majority", "A disk is damaged");
+      assertThat(said.toString()).contains("has no majority");
     } finally {
       server.stop(0);
     }

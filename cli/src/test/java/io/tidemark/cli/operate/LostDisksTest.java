@@ -5,15 +5,18 @@ import static io.tidemark.cli.operate.OperatorCalls.tidemark;
 import static io.tidemark.cli.operate.OperatorCalls.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.members.MembersClient;
 import io.tidemark.cli.members.RemoveGoneMembers;
 import io.tidemark.server.local.Folders;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.time.Micros;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,8 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** {@code members remove --gone}, on real processes. */
 @Timeout(300)
 class LostDisksTest {
-  private static final String WITHHELD =
-      "as far back as 2\\S+Z, and look-ups .* as far back as 2\\S+Z[\\s\\S]*sent within \\d+ s of withheld results";
+  private static final String RECORDED =
+      "record number 1. These windows are incomplete:\\s+from 2\\S+Z until 2\\S+Z";
 
   @TempDir private Path dir;
   private final OperatorCalls calls = new OperatorCalls(null, null);
@@ -36,7 +39,9 @@ class LostDisksTest {
   @Test
   @Tag("slow")
   void aClusterThatLostTwoOfThreeDisksGoesOnOnceTheOperatorAgrees() throws Exception {
-    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(3)).awaitReady()) {
+    try (LocalCluster cluster =
+        LocalCluster.start(new LocalSpec(dir).nodes(3).settings(Map.of("horizon", "8s")))
+            .awaitReady()) {
       assertThat(gone("virginia-0", "--accept-loss").err())
           .contains("virginia-0 answers and still has its data")
           .doesNotContain("may have lost");
@@ -59,18 +64,29 @@ class LostDisksTest {
       assertThat(refused.err())
           .contains("london-0, us-west-0, virginia-0 have lost a majority", "--accept-loss")
           .containsPattern("the lane of london-0, from 2\\S+Z on")
-          .containsPattern(WITHHELD);
+          .contains("may then be incomplete");
       assertThat(calls.send(cluster.address(2), "early", 1).path("status").asText())
           .isNotEqualTo("saved");
 
       OperatorCalls.Outcome accepted = gone("virginia-0", "us-west-0", "--accept-loss");
       assertThat(accepted.exit()).as(accepted.err()).isZero();
       assertThat(accepted.err())
-          .contains("may have lost saved events", "virginia-0 runs again, and stays a member")
-          .containsPattern(WITHHELD);
+          .contains("virginia-0 runs again, and stays a member")
+          .containsPattern(RECORDED);
       cluster.awaitReady();
-      calls.awaitFinalSum(cluster.address(0), calls.save(cluster.address(0), "a1", 100), 100);
-      calls.awaitFinalSum(cluster.address(0), before, 7);
+      String node = cluster.address(0);
+      calls.awaitFinalSum(node, before, 7);
+      long endMicros =
+          calls.get(node + "/v1/status").findValues("until").stream()
+              .mapToLong(JsonNode::asLong)
+              .max()
+              .orElseThrow();
+      calls.awaitSum(
+          node, "/v1/windows/%d/keys/m".formatted(endMicros - Micros.SECOND), "incomplete", 0);
+      calls.awaitFinalSum(node, "/v1/windows/%d/keys/m".formatted(endMicros), 0);
+      calls.awaitFinalSum(node, calls.save(node, "a1", 100), 100);
+      cluster.stop();
+      succeed("audit", "--dir", dir);
     }
   }
 
@@ -128,7 +144,7 @@ class LostDisksTest {
 
   @Tag("slow")
   @Test
-  void forcingWaitsForEveryOtherMemberAndForEnoughNodesAndSaysSo() throws Exception {
+  void aRecordWaitsForEveryOtherMemberAndForEnoughNodesAndSaysSo() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(4)).awaitReady()) {
       String before = calls.save(cluster.address(0), "a0", 7);
       calls.awaitFinalSum(cluster.address(0), before, 7);
@@ -156,7 +172,8 @@ class LostDisksTest {
           .as("%s", progress)
           .hasToString("[\"london-0\"]");
       assertThat(client.list().removed()).containsExactly("frankfurt-0");
-      calls.awaitFinalSum(cluster.address(2), calls.save(cluster.address(2), "a1", 100), 100);
+      calls.awaitSum(
+          cluster.address(2), calls.save(cluster.address(2), "a1", 100), "incomplete|final", 100);
       calls.awaitFinalSum(cluster.address(2), before, 7);
     }
   }
@@ -194,7 +211,8 @@ class LostDisksTest {
 
       cluster.reload();
       assertThat(cluster.awaitReady().nodes()).hasSize(6 - names.size());
-      calls.awaitFinalSum(cluster.address(0), calls.save(cluster.address(0), "later", 100), 100);
+      String status = names.size() > 1 ? "incomplete|final" : "final";
+      calls.awaitSum(cluster.address(0), calls.save(cluster.address(0), "later", 100), status, 100);
       load.assertEveryNodeCountsWhatWasSaved(cluster);
       cluster.stop();
       succeed("audit", "--dir", dir);

@@ -103,8 +103,13 @@ final class OperatorCalls {
   }
 
   void awaitFinalSum(String node, String resultPath, long sum) throws Exception {
+    awaitSum(node, resultPath, "final", sum);
+  }
+
+  /** {@code status} is a regular expression. */
+  void awaitSum(String node, String resultPath, String status, long sum) throws Exception {
     String url = node + resultPath + "?wait=5s";
-    until(() -> get(url).at("/totals/status").asText().equals("final"));
+    until(() -> get(url).at("/totals/status").asText().matches(status));
     assertThat(get(url).at("/totals/sum").asLong()).isEqualTo(sum);
   }
 }

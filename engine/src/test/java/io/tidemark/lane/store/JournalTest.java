@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -52,6 +53,8 @@ class JournalTest {
   private static final String FIRST_SEGMENT = "lanes/0000000001.log";
   private static final int MANY_TERMS = 300;
 
+  private List<LogCut> cuts = List.of();
+
   /** With a longer one, a start wants back what these tests have removed. */
   private static final Settings SHORT_KEEP = Settings.of(Map.of("keep", "1us"));
 
@@ -64,7 +67,7 @@ class JournalTest {
     booted.machines().forEach(machine -> machine.setMemoryBudget(32 << 10));
     booted.boot(
         host -> {
-          JournalFixture opened = JournalFixture.open(host, segmentBytes);
+          JournalFixture opened = JournalFixture.open(host, segmentBytes, node -> false, cuts);
           journals[host.self()] = opened.journal();
           return opened::receive;
         });
@@ -573,7 +576,7 @@ class JournalTest {
   @Test
   void anAcceptedLossKeepsTheTermsBeforeIt() {
     missManyTerms();
-    journals[1].log(0).truncateAfter(5);
+    cutAfter(1, 5);
     world.runFor(SECOND);
 
     assertThat(journals[1].log(0).termEnds())
@@ -919,22 +922,28 @@ class JournalTest {
 
   @Test
   void entriesThatWereGivenUpStayGoneWhereverThePowerFails() {
-    for (int change = 1; change <= 40; change++) {
+    for (int change = 1; change <= 60; change++) {
       world = boot(change, Settings.DEFAULTS, 3);
       fill(100, 0);
+      world.machine(0).kill();
+      cuts = List.of(new LogCut(0, 42, log().termEnds(), 0, Optional.empty(), "none"));
       disk().cutPowerAtChange(change);
-      log().truncateAfter(42);
-      log().saveState(new byte[] {1});
-      journals[0].sync(() -> {});
-      world.runFor(SECOND);
-      disk().repair();
+      boolean[] synced = {false};
+      // The cut is made at every start, until one has synced the journal after it.
+      for (int start = 0; start < 2 && !synced[0]; start++) {
+        world.machine(0).start();
+        journals[0].sync(() -> synced[0] = true);
+        world.runFor(SECOND);
+        assertThat(synced[0] || (start == 0 && change < 60)).as("change %d", change).isTrue();
+        disk().repair();
+      }
+      cuts = List.of();
       restart();
       world.runFor(SECOND);
 
-      boolean knowsOfTheLoss = log().state().length > 0;
-      assertThat(log().last()).as("change %d", change).isEqualTo(knowsOfTheLoss ? 42 : 100);
-      assertThat(readAll()).startsWith(LongStream.rangeClosed(1, 42).boxed().toArray(Long[]::new));
-      assertThat(knowsOfTheLoss || change < 40).isTrue();
+      assertThat(readAll())
+          .as("change %d", change)
+          .isEqualTo(LongStream.rangeClosed(1, 42).boxed().toList());
     }
     log().append(9, entry(1_043));
     log().committed(43);
@@ -1200,5 +1209,14 @@ class JournalTest {
 
   private SimulatedDisk disk() {
     return world.machine(0).disk();
+  }
+
+  /** Restarts that node, as for a loss after which the lane keeps so many entries. */
+  private void cutAfter(int node, long kept) {
+    cuts =
+        List.of(new LogCut(0, kept, journals[node].log(0).termEnds(), 0, Optional.empty(), "none"));
+    world.machine(node).kill();
+    world.machine(node).start();
+    cuts = List.of();
   }
 }

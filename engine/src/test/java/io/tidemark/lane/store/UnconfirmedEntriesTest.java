@@ -13,6 +13,7 @@ import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,8 @@ class UnconfirmedEntriesTest {
   private static final int LOST = 1;
   private static final int LEADER = 2;
 
+  private List<LogCut> cuts = List.of();
+
   /** Enough for several files. */
   private static final int ENTRIES = 25;
 
@@ -41,7 +44,7 @@ class UnconfirmedEntriesTest {
     World booted = new World(seed, Cluster.standard(3, Settings.DEFAULTS));
     booted.boot(
         host -> {
-          JournalFixture opened = JournalFixture.open(host, 8 << 10);
+          JournalFixture opened = JournalFixture.open(host, 8 << 10, node -> false, cuts);
           journals[host.self()] = opened.journal();
           return opened::receive;
         });
@@ -199,7 +202,7 @@ class UnconfirmedEntriesTest {
     SimulatedDisk before = disk(LEADER).snapshot();
     // The lane goes on from the start, and the disk is too full to save the new skip's terms.
     for (int node : new int[] {LOST, LEADER}) {
-      log(node).truncateAfter(0);
+      cutAfter(node, 0);
     }
     world.runFor(SECOND);
     LongStream.rangeClosed(1, ENTRIES).forEach(any -> commitOn(LOST, 2));
@@ -298,5 +301,14 @@ class UnconfirmedEntriesTest {
 
   private static LaneEntry entry(long name) {
     return new LaneEntry(LaneEntry.header(name, name, 200).raw(new byte[200]).toBytes());
+  }
+
+  /** Restarts that node, as for a loss after which the lane keeps so many entries. */
+  private void cutAfter(int node, long kept) {
+    cuts =
+        List.of(new LogCut(0, kept, journals[node].log(0).termEnds(), 0, Optional.empty(), "none"));
+    world.machine(node).kill();
+    world.machine(node).start();
+    cuts = List.of();
   }
 }
