@@ -115,7 +115,10 @@ def long_outage(old: Cluster, new: Cluster) -> None:
     stop(old, *old.nodes())
     queue = [event(serial) for serial in range(101, 1101)]
     time.sleep(HORIZON_SECONDS + 10)
+    # `up` writes the new settings into the cluster file. The older commands need theirs, as a real machine keeps it.
+    cluster_file = (old.folder / "cluster.toml").read_text()
     new.run("up", "--detach")
+    (old.folder / "cluster.toml").write_text(cluster_file)
 
     late = post(new, queue[:1])
     expect("an event whose `sent` is over a horizon old is refused", late[0].get("code") == "past-horizon", late)
