@@ -345,7 +345,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [large-new-cluster-crashes-at-start](bugs/large-new-cluster-crashes-at-start.md): Nodes of a large new cluster crashed as it first started
 - [largest-limit-refuses-all](bugs/largest-limit-refuses-all.md): The largest limit on connections refused every connection
 - [last-copy-waits-for-a-dead-source](bugs/last-copy-waits-for-a-dead-source.md): The last copy of recent entries waited for a source that had failed
-- [last-finals-change-after-loss](bugs/last-finals-change-after-loss.md): After an accepted loss, some finals may be given again without the lost events (open)
+- [last-finals-change-after-loss](bugs/last-finals-change-after-loss.md): After an accepted loss, some finals may be given again without the lost events
 - [late-deletion-loses-history](bugs/late-deletion-loses-history.md): A deletion that waited for the disk lost history that its node needed again
 - [later-pages-of-pairs-get-no-wait](bugs/later-pages-of-pairs-get-no-wait.md): Our own clients could not list sparse pairs
 - [launcher-takes-warning-for-flags](bugs/launcher-takes-warning-for-flags.md): The launcher took a JVM's warning for a node's flags
@@ -439,7 +439,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [rot-and-backup-lose-event](bugs/rot-and-backup-lose-event.md): Rot on one holder and a restored backup on the other lost a saved event
 - [rot-in-last-write-loses-event](bugs/rot-in-last-write-loses-event.md): Damage to the last write before a power cut lost a saved event
 - [second-force-keeps-too-much](bugs/second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
-- [second-loss-of-whole-lane-looks-rolled-back](bugs/second-loss-of-whole-lane-looks-rolled-back.md): A lane that was forced before and then loses all its holders is taken for rolled back (open)
+- [second-loss-of-whole-lane-looks-rolled-back](bugs/second-loss-of-whole-lane-looks-rolled-back.md): A lane that was forced before and then loses all its holders is taken for rolled back
 - [send-holds-back-last-csv-row](bugs/send-holds-back-last-csv-row.md): `send` kept a piped CSV row back until the next began
 - [send-saves-cut-off-row](bugs/send-saves-cut-off-row.md): `send` saved a CSV row that was cut off
 - [send-saves-rows-that-never-count](bugs/send-saves-rows-that-never-count.md): `send` called rows saved that could never count, and saved part of a file in the wrong unit

@@ -1,4 +1,4 @@
-# After an accepted loss, some finals may be given again without the lost events (open)
+# After an accepted loss, some finals may be given again without the lost events
 
 **How it shows.** A window has one event on all three nodes. One node is cut off, and the others save a second event, give the final, and lose their disks. After `--accept-loss` the final has only the first event.
 In three other cases a final of 7 became a final of 0, which is now fixed for reads of a key. All lie in the times that the command names, for which [the fourth assumption](../../docs/guarantees.md) ends Agreement. But a zero breaks P80.
@@ -42,3 +42,5 @@ In `OwnerQueriesTest`, `anOwnerThatRestartsCallsNoKeyEmptyUntilItsFeedsCanHaveTo
 Whether or not a loss was accepted, an owner that has started gives 503 for a key without events until it has caught up, which it can't while it is cut off.
 A lane's configuration, a stream's mark, a snapshot's reply and a range of missing entries have new fields, in the disk and peer formats.
 A node that hears of a loss stores no finals until one small file is synced. What an owner adds to that file has a lane number that no lane has, so the fix for restarts changed no format.
+
+**Closed later,** by [one record for a loss](../one-record-for-a-loss.md). The window is now `incomplete`, so the answer is no longer called final. `WindowsAfterLossTest.theWindowOfTheCutIsIncompleteWithWhatSurvives` is the test that was expected to fail.

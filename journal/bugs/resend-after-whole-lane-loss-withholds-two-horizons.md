@@ -17,3 +17,5 @@ The only other answer would be to withhold every new window of that time.
 **Still open.** The simulator shows that difference for a resend. Of five nodes, one owner is cut off while another is fed an event. The lane's three holders lose their disks, and the loss is accepted.
 The event is sent again 10 s after all are `whole`. That window's final is 1200 on the owner that was cut off, and 0 on the other two.
 `GoneDisksTest.twoOwnersAgreeOnAResendAfterALaneHasLostAllItsEntries` is expected to fail. That a lost signal's pairs may differ too is from reading, and has no test.
+
+**Closed later,** by [one record for a loss](../one-record-for-a-loss.md). The owners' last two horizons are now salvaged into the lane, so all owners start from the same events. `SalvagedEventsTest.twoOwnersAgreeOnAResendAfterALaneHasLostAllItsEntries` is the test that was expected to fail.

@@ -1,4 +1,4 @@
-# A lane that was forced before and then loses all its holders is taken for rolled back (open)
+# A lane that was forced before and then loses all its holders is taken for rolled back
 
 **How it shows.** Of five nodes, two lose their disks, the loss is accepted, and all become `whole`. Then all three holders of a lane that was forced lose theirs.
 `--accept-loss` forces that lane, and about 2 s later it stops. Status says that it "has gone back, and lacks entries that it had committed", though no disk was restored.
@@ -23,3 +23,5 @@ From reading, a lane with several forgotten losses may need one more run for eac
 Their answers (`LaneHello`) would have to tell it that. The configuration's generation is forgotten in the same way, and would need the same care.
 
 **Test.** `GoneDisksTest.oneRunOfTheCommandIsEnoughForAForcedLaneThatLosesAllItsHolders` is expected to fail. It then shows the way out.
+
+**Closed later,** by [one record for a loss](../one-record-for-a-loss.md). Every node now has every record, so no lane's generation can be forgotten. `SalvagedEventsTest.oneRunOfTheCommandIsEnoughForAnEndedLaneThatLosesAllItsHolders` is the test that was expected to fail.

@@ -795,7 +795,7 @@ class LostEntriesTest {
   }
 
   @Test
-  void aNewLaneWaitsForEveryFounderThatIsNotDeclaredGone() {
+  void aNewLaneWaitsForEveryFounderThatIsNotGivenUp() {
     install(12, Settings.DEFAULTS);
     int absent = 11;
     assertThat(world.layout().holders(0)).doesNotContain(absent);
@@ -805,8 +805,14 @@ class LostEntriesTest {
     assertThat(nodes[0].status().notReady())
         .anyMatch(why -> why.contains("Start " + world.layout().cluster().name(absent)));
 
+    // The lanes that it should hold may have had events on its disk.
     tellAll(Set.of(absent), Declaration.GONE, false);
+    world.runFor(5 * SECOND);
+    assertThat(nodes[0].lanes().get(0).holders()).isEmpty();
 
+    tellAll(Set.of(absent), Declaration.ACCEPT_LOSS, false);
+    assertThat(world.runUntil(() -> !nodes[0].lossRecords().list().isEmpty(), 5 * SECOND)).isTrue();
+    tellAll(Set.of(absent), Declaration.ACCEPT_LOSS, true);
     assertThat(world.runUntil(nodes[0].lanes().get(0)::leads, 5 * SECOND))
         .as("%s", nodes[0].status().notReady())
         .isTrue();

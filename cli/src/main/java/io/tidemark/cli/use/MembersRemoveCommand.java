@@ -39,7 +39,7 @@ final class MembersRemoveCommand implements Runnable {
 
   // Off by default, as it can give up saved events. It lets finals go on without them; the gain was
   // not measured. Turn it on only if --gone refuses, and no copy can be brought back. See
-  // journal/lost-history.md.
+  // journal/one-record-for-a-loss.md.
   @Option(
       names = "--accept-loss",
       description = "With --gone: goes on even if saved events may have been on those disks alone.")

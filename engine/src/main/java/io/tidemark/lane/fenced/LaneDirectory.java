@@ -162,7 +162,7 @@ final class LaneDirectory {
       learnt.set(lane);
       saveIfComplete();
     } else if (laneHasItsTurn || now.configuration() != before.configuration()) {
-      // Those that have answered are asked again at each turn, since the lane may have been forced.
+      // Those that have answered are asked again at each turn, since the lane may have moved.
       IntStream.concat(
               configuration.voters().stream().mapToInt(node -> node),
               IntStream.of(host.layout().holders(lane, available)))
