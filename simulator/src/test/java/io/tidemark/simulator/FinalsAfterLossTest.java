@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.host.MessageTopic;
 import io.tidemark.simulator.check.Inventory;
+import io.tidemark.simulator.fault.GoneCommand;
 import io.tidemark.testkit.world.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -124,6 +125,32 @@ class FinalsAfterLossTest {
     story.acceptLoss(story.owners(KEY));
     story.awaitWhole();
     assertThat(story.readOnAllOwners(KEY, window)).containsOnly("INCOMPLETE 0");
+    story.end();
+  }
+
+  @Test
+  void aReplayStepsOverTheLostEntriesOfTwoRecordsInARow() {
+    var story = new LossStory(6, "1s");
+    long window = story.save(3, "payment", KEY, 1200);
+    story.world.runFor(25 * SECOND);
+    story.empty(story.holders(1));
+    story.world.network().drop((from, to, message) -> message[0] == MessageTopic.HISTORY.code());
+    GoneCommand first = story.beginToAccept(story.holders(1));
+    story.world.runFor(4 * SECOND);
+    first.cancel();
+    story.nodes.losses().accepted(List.of(), List.of());
+    // Only the lane's home has the entry that follows its lost past.
+    story.empty(List.of(1));
+    story.world.network().heal();
+    story.acceptLoss(List.of(1));
+    story.awaitWhole();
+
+    story.empty(story.owners(KEY));
+    story.acceptLoss(story.owners(KEY));
+    story.awaitWhole();
+
+    assertThat(story.readOnAllOwners(KEY, window))
+        .allMatch(answer -> answer.startsWith("INCOMPLETE"));
     story.end();
   }
 
