@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -226,7 +227,8 @@ final class LossPlan {
     Ranges left = times;
     for (Map.Entry<Integer, Report> report : reports.entrySet()) {
       Ranges complete = report.getValue().owned().of(partition);
-      if (!complete.isEmpty()) {
+      if (!complete.isEmpty()
+          || IntStream.of(layout.owners(partition)).anyMatch(report.getKey()::equals)) {
         for (Range range : left.within(complete).list()) {
           reads.add(new SalvagePlan.OwnerRead(report.getKey(), partition, range, true));
         }

@@ -195,7 +195,7 @@ final class Participant {
         .read(
             in.varint(),
             in.varint(),
-            host.tuning().get(SizeLimit.LANE_READ_BYTES),
+            host.tuning().get(SizeLimit.HISTORY_REPLY_BYTES),
             entries -> {
               if (entries.isEmpty()) {
                 refuse(caller);

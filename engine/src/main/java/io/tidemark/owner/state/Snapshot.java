@@ -108,6 +108,14 @@ public final class Snapshot {
       Archive archive, SnapshotCursor cursor, long untilMicros, int maxBytes)
       throws DamagedException {
     long from = cursor.completeBeforeMicros();
+    if (from < fedFromMicros && frontierMicros <= fedFromMicros && archived.end() <= from) {
+      // It has started in a stall, and has only some of the copies that it was fed since.
+      return salvage(
+          archive,
+          SnapshotCursor.at(fedFromMicros),
+          Math.max(fedFromMicros, untilMicros),
+          maxBytes);
+    }
     // A shard that has started empty may have fewer windows in memory than in its archive.
     long archivedUntil = Math.max(archivedBeforeMicros, archived.skip(startOfWindow(from)));
     return chunk(archive, cursor, new Range(from, untilMicros), archivedUntil, maxBytes);
