@@ -109,7 +109,9 @@ record Scenario(
   static Scenario withDisasters(RandomDraws draws, int nodes) {
     int size = nodes > 0 ? nodes : draws.pick(3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 9);
     return new Scenario(
-        spread(draws, Cluster.standard(size, settings(draws, size, false, draws.pick(1, 2, 5)))),
+        spread(
+            draws,
+            Cluster.standard(size, settings(draws, size, draws.oneIn(2), draws.pick(1, 2, 5)))),
         List.of(),
         FaultSequence.DISASTERS,
         false,

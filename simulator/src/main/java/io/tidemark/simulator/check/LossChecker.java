@@ -108,8 +108,9 @@ public final class LossChecker {
     if (last == null || !struckAt.subSet(last.getKey(), true, timeMicros, true).isEmpty()) {
       return List.of();
     }
+    Ranges since = Ranges.of(last.getKey(), timeMicros);
     return copies.stream()
-        .filter(copy -> last.getValue().contains(copy) || replication.savedAt(copy) > last.getKey())
+        .filter(copy -> last.getValue().contains(copy) || since.contains(replication.savedAt(copy)))
         .toList();
   }
 }

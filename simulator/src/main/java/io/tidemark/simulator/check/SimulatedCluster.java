@@ -13,6 +13,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.fenced.FencedLanes;
@@ -496,9 +497,8 @@ public final class SimulatedCluster {
     return new NodeProgram.Receiver() {
       @Override
       public void receive(int from, byte[] message) {
-        if (from >= host.layout().cluster().size() && nodes.containsKey(from)) {
-          // A real connection begins with a greeting, which names a sender that has joined.
-          node.greetedBy(world.layout().cluster().name(from), process(from).identity());
+        if (from >= host.layout().cluster().size()) {
+          greet(node, from);
         }
         node.receive(from, message);
       }
@@ -508,6 +508,17 @@ public final class SimulatedCluster {
         node.connectionLost(peer);
       }
     };
+  }
+
+  /**
+   * A real connection begins with a greeting, by which a node learns of a caller that has joined.
+   */
+  private void greet(Node node, int caller) {
+    int theirs = nodes.containsKey(caller) ? process(caller).identity() : SavedIdentity.NONE;
+    node.greetedBy(world.layout().cluster().name(caller), theirs);
+    if (theirs == node.identity() || node.identity() == SavedIdentity.NONE) {
+      node.learn(world.machine(caller).host().layout());
+    }
   }
 
   private void requireOneHistory(int node, Layout adopted) {

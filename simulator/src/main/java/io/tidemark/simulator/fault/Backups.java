@@ -55,7 +55,14 @@ final class Backups {
     }
     List<SimulatedDisk> disks =
         world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
-    taken.add(new Backup(world.nowMicros(), world.layout().version(), disks));
+    int version =
+        world.machines().stream()
+            .flatMap(machine -> machine.findHost().stream())
+            .filter(host -> world.layout().isMember(host.self()))
+            .mapToInt(host -> host.layout().version())
+            .max()
+            .orElseThrow();
+    taken.add(new Backup(world.nowMicros(), version, disks));
   }
 
   /** Most often a recent one. */

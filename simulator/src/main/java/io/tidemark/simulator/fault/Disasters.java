@@ -47,6 +47,8 @@ final class Disasters {
     RESTORED,
     /** It goes back to a block snapshot, while the device of its {@code mark_dir} does not. */
     REVERTED,
+    /** Some bytes of its journal are flipped. */
+    DAMAGED,
     /** Its files are copied while its node is stopped, so nothing is lost. */
     MOVED,
     /** Its machine stays down until it has been given up. It is then removed, or starts empty. */
@@ -265,11 +267,25 @@ final class Disasters {
             case RESTORED -> disk.restoreFiles(backup.of(node));
             case REVERTED -> disk.rollBackTo(backup.of(node));
             case MOVED -> disk.restoreFiles(disk.snapshot());
+            case DAMAGED -> damageJournal(node, disk);
             case MISLAID -> {}
           }
         });
     if (!lost.isEmpty()) {
       nodes.losses().strike();
+    }
+  }
+
+  private void damageJournal(int node, SimulatedDisk disk) {
+    List<String> logs =
+        disk.paths().stream().filter(path -> path.endsWith(".log") && disk.size(path) > 0).toList();
+    if (logs.isEmpty()) {
+      throw new IllegalStateException("Node " + node + " has no journal to damage.");
+    }
+    nodes.allowances().corrupted(node);
+    for (int i = draws.pick(1, 2, 10); i > 0; i--) {
+      String path = draws.pick(logs);
+      disk.corrupt(path, disk.size(path) - draws.roughly(1, disk.size(path)));
     }
   }
 
