@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Events are stored as they came. Where their stamps are equal or shuffled, finding the next few
  * means reading all of the window. So a reader that comes back for more of a final list has further
- * pages found in the same pass, and more each time. A cursor does not depend on that. See
+ * pages found in the same pass, as far as there is room. A cursor does not depend on that. See
  * journal/honest-reads.md.
  */
 final class EventLists {
@@ -33,16 +33,19 @@ final class EventLists {
   /** About the most that an event takes while it is being listed. */
   private static final long EVENT_BYTES = 400;
 
-  private static final int READ_AHEAD_GROWTH = 8;
+  /** About what a usual one takes in a {@link ReadAhead}. */
+  private static final long KEPT_EVENT_BYTES = 32;
+
+  private static final int MAX_KEPT = 32;
 
   /** Sorting more would take longer than a reader without a wait allows. */
-  private static final int MAX_READ_AHEAD_EVENTS = 1 << 18;
+  private static final int MAX_READ_AHEAD_EVENTS = 1 << 17;
 
   private static final long KEEP_UNUSED_MICROS = 30 * Micros.SECOND;
 
   private record ListName(String key, long window) {}
 
-  private record Kept(ReadAhead events, Cancellable expiry) {}
+  private record Kept(ListName list, ReadAhead events) {}
 
   private record Scanned(Answer page, @Nullable ReadAhead ahead) {}
 
@@ -51,8 +54,11 @@ final class EventLists {
   private final Settings settings;
   private final Loop loop;
 
-  /** The one that was used last comes last. */
-  private final Map<ListName, Kept> kept = new LinkedHashMap<>();
+  /**
+   * With the timers that drop them. None gives way to another: readers would undo each other's
+   * work.
+   */
+  private final Map<Kept, Cancellable> kept = new LinkedHashMap<>();
 
   private long keptBytes;
 
@@ -81,31 +87,49 @@ final class EventLists {
       return;
     }
     int wanted = limitOf(query) + 1;
-    Kept known = kept.get(nameOf(query));
     if (!isFinal || cursor == null) {
       scan(pending, query, last, wanted, isFinal);
-    } else if (known != null && known.events().covers(last, wanted)) {
-      answerFrom(known.events(), pending, query, last);
-    } else {
-      long more =
-          (long) READ_AHEAD_GROWTH * Math.max(wanted, known == null ? 0 : known.events().count());
-      long most = Math.min(MAX_READ_AHEAD_EVENTS, pendingQueries.longReadBytes() / 2 / EVENT_BYTES);
-      scan(pending, query, last, (int) Math.max(wanted, Math.min(more, most)), true);
+      return;
     }
+    List<Kept> around =
+        kept.keySet().stream()
+            .filter(one -> one.list().equals(nameOf(query)) && one.events().includes(last))
+            .toList();
+    for (Kept one : around) {
+      if (one.events().covers(last, wanted)) {
+        answerFrom(one, pending, query, last);
+        return;
+      }
+    }
+    around.forEach(this::forget);
+    long fitting =
+        Math.min(roomBytes() / KEPT_EVENT_BYTES, pendingQueries.longReadBytes() / 2 / EVENT_BYTES);
+    scan(
+        pending,
+        query,
+        last,
+        (int) Math.max(wanted, Math.min(MAX_READ_AHEAD_EVENTS, fitting)),
+        true);
   }
 
   private void answerFrom(
-      ReadAhead ahead, PendingQuery pending, Query.Events query, EventListPosition last) {
+      Kept ahead, PendingQuery pending, Query.Events query, EventListPosition last) {
     long bytes = limitOf(query) * EVENT_BYTES;
-    if (!pendingQueries.putOffIfLong(pending, bytes, 0)) {
-      keep(nameOf(query), ahead);
-      pendingQueries.read(
-          pending,
-          bytes,
-          List.of(),
-          archive -> toPage(query, true, ahead.after(last, limitOf(query) + 1)),
-          pending::answer);
+    if (pendingQueries.putOffIfLong(pending, bytes, 0)) {
+      return;
     }
+    keep(ahead);
+    pendingQueries.read(
+        pending,
+        bytes,
+        List.of(),
+        archive -> toPage(query, true, ahead.events().after(last, limitOf(query) + 1)),
+        page -> {
+          if (page.next() == null) {
+            forget(ahead);
+          }
+          pending.answer(page);
+        });
   }
 
   /**
@@ -123,7 +147,7 @@ final class EventLists {
       return;
     }
     PageScope scope = scopeOf(query.window());
-    long roomBytes = pendingQueries.readAheadBytes();
+    long roomBytes = roomBytes();
     pendingQueries.read(
         pending,
         bytes,
@@ -138,8 +162,8 @@ final class EventLists {
               hasSpare ? new ReadAhead(last, events, events.size() < count, roomBytes) : null);
         },
         scanned -> {
-          if (scanned.ahead() != null) {
-            keep(nameOf(query), scanned.ahead());
+          if (scanned.ahead() != null && scanned.ahead().sizeBytes() <= roomBytes()) {
+            keep(new Kept(nameOf(query), scanned.ahead()));
           }
           pending.answer(scanned.page());
         });
@@ -153,25 +177,26 @@ final class EventLists {
             settings.windowOf(window - settings.maxUncertaintyMicros()), end, List.of());
   }
 
-  private void keep(ListName name, ReadAhead ahead) {
-    forget(name);
-    kept.put(name, new Kept(ahead, loop.schedule(KEEP_UNUSED_MICROS, () -> forget(name))));
-    keptBytes += ahead.sizeBytes();
-    while (keptBytes > pendingQueries.readAheadBytes()) {
-      forget(kept.keySet().iterator().next());
-    }
+  private long roomBytes() {
+    return kept.size() < MAX_KEPT ? pendingQueries.readAheadBytes() - keptBytes : 0;
   }
 
-  private void forget(ListName name) {
-    Kept old = kept.remove(name);
-    if (old != null) {
-      old.expiry().cancel();
-      keptBytes -= old.events().sizeBytes();
+  private void keep(Kept ahead) {
+    forget(ahead);
+    kept.put(ahead, loop.schedule(KEEP_UNUSED_MICROS, () -> forget(ahead)));
+    keptBytes += ahead.events().sizeBytes();
+  }
+
+  private void forget(Kept ahead) {
+    Cancellable expiry = kept.remove(ahead);
+    if (expiry != null) {
+      expiry.cancel();
+      keptBytes -= ahead.events().sizeBytes();
     }
   }
 
   /** {@code events} has more than the limit, unless the list ends with them. */
-  private static Answer toPage(Query.Events query, boolean isFinal, List<Event> events) {
+  private static Answer.Events toPage(Query.Events query, boolean isFinal, List<Event> events) {
     int size = Math.min(events.size(), limitOf(query));
     String next =
         size == events.size()

@@ -24,7 +24,6 @@ final class ReadAhead {
   /** By the position of each run's last event. All but the last are full. */
   private final NavigableMap<EventListPosition, byte[]> runs = new TreeMap<>();
 
-  private final int count;
   private final long sizeBytes;
   private final boolean endsList;
 
@@ -49,13 +48,13 @@ final class ReadAhead {
       kept = end;
     }
     this.start = start;
-    this.count = kept;
+
     this.sizeBytes = bytes;
     this.endsList = areLast && kept == events.size();
   }
 
-  int count() {
-    return count;
+  boolean includes(EventListPosition place) {
+    return start.compareTo(place) <= 0 && runs.ceilingKey(place) != null;
   }
 
   long sizeBytes() {

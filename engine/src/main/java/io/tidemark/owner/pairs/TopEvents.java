@@ -97,6 +97,9 @@ public final class TopEvents {
     }
 
     void offer(Event event) {
+      if (events.size() == count && compare(event, events.last()) > 0) {
+        return;
+      }
       if (compare(event, place.earliest(), place.latest(), place.id()) >= 0) {
         events.add(event);
         if (events.size() > count) {
