@@ -3,6 +3,7 @@ import json
 import re
 import socket
 from collections import Counter
+from itertools import islice
 
 import web
 from rules import saved_copy, values
@@ -101,6 +102,8 @@ def finality(v):
         yield same("a frontier past latest + within", status(*early, wait="20s"), ["final"])
         yield move(end - 1)
         yield same("a frontier short of the end", status(*result), ["provisional"] * 2)
+        for read in (result, (*result, "pairs"), (*result, "events"), late):
+            yield same(("complete_before", read), web.eventually(lambda read=read: v.get(*read).body.get("complete_before") == end - 1, 20), True)
         yield move(end)
         yield same("a frontier at the end", web.eventually(lambda: status(*result) == ["final", "provisional"], 20), True)
         yield same("an authorization near the end", status(*late), ["provisional"])
@@ -110,6 +113,13 @@ def finality(v):
     yield same("lifted", status(*result, wait="20s"), ["final"] * 2)
     yield same("a signal in the next window", v.get(*result, "pairs", wait="20s").body, {"status": "final", "next": None, "pairs": [
         {"authorization": "early", "signal": "s1", "grade": "certain"}, {"authorization": "late", "signal": "s2", "grade": "possible"}]})
+    listed, cursor = [], None
+    for node in v.cluster.names[:3]:
+        page = v.cluster.call(node, web.path(*result, "events", limit=1, cursor=cursor, wait="20s")).body
+        listed, cursor = listed + [event["id"] for event in page["events"]], page["next"]
+    yield same("pages of events, each from another node", (listed, cursor), (["s1", "early", "late"], None))
+    bounded = [event for event in islice(web.stream(v.cluster.urls[v.node], web.path("results", from_=start, to=end, key="held")), 20) if event[0]]
+    yield same("a stream with an end", [data and data["window"] for _, data in bounded], [start, None])
     yield same("lifting no hold", v.lift().status, 204)
     for body in (b"", b"{}", b'{"from": "now"}', b'{"from": 1.5}', b"[]", b'{"from": null}'):
         yield problem(f"hold {body}", v.cluster.call(v.node, "/v1/holds/x", "PUT", body), 400)

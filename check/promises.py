@@ -128,6 +128,7 @@ def provisional_until_final(history):
             timely = totals["status"] == pairs["status"] == "provisional"
         real = totals["count"] + totals["signals"] <= len(filed[result["key"], result["window"]])
         yield sane and timely and real, (line["node"], line["at"], result)
+        yield ("complete_before" in result) == (pairs["status"] == "provisional"), ("complete_before", line["node"], line["at"], result)
         for part in ("totals", "pairs"):
             if result[part]["status"] == "incomplete":
                 yield history.may_be_incomplete(result["window"], part, line["at"]), ("incomplete, with no loss", line["node"], line["at"], result)

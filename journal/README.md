@@ -41,6 +41,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [copying-history.md](copying-history.md) | How does a new holder vote at once, and get a lane's past afterwards? |
 | [lost-history.md](lost-history.md) | How does `--gone` know what it would lose, and what becomes of history that no disk has? |
 | [one-record-for-a-loss.md](one-record-for-a-loss.md) | How does a cluster go on without saved events, so that no two finals differ? |
+| [honest-reads.md](honest-reads.md) | How does a reader learn that a list goes on, that an answer is stale, or that a stream is whole? |
 | [incomplete.md](incomplete.md) | What are readers told after an accepted loss, and what do older programs make of it? |
 | [partition-state.md](partition-state.md) | What may queries read of a partition, and who checks the order of its marks? |
 | [copied-folders.md](copied-folders.md) | How does a node know that its data folder is a copy, and what does it do then? |

@@ -519,6 +519,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [spilled-id-tables-use-up-mappings](bugs/spilled-id-tables-use-up-mappings.md): A node with 134 partitions used up its memory mappings
 - [spilled-ids-unchecked](bugs/spilled-ids-unchecked.md): One damaged scratch file made a node count resends twice
 - [stale-certificate](bugs/stale-certificate.md): A new node kept the certificate of a mistyped host
+- [stale-zero-beside-a-final](bugs/stale-zero-beside-a-final.md): A read gave a provisional 0 though an owner that it could reach had the final
 - [stall-exact-shard-counts-resend](bugs/stall-exact-shard-counts-resend.md): In a stall, a resend counted in the last windows that the exact shards were fed
 - [stall-preview-runs-out-of-heap](bugs/stall-preview-runs-out-of-heap.md): A stall under load can run an owner with a small heap out of memory
 - [stand-in-copies-old-history-at-once](bugs/stand-in-copies-old-history-at-once.md): A new stand-in copied a lane's old history at once
