@@ -91,6 +91,9 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [reading-files.md](reading-files.md) | What does `send` do with a bad file, which numbers does it refuse, and which library reads CSV? |
 | [quick-ci.md](quick-ci.md) | How do all tests run side by side, and how are planted bugs found again after a change? |
 | [releases.md](releases.md) | What is in a release, and how does the client live beside another Netty? |
+| [sql-parser.md](sql-parser.md) | Which library parses a view, and how is all that is outside the subset refused? |
+| [view-bounds.md](view-bounds.md) | How does a sliding window keep exact bounds, at a cost that follows its events? |
+| [replay-speed.md](replay-speed.md) | How does `replay` stay within its memory, and how far is it from the roofline? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? It also lists the files in `bugs/` |
 | [what-the-fixes-cost.md](what-the-fixes-cost.md) | What did the fixes since b356b388 cost in speed, formats and availability? |
 | [promise-check.md](promise-check.md) | How did each promise fare after those fixes? |

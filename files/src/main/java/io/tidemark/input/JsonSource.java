@@ -82,7 +82,9 @@ final class JsonSource implements RawRow.Source {
     } catch (JsonProcessingException e) {
       parser = null;
       String why =
-          e instanceof JsonEOFException ? "It ends too early." : e.getOriginalMessage() + ".";
+          e instanceof JsonEOFException
+              ? "It ends too early."
+              : withoutAdviceForProgrammers(e) + ".";
       return new RawRow(
           line > 0 ? line : linesBefore + json.currentLocation().getLineNr(),
           columns.newCells(),
@@ -90,6 +92,10 @@ final class JsonSource implements RawRow.Source {
               + why
               + (byLine ? " Put one event on each line." : " The rest was not read."));
     }
+  }
+
+  private static String withoutAdviceForProgrammers(JsonProcessingException e) {
+    return e.getOriginalMessage().replaceFirst(": enable `.*", "");
   }
 
   private RawRow readObject(JsonParser json, long line) throws IOException {
