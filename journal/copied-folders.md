@@ -71,6 +71,17 @@ and an audit of the folder had no mark. Two more faults were found by reasoning,
   But any mix of two marks has zeros in the high bytes of both numbers, so most overwriting can be told from a tear.
 - Moving `*.damaged` files away was a documented way to give entries up, and finals changed with no label. The seal now names those files while they are needed. The only way is an accepted loss.
 
+## Restoring
+
+`restore` has no protocol of its own. It is [an accepted loss](../docs/accepted-loss.md) that names no member. So it need not insist that *all* folders are backups: every member must answer,
+and the best copy of each lane is kept, be it current or not. It refuses only if nothing would be given up.
+
+A backup of running nodes is no single moment, even of one folder. We tried the worst order once, on three real processes that saved 1,168,500 events in a minute:
+first each node's history, and its journal 40 s later, after a checkpoint. Every lane then had a gap of 40 s in all three backups. The command took 4.9 s.
+On each node, the 14 windows before the backup were final with their old sums, and the other 46 were `incomplete`. The audit passed.
+
+With the start's check taken out, 16 of the 18 simulated stories about copies, marks and removed files fail.
+
 ## What remains impossible
 
 To notice that everything which knew of an event has gone back exactly: most holders' disks with their marks, while no other node that heard of it answers.
