@@ -25,6 +25,7 @@ public final class FaultAllowances {
   private final BitSet notYetWhole = new BitSet();
   private final BitSet everDamaged = new BitSet();
   private final BitSet copied = new BitSet();
+  private final BitSet mislaid = new BitSet();
   private final BitSet corrupted = new BitSet();
   private final BitSet failedSyncs = new BitSet();
   private final Map<Integer, Integer> timesDamaged = new HashMap<>();
@@ -125,8 +126,18 @@ public final class FaultAllowances {
     return copied.get(node) || entriesLost;
   }
 
+  /** An operator gives this disk up, and its node is then started on it all the same. */
+  public void mislaid(int node) {
+    mislaid.set(node);
+  }
+
+  boolean wasMislaid(int node) {
+    return mislaid.get(node);
+  }
+
   void saidWhole(int node) {
     copied.clear(node);
+    mislaid.clear(node);
     notYetWhole.clear(node);
   }
 

@@ -13,6 +13,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
+import io.tidemark.host.ReplacedException;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.Lane;
@@ -555,6 +556,9 @@ public final class SimulatedCluster {
           node,
           reason,
           error.getMessage());
+      return;
+    }
+    if (cause instanceof ReplacedException && allowances.wasMislaid(node)) {
       return;
     }
     if (starting && saysThatNothingIsReadable(cause) && mayHaveNothingReadable(node)) {

@@ -268,7 +268,7 @@ final class Disasters {
             case REVERTED -> disk.rollBackTo(backup.of(node));
             case MOVED -> disk.restoreFiles(disk.snapshot());
             case DAMAGED -> damageJournal(node, disk);
-            case MISLAID -> {}
+            case MISLAID -> nodes.allowances().mislaid(node);
           }
         });
     if (!lost.isEmpty()) {
