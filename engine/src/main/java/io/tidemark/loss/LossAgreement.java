@@ -37,6 +37,13 @@ public final class LossAgreement {
     host = node.host();
     calls = new Calls(host);
     participant = new Participant(node, store, calls);
+    // Gossip has forgotten this, and an owner that began earlier would compute without lost
+    // entries.
+    for (LossRecord record : records().list()) {
+      for (int column = 0; column < host.layout().columns(); column++) {
+        node.progress().columnStored(column, record.storedBeforeMicros());
+      }
+    }
   }
 
   public LossRecords records() {

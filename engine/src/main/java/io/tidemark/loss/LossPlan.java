@@ -60,6 +60,7 @@ final class LossPlan {
   private final Remains remains;
   private final PartitionTimes owned;
   private final KnownChanges changes;
+  private final long storedBeforeMicros;
   private final long salvageFromMicros;
   private final long resumeAtMicros;
   private final long fenceMicros;
@@ -89,7 +90,7 @@ final class LossPlan {
             .reduce(KnownChanges.NONE, KnownChanges::with);
 
     Settings settings = layout.settings();
-    long storedBeforeMicros =
+    storedBeforeMicros =
         Math.max(
             highest(Report::storedBeforeMicros),
             remains.archived().ends().min().orElse(Micros.BEGINNING));
@@ -128,6 +129,7 @@ final class LossPlan {
         List.copyOf(lost),
         new IncompleteWindows(windows.with(remains.unarchivedWithout(allLost)), Map.of()),
         windows.pairs().firstFrom(Micros.BEGINNING),
+        storedBeforeMicros,
         changes);
   }
 

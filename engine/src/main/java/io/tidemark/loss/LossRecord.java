@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  * @param lost the entries that no node waits for any more
  * @param unknownFromMicros from this window on, a disk that took no part may have stored events
  *     that the cluster has gone on without
+ * @param storedBeforeMicros every partition had stored the earlier windows. The salvage reaches
+ *     back only as far as an owner needs that goes on from here
  * @param changes all that any participant knew of changes to the members
  */
 public record LossRecord(
@@ -30,6 +32,7 @@ public record LossRecord(
     List<LostEntries> lost,
     IncompleteWindows incomplete,
     long unknownFromMicros,
+    long storedBeforeMicros,
     KnownChanges changes) {
 
   static final LossRecord NOTHING = inherited(Stream.of(), Stream.of(), IncompleteWindows.NONE);
@@ -49,6 +52,7 @@ public record LossRecord(
         lost.distinct().sorted(LostEntries.ORDER).toList(),
         incomplete,
         Micros.NEVER,
+        Micros.BEGINNING,
         KnownChanges.NONE);
   }
 
@@ -61,6 +65,7 @@ public record LossRecord(
         in.list(LostEntries::read),
         IncompleteWindows.read(in),
         Micros.read(in),
+        Micros.read(in),
         KnownChanges.read(in));
   }
 
@@ -70,6 +75,7 @@ public record LossRecord(
         .list(participants, (to, node) -> to.varint(node))
         .list(endings, (to, ending) -> ending.writeTo(to))
         .list(lost, (to, entries) -> entries.writeTo(to));
-    return changes.writeTo(incomplete.writeTo(out).int64(unknownFromMicros));
+    return changes.writeTo(
+        incomplete.writeTo(out).int64(unknownFromMicros).int64(storedBeforeMicros));
   }
 }

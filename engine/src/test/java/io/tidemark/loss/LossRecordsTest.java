@@ -60,7 +60,15 @@ class LossRecordsTest {
 
   private static LossRecord record(long id, List<LaneEnding> endings, List<LostEntries> lost) {
     return new LossRecord(
-        id, 0, List.of(), endings, lost, window(1), Micros.NEVER, KnownChanges.NONE);
+        id,
+        0,
+        List.of(),
+        endings,
+        lost,
+        window(1),
+        Micros.NEVER,
+        Micros.BEGINNING,
+        KnownChanges.NONE);
   }
 
   private static IncompleteWindows window(int second) {
