@@ -170,7 +170,10 @@ def calls(v):
         idle = v.result("idle", window, wait=wait)
         yield same(f"an idle key in {window}", [idle.get("totals"), values(idle.get("pairs", {}))], [
             {"status": status, "count": 0, "sum": 0, "sum_low": 0, "sum_high": 0, "signals": 0}, {"certain": 0, "likely": 0, "possible": 0}])
-        yield same("its pairs", v.get("windows", window, "keys", "idle", "pairs", wait=wait).body, {"status": status, "pairs": [], "next": None})
+        page = v.get("windows", window, "keys", "idle", "pairs", wait=wait).body
+        if status == "provisional":
+            yield same("how far its pairs are complete", past < page.pop("complete_before", 0) <= now(), True)
+        yield same("its pairs", page, {"status": status, "pairs": [], "next": None})
     for window in (0, past - 86_400 * SECOND):
         for rest in ((), ("keys", "idle"), ("keys", "idle", "pairs")):
             yield problem(("before the cluster's start", window, rest), v.get("windows", window, *rest), 404)

@@ -68,6 +68,15 @@ class ReadTest {
   }
 
   @Test
+  void aNullMemberOfABodyIsAbsentUnlessItIsUnknown() {
+    String path = "/v1/faults/clock";
+    assertThat(node.call("POST", path, "{\"reset\": true, \"jump_ms\": null}").status())
+        .isEqualTo(204);
+    assertThat(node.call("POST", path, "{\"reset\": true, \"jump\": null}").status())
+        .isEqualTo(400);
+  }
+
+  @Test
   void aTimeInAnotherUnitIsRefusedByName() {
     for (String start :
         List.of("/v1/keys/m42/events/a2?sent=", "/v1/results?from=", "/v1/results?from=0&to=")) {
