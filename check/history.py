@@ -65,6 +65,8 @@ class History:
     def unreceipted(self):
         """(record, whether a copy in doubt explains it) for each logged copy that no `saved` receipt describes."""
         extra = Counter(map(frozen, self.audit["records"]))
+        for record in filter(self.may_be_salvaged, self.audit["records"]):
+            extra[frozen(record)] = 1
         extra.subtract(frozen(saved_copy(copy.event, copy.receipt)) for copy in self.saved)
         doubtful = defaultdict(list)
         for copy in self.copies:
@@ -77,8 +79,7 @@ class History:
             if match:
                 candidates.remove(match)
             found.append((record, match is not None))
-        known = {frozen(saved_copy(copy.event, copy.receipt)) for copy in self.saved} | {frozen(record) for record, explained in found if explained}
-        return [(record, explained) for record, explained in found if explained or not (frozen(record) in known and self.may_be_salvaged(record))]
+        return found
 
     def may_be_salvaged(self, record):
         """An accepted loss saves again what the owners have of its time, so the logs may have exact duplicates there."""
