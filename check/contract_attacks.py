@@ -183,10 +183,10 @@ def two_rolled_back(v):
     beside = {node: save_on_many_keys(v, node, 10) for node in cluster.names if node not in (home, third)}
     v.turns = iter(lambda: v.random.choice([node for node in cluster.names if node != third]), None)
     yield same("finals before the rollback", {final_count(v, copy, "20s") for copy in before + sum(beside.values(), [])}, {1})
-    salvageable = [copy for copy in before if any(
-        v.get("windows", copy["window"], "keys", copy["key"], node=node, local="true", wait="20s").status == 200
-        for node in cluster.names if node not in (*pair, third))]
     cluster.kill(pair)
+    salvageable = [copy for copy in before if any(
+        v.get("windows", copy["window"], "keys", copy["key"], node=node, local="true").body.get("totals", {}).get("count")
+        for node in cluster.names if node not in (*pair, third))]
     for node in pair:
         cluster.wipe(node)
         (backups / node).rename(cluster.data(node))
@@ -198,17 +198,19 @@ def two_rolled_back(v):
         later += [copy for node in (home, v.random.choice(cluster.names)) for copy in save_on_many_keys(v, node, 5)]
         time.sleep(0.2)
     yield from ((final_count(v, copy) in (1, None), ("a final without", copy)) for copy in before + later)
-    if any(cluster.status(node).get("folder") in ("copy", "old-copy") for node in pair):
-        yield exits("the audit of a lane that has gone back", cluster.command("audit"), 1)
+    code, said, records, _ = cluster.audit()
+    logged = {record["key"] for record in records}
+    lost = [copy for copy in before if copy["key"] not in logged]  # none, if a stand-in had the entries
+    if not web.eventually(lambda: all(cluster.status(node).get("ready") for node in cluster.names), PATIENCE):
+        yield code == 1 or not lost, ("the audit of a lane that has gone back", said)
         yield exits("--gone without --accept-loss", refused := cluster.command("members remove", "--gone", *pair), 1)
-        given_up = [copy for copy in before if names_as_at_risk(refused.stdout + refused.stderr, home, copy["window"], v.rules.window)]
+        given_up = [copy for copy in lost if names_as_at_risk(refused.stdout + refused.stderr, home, copy["window"], v.rules.window)]
         yield not any(names_as_at_risk(refused.stdout + refused.stderr, node, copy["window"], v.rules.window) for node in cluster.names for copy in earlier), (
             f"It names a time long before the backups: {refused.stdout} {refused.stderr}")
-        yield given_up == before, f"It must name the time of the lost events, {before[0]['window']}: {refused.stdout} {refused.stderr}"
+        yield given_up == lost, f"It must name the time of the lost events, {before[0]['window']}: {refused.stdout} {refused.stderr}"
         yield exits("--accept-loss", cluster.command("members remove", "--gone", "--accept-loss", *pair, timeout=180), 0)
-    else:  # a stand-in may have had the entries
-        logged = {record["key"] for record in cluster.audit()[2]}
-        yield same("lost without a word", [copy["key"] for copy in before if copy["key"] not in logged], [])
+    else:
+        yield same("lost without a word", lost, [])
     yield same("ready again", cluster.await_ready(), True)
     spans = cluster.outlast_incomplete()
     yield not any(is_named(spans, copy["window"], "pairs") for copy in earlier), ("incomplete long before the backups", spans)
