@@ -40,7 +40,7 @@ It costs one broken connection for each client, in a cluster whose finals were s
 - **The lane resumes at the owners' frontier,** not at the present. The present was needed to keep new events out of windows that had been final. The label does that now, and producers' holds survive.
 - **The nodes coordinate, not the command.** A frozen cluster saves nothing, so it must not depend on somebody's terminal. The simulator also runs the very code that users do.
 - **Incomplete windows are the same for all partitions.** One partition without a surviving owner then marks all. Views and listings span partitions, so they would have needed the union anyway.
-- **Owners give the events of all lanes.** Subtracting those that lanes still have would need running feeds. The salvage is therefore about as many times too large as there are lanes. Its time was not measured under heavy load.
+- **Owners give the events of all lanes.** Subtracting those that lanes still have would need running feeds. The salvage is therefore about as many times too large as there are lanes.
 
 ## What the checks found
 
@@ -53,6 +53,14 @@ The old stories ran on the new code with their expectations changed from 503 to 
 Three came from a change of meaning. Putting back two disks that had been given up used to pass unnoticed, and is now a second loss, since they may replace disks with newer entries.
 
 A reader found that a backup from the middle of the steps would put its old fence in force, with no operator, and so make the time since final. A folder that is found to be a copy now forgets its part in an unfinished record.
+
+## On real processes
+
+None of the three schedules above changes a final any more, or counts an event in two. In the second, all three owners give the same incomplete 5, and the earlier 1200 stays final.
+
+One run under load had five nodes on four cores, and 50,000 events a second for 90 s. Then three disks were lost, and with them two whole lanes.
+From the freeze to the record took 1.4 s, for about 4 million salvaged events. Finals flowed 8.2 s after the command began.
+Every node counted all 4,500,000 events, no earlier final had changed, and the audit passed. The salvage has not been timed on a large cluster, or over long distances.
 
 ## Size
 

@@ -199,6 +199,10 @@ public final class ChangeLog {
                     .formatted(peer));
   }
 
+  public boolean differsFrom(int peer) {
+    return differing.contains(peer);
+  }
+
   /** Takes an operator's word that those nodes' disks, and so their lists of changes, are lost. */
   public void forgetListsOf(Set<Integer> gone) {
     differing.removeAll(gone);

@@ -89,6 +89,7 @@ final class LossHandling {
                     named,
                     silent,
                     stranded.isEmpty() ? 0 : host.layout().cluster().replicas() - heard.size())
+                .or(() -> listConflict(heard.keySet()))
                 .or(() -> clockConflict(seen)),
             agreement.records());
     if (loss.allows(word)) {
@@ -124,6 +125,18 @@ final class LossHandling {
             .madeBy(telling.run())
             .filter(record -> record.participants().contains(node))
             .isPresent();
+  }
+
+  /** A record has one list of members. Nodes that froze without one would wait for good. */
+  private Optional<String> listConflict(Set<Integer> heard) {
+    Cluster cluster = host.layout().cluster();
+    return heard.stream()
+        .filter(changes::differsFrom)
+        .findFirst()
+        .map(
+            peer ->
+                "No loss can be recorded while the lists of members differ, as those of %s and %s do. Empty the disks of the nodes on the smaller side, and name them too."
+                    .formatted(cluster.name(host.self()), cluster.name(peer)));
   }
 
   /**

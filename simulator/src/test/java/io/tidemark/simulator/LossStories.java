@@ -46,7 +46,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 
 /**
  * Whole nodes, and the steps and checks of stories in which disks are lost. All times are
@@ -64,8 +63,7 @@ abstract class LossStories {
   /** The latest answer to {@link #acceptTheLossOf}. */
   DiskLoss told;
 
-  @BeforeEach
-  void bootThree() {
+  LossStories() {
     boot(3);
   }
 

@@ -13,6 +13,7 @@ import io.tidemark.node.DiskLoss.Declaration;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -144,6 +145,35 @@ class MembersAfterLossTest {
 
     cluster.empty(Set.of(3));
     cluster.await("finals", cluster::finalsFlow);
+  }
+
+  @Test
+  void noNodeStopsForARecordWhileTheListsDiffer() {
+    var cluster = new BareCluster(0, 1, 2, 3, 4);
+    Set<Integer> lost = holdersOfFirstLane(cluster);
+    List<Integer> others = cluster.running().stream().filter(one -> !lost.contains(one)).toList();
+    Layout before = cluster.world.layout();
+    long partedAtMicros = cluster.world.nowMicros();
+    for (int node : others) {
+      Layout own = before.after(new Proposal(partedAtMicros, node, BareCluster.join(5)));
+      cluster.on(node, one -> one.learn(own));
+    }
+    cluster.empty(lost);
+    cluster.world.runFor(20 * SECOND);
+    Set<Integer> named = new HashSet<>(lost);
+    named.add(5);
+
+    cluster.tellAll(named, Declaration.ACCEPT_LOSS);
+    cluster.world.runFor(5 * SECOND);
+
+    assertThat(cluster.tellAll(named, Declaration.ACCEPT_LOSS))
+        .noneMatch(DiskLoss::unfinished)
+        .allMatch(loss -> loss.blocker().orElseThrow().contains("lists of members differ"));
+
+    cluster.empty(Set.of(others.get(0)));
+    named.add(others.get(0));
+    cluster.empty(lost);
+    acceptLoss(cluster, named);
   }
 
   @Test
