@@ -209,10 +209,11 @@ public final class LaneRemains {
     return configuration.hasRun() || (layout.version() > 0 && !isJoining()) || mostCommitted() > 0;
   }
 
+  /** Only a voter's log can end that wait, since no other node can lead. */
   private boolean awaitsWhatWasSetAside() {
-    LogPosition best =
-        copies.values().stream().map(StoredLane::last).reduce(LogPosition.START, LogPosition::max);
     List<Integer> voters = configuration.voters();
+    LogPosition best =
+        voters.stream().map(node -> copy(node).last()).reduce(LogPosition.START, LogPosition::max);
     return voters.stream().allMatch(node -> heard.contains(node) || isGone(node))
         && voters.stream().anyMatch(node -> !best.covers(copy(node).setAside()));
   }
