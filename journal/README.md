@@ -73,6 +73,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [audit.md](audit.md) | How is any length of history replayed on a fixed heap? |
 | [checking-every-answer.md](checking-every-answer.md) | How does `bench` check every final without slowing the run? |
 | [simulation.md](simulation.md) | What does the seeded simulation show, and what not? |
+| [simulating-disasters.md](simulating-disasters.md) | How are answers judged when the simulation really loses saved events, and what did that find? |
 | [charging-for-work.md](charging-for-work.md) | What does work cost in the simulation, and how near is that to real machines? |
 | [fuzzing.md](fuzzing.md) | What is fuzzed, and what counts as a finding? |
 | [independent-check.md](independent-check.md) | Who checks the promises without knowing the code? |

@@ -291,6 +291,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [evicted-frames-stay-queued](bugs/evicted-frames-stay-queued.md): The frames of a connection that had to give way stayed in memory
 - [failed-access-stops-node](bugs/failed-access-stops-node.md): One passing error from `access(2)` stopped a node
 - [failure-cost-counts-scrubbing](bugs/failure-cost-counts-scrubbing.md): `FailureCostTest` measured the phase of the scrubbers
+- [feed-stuck-at-two-lost-entries](bugs/feed-stuck-at-two-lost-entries.md): After two losses in a row, some owners never gave finals again
 - [files-readable-by-others](bugs/files-readable-by-others.md): Two files in a data folder could be read by other users
 - [final-pair-list-turns-provisional](bugs/final-pair-list-turns-provisional.md): An owner that parked windows called a final list of pairs provisional again
 - [final-pairs-change-before-named-times](bugs/final-pairs-change-before-named-times.md): After an accepted loss, final pairs changed in a window that ends before the named times
@@ -319,6 +320,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [gone-removes-on-one-missed-survey](bugs/gone-removes-on-one-missed-survey.md): `--gone` removed a running node that missed one survey
 - [gone-silences-a-running-node](bugs/gone-silences-a-running-node.md): A holder that had just started marked a running node as gone
 - [gossip-forgets-rollback](bugs/gossip-forgets-rollback.md): Gossip forgot the entry that proved a rollback
+- [healthy-node-halts-after-a-loss](bugs/healthy-node-halts-after-a-loss.md): After an accepted loss, a healthy node halted as if it had been replaced
 - [high-copy-rate-overflows](bugs/high-copy-rate-overflows.md): A very high `copy_mb_per_s` stopped a node that copied
 - [history-copied-by-a-long-detour](bugs/history-copied-by-a-long-detour.md): A node copied its history by a long detour, though a nearer node had it
 - [hold-look-ups-give-503](bugs/hold-look-ups-give-503.md): Under a long hold with little memory, every look-up of an absent event gave 503
@@ -350,6 +352,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [later-pages-of-pairs-get-no-wait](bugs/later-pages-of-pairs-get-no-wait.md): Our own clients could not list sparse pairs
 - [launcher-takes-warning-for-flags](bugs/launcher-takes-warning-for-flags.md): The launcher took a JVM's warning for a node's flags
 - [leap-of-both-clocks-moves-frontiers](bugs/leap-of-both-clocks-moves-frontiers.md): A leap of both clocks of one node moved its lanes' frontiers
+- [learner-hides-a-stranded-lane](bugs/learner-hides-a-stranded-lane.md): A record did not end a lane that waited for a damaged entry
 - [linked-folder-removed](bugs/linked-folder-removed.md): A linked `lanes/` was deleted at the first checkpoint
 - [list-overlooks-hung-disk](bugs/list-overlooks-hung-disk.md): `members list` counted a node whose disk hangs
 - [list-overlooks-leaving-lane](bugs/list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
@@ -395,6 +398,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [only-witness-of-rollback-is-away](bugs/only-witness-of-rollback-is-away.md): A lane that went back gives finals while the only node that knows is away
 - [other-format-is-mended](bugs/other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed
 - [output-errors-go-unnoticed](bugs/output-errors-go-unnoticed.md): The commands never noticed that their output was lost
+- [owner-begins-before-the-salvage](bugs/owner-begins-before-the-salvage.md): An emptied owner computed an incomplete window without events that an archive had
 - [page-says-false-things](bugs/page-says-false-things.md): The web page said three false things
 - [pairs-of-empty-authorization-lists-all](bugs/pairs-of-empty-authorization-lists-all.md): `pairs --authorization ""` listed every authorization's pairs
 - [parking-takes-finals-back](bugs/parking-takes-finals-back.md): An owner that parked windows called provisional what it had called final
@@ -438,6 +442,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [rolled-back-lane-commits-before-it-stops](bugs/rolled-back-lane-commits-before-it-stops.md): A lane that was known to have gone back committed once more, and finals changed
 - [rot-and-backup-lose-event](bugs/rot-and-backup-lose-event.md): Rot on one holder and a restored backup on the other lost a saved event
 - [rot-in-last-write-loses-event](bugs/rot-in-last-write-loses-event.md): Damage to the last write before a power cut lost a saved event
+- [salvage-skips-owner-without-frontier](bugs/salvage-skips-owner-without-frontier.md): The salvage left out an owner that had started during the stall
 - [second-force-keeps-too-much](bugs/second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
 - [second-loss-of-whole-lane-looks-rolled-back](bugs/second-loss-of-whole-lane-looks-rolled-back.md): A lane that was forced before and then loses all its holders is taken for rolled back
 - [send-holds-back-last-csv-row](bugs/send-holds-back-last-csv-row.md): `send` kept a piped CSV row back until the next began
@@ -508,6 +513,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-wrapped-amount-with-leading-zero](bugs/sink-wrapped-amount-with-leading-zero.md): The Kafka sink still counted 2^64 + 5 as 5 if it had a leading zero
 - [skip-file-is-not-written-again](bugs/skip-file-is-not-written-again.md): A skip's terms were never saved if the disk refused them once
 - [slow-audit-fails-on-running-cluster](bugs/slow-audit-fails-on-running-cluster.md): A slow audit failed on a sound, running cluster
+- [slow-clocks-end-a-loss-too-early](bugs/slow-clocks-end-a-loss-too-early.md): With slow clocks on the new machines, a final of 1200 became a final 0
 - [slow-query-pins-evicted-pages](bugs/slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
 - [snapshot-computes-lost-windows](bugs/snapshot-computes-lost-windows.md): An owner that started from a snapshot stored lost windows as final zeros
 - [sniffer-releases-buffer-twice](bugs/sniffer-releases-buffer-twice.md): A client's first bytes were released twice if its connection was closed on its way to an HTTP loop

@@ -112,7 +112,7 @@ took 336 CPU seconds and 6 GB.
 ## What it does not show
 
 - Sockets, TLS, HTTP, or real threads and their races. Work takes time only in [some seeds, and with `--load`](charging-for-work.md).
-- An accepted loss in which committed entries really are lost. Only written stories have that, since every check here rests on one history.
+- Some of what can happen around a real loss of committed entries: [the disasters](simulating-disasters.md) list it.
 - The removal of a node that was declared gone, or the command that declares it. Seeds tell each node directly, and then start the lost ones empty.
 - Recovery after a cluster was started with clocks that are far ahead. Its frontiers are then in the future, and
   only the answers' rightness is checked.

@@ -208,13 +208,12 @@ class FinalsAfterLossTest {
     story.world.runFor(2 * SECOND);
     Inventory.takeAll(story.nodes, 20 * MILLI);
 
+    story.nodes.losses().revert();
     story.harm(reverted, (node, disk) -> disk.rollBackTo(snapshots.get(node)));
     story.world.network().heal();
     story.world.runFor(8 * SECOND);
     assertThat(story.nodes.notReady(0).toString()).contains("has gone back");
-    story.beginToAccept(reverted).awaitFinals();
-    // What a lane that has gone back shows is no proof that a window is whole.
-    story.nodes.losses().accepted(List.of(), List.of());
+    story.acceptLoss(reverted);
     story.awaitWhole();
 
     assertThat(story.readOnAllOwners(key, window)).allMatch(answer -> answer.endsWith(" 1200"));

@@ -28,6 +28,7 @@ public final class LossChecker {
 
   private final World world;
   private final ReplicationChecker replication;
+  private boolean anyReverted;
   private Ranges mayBeIncomplete = Ranges.NONE;
 
   /** By when finals flowed again: the copies that had survived. */
@@ -44,6 +45,14 @@ public final class LossChecker {
   public void strike() {
     replication.allowances().entriesMayBeLost();
     struckAt.add(world.nowMicros());
+  }
+
+  /**
+   * A disk goes back to a block snapshot. If its node does not notice, a lane may go back, and what
+   * that lane shows afterwards proves no window whole.
+   */
+  public void revert() {
+    anyReverted = true;
   }
 
   /**
@@ -68,6 +77,9 @@ public final class LossChecker {
 
   /** No earlier event is lost, since every lane or every partition is whole up to this time. */
   private long provenUntilMicros(List<Inventory> survivors) {
+    if (anyReverted && replication.hasAnyLaneGoneBack()) {
+      return Micros.BEGINNING;
+    }
     Layout layout = world.layout();
     IntStream lanes =
         IntStream.range(0, layout.cluster().size())

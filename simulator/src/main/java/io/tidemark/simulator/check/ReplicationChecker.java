@@ -41,6 +41,8 @@ public final class ReplicationChecker {
   private final Map<Long, Long> closedAt = new HashMap<>();
   private final Map<SimulatedDisk, SyncedJournal> journals = new HashMap<>();
 
+  private boolean anyLaneHasGoneBack;
+
   private record EntryId(int lane, long number) {}
 
   /** For each committed entry that has not been read yet, what its voters had synced by then. */
@@ -353,6 +355,10 @@ public final class ReplicationChecker {
     histories.forEach(history -> history.rewritten.requireNoConflict());
   }
 
+  boolean hasAnyLaneGoneBack() {
+    return anyLaneHasGoneBack;
+  }
+
   FaultAllowances allowances() {
     return allowances;
   }
@@ -484,6 +490,7 @@ public final class ReplicationChecker {
     }
 
     void noteHolders() {
+      anyLaneHasGoneBack |= lane.rolledBackToMicros().isPresent();
       if (lane.leads()) {
         history.heldBy(lane.holders());
       }

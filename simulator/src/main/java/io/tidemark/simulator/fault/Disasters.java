@@ -265,7 +265,10 @@ final class Disasters {
           switch (harm) {
             case EMPTIED, DEAD -> disk.wipe();
             case RESTORED -> disk.restoreFiles(backup.of(node));
-            case REVERTED -> disk.rollBackTo(backup.of(node));
+            case REVERTED -> {
+              disk.rollBackTo(backup.of(node));
+              nodes.losses().revert();
+            }
             case MOVED -> disk.restoreFiles(disk.snapshot());
             case DAMAGED -> damageJournal(node, disk);
             case MISLAID -> nodes.allowances().mislaid(node);
