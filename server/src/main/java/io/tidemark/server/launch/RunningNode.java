@@ -17,6 +17,7 @@ import io.tidemark.host.Timing;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeService;
+import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.ChronyClock;
@@ -212,6 +213,7 @@ final class RunningNode implements NodeContext {
     }
     LOG.info("{}: Restarting its engine.", name);
     clientListener = null;
+    clients.forEach(client -> ClientConnection.of(client).releaseAll());
     clients.add(listener);
     var closed = new CompletableFuture<Void>();
     clients.close().addListener(all -> closed.complete(null));

@@ -54,6 +54,11 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** For a connection whose work is dropped, so that nobody will close its leases. */
+  public void releaseAll() {
+    limits.release(this);
+  }
+
   public Lease newLease() {
     return new Lease(limits, this);
   }

@@ -272,13 +272,17 @@ public final class ClientLimits {
         : EvictionRank.SAFE;
   }
 
-  /** All that it holds counts as free at once, and it can take no more. */
   private void evict(ClientConnection victim, LimitException why) {
+    release(victim);
+    victim.closeSoon(why);
+  }
+
+  /** All that it holds counts as free at once, and it can take no more. */
+  synchronized void release(ClientConnection victim) {
     for (Resource resource : RESOURCES) {
       add(victim, resource, -victim.held(resource));
     }
     victim.evicted = true;
-    victim.closeSoon(why);
   }
 
   /** Only under this object's lock. */

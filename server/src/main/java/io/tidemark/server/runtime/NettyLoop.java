@@ -1,15 +1,18 @@
 package io.tidemark.server.runtime;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
-import java.util.concurrent.Future;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** A {@link Loop} on one of Netty's threads, which would only log an exception and go on. */
 public final class NettyLoop implements Loop {
   private final EventExecutor thread;
   private final HaltHandler halt;
+  private final Set<Future<?>> timers = ConcurrentHashMap.newKeySet();
   private volatile boolean stopped;
 
   public NettyLoop(EventExecutor thread, HaltHandler halt) {
@@ -29,13 +32,20 @@ public final class NettyLoop implements Loop {
 
   @Override
   public Cancellable schedule(long delayMicros, Runnable task) {
+    if (stopped) {
+      return Cancellable.NOTHING;
+    }
     Future<?> timer = thread.schedule(() -> run(task), delayMicros, TimeUnit.MICROSECONDS);
+    timers.add(timer);
+    timer.addListener(timers::remove);
     return () -> timer.cancel(false);
   }
 
   /** Drops every task from now on. The thread goes on, for other nodes of the process. */
   public void stop() {
     stopped = true;
+    // Until it is due, any timer keeps a whole stopped engine on the heap, beside the next one.
+    thread.execute(() -> timers.forEach(timer -> timer.cancel(false)));
   }
 
   private void run(Runnable task) {

@@ -182,6 +182,19 @@ class ClientLimitsTest {
     }
   }
 
+  @Test
+  void aConnectionWhoseWorkIsDroppedHoldsNothingEvenIfALeaseIsClosedLater() {
+    EmbeddedChannel channel = connectAs(MODEST);
+    take(channel, 10);
+    Lease late = take(channel, 20);
+
+    ClientConnection.of(channel).releaseAll();
+    channel.close();
+    late.close();
+
+    assertThat(limits.usage().held().values()).containsOnly(0L);
+  }
+
   private static void assertRefused(Runnable attempt, Kind kind) {
     assertThatThrownBy(attempt::run).hasFieldOrPropertyWithValue("kind", kind);
   }
