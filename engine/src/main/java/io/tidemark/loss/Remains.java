@@ -69,10 +69,16 @@ public final class Remains {
     return archived;
   }
 
-  /** The windows that need those entries, and that some partition has in no archive. */
+  /**
+   * The windows that need those entries, and that some partition has in no archive. Their stored
+   * neighbours are among them, since lists of events and pairs are made from the events around.
+   */
   Windows unarchivedWithout(List<LostEntries> lost) {
     Windows affected = Windows.affectedBy(LostEntries.times(lost), layout.settings());
     Ranges stored = archived.inAll(layout.partitions());
-    return new Windows(affected.totals().without(stored), affected.pairs().without(stored));
+    Windows around = Windows.listing(affected.totals().without(stored), layout.settings());
+    return new Windows(
+        affected.totals().within(around.totals()),
+        affected.pairs().without(stored.without(around.pairs())));
   }
 }

@@ -42,12 +42,21 @@ public record IncompleteWindows(Windows everywhere, Map<Integer, Windows> byPart
      * horizons after it.
      */
     public static Windows affectedBy(Ranges times, Settings settings) {
+      return reachedFrom(times, 2 * settings.horizonMicros(), settings);
+    }
+
+    /** Those whose lists of events or pairs may have an event with such an {@code earliest}. */
+    public static Windows listing(Ranges times, Settings settings) {
+      return reachedFrom(times, 0, settings);
+    }
+
+    private static Windows reachedFrom(Ranges times, long repeatsMicros, Settings settings) {
       long neighboursMicros = 2 * settings.maxUncertaintyMicros() + settings.withinMicros();
       long reachMicros = settings.withinMicros() + (settings.maxUncertaintyMicros() + 1) / 2;
       Ranges totals = Ranges.NONE;
       Ranges pairs = Ranges.NONE;
       for (Range range : times.within(Range.ALL).list()) {
-        long lastMicros = range.until() - 1 + 2 * settings.horizonMicros() + neighboursMicros;
+        long lastMicros = range.until() - 1 + repeatsMicros + neighboursMicros;
         long until = settings.windowOf(lastMicros) + settings.windowMicros();
         totals = totals.with(settings.windowOf(range.from()), until);
         pairs = pairs.with(settings.windowOf(range.from() - reachMicros), until);

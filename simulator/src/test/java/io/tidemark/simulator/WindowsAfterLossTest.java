@@ -568,6 +568,40 @@ class WindowsAfterLossTest extends LossStories {
     }
   }
 
+  /** The lane has lost its past, and the only archive that is left ends between the two events. */
+  @Test
+  void norAreTheyIfThatSignalWasOnlyInArchivesThatAreLostToo() {
+    boot(
+        5,
+        Journal.SEGMENT_BYTES,
+        SizeLimit::usual,
+        Map.of("window", "10s", "within", "2s", "horizon", "2s", "away_after", "10m"));
+    int lane = IntStream.range(0, 5).filter(n -> ownersOutside(n).length == 1).min().orElseThrow();
+    int survivor = ownersOutside(lane)[0];
+    world.runFor(29 * SECOND - world.nowMicros() % (10 * SECOND));
+    long window = save(lane, "paired", 6);
+    world.runFor(3 * SECOND / 2);
+    long next = save(lane, Event.signal("lost", KEY).withSent(world.nowMicros()));
+    save(lane, "unfinished", 1);
+    world.runFor(window + 18 * SECOND - world.nowMicros());
+    world.machine(survivor).kill();
+    world.runFor(100 * SECOND);
+    int partition = world.layout().partitionOf(KEY);
+    Query list = new Query.Pairs(partition, KEY, window, Grade.POSSIBLE, null, null, 10);
+
+    IntStream.of(world.layout().holders(lane)).forEach(node -> world.machine(node).crash());
+    world.machine(survivor).start();
+    loseAndAccept(world.layout().holders(lane));
+
+    assertIncomplete(next, 0);
+    for (int owner : ownersOfKey()) {
+      assertThat(statusOf(ask(owner, list)))
+          .as("%s of %s", ask(owner, list), resultOn(owner, window))
+          .isEqualTo(Status.INCOMPLETE);
+    }
+    assertThatOnlyThePairsAreIncomplete(window, 6);
+  }
+
   @Test
   void theTotalsOfAWindowWhosePairsAreInDoubtAreStillServed() {
     boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("within", "10s"));
