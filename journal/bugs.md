@@ -286,13 +286,16 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [duration-not-read-back](bugs/duration-not-read-back.md): Some durations were accepted, and could not be read back
 - [emptied-lane-is-founded-again](bugs/emptied-lane-is-founded-again.md): A lane whose emptied holders started first began again
 - [emptied-nodes-ignore-removed-list](bugs/emptied-nodes-ignore-removed-list.md): Emptied nodes founded the cluster anew, though their file listed a removed node
+- [emptied-participant-is-seated-by-old-record](bugs/emptied-participant-is-seated-by-old-record.md): Nodes that were emptied after a loss took their seats from its record, and gave final zeros
 - [emptied-while-running](bugs/emptied-while-running.md): A node whose folder was emptied gave receipts for a journal that no longer existed
+- [engine-restart-keeps-memory](bugs/engine-restart-keeps-memory.md): The restart of an engine kept the old one on the heap, and the leases of its open calls
 - [event-list-not-marked-provisional](bugs/event-list-not-marked-provisional.md): A window's list of events did not say whether it was final, and a final one could list a repeat
 - [evicted-frames-stay-queued](bugs/evicted-frames-stay-queued.md): The frames of a connection that had to give way stayed in memory
 - [failed-access-stops-node](bugs/failed-access-stops-node.md): One passing error from `access(2)` stopped a node
 - [failure-cost-counts-scrubbing](bugs/failure-cost-counts-scrubbing.md): `FailureCostTest` measured the phase of the scrubbers
 - [feed-stuck-at-two-lost-entries](bugs/feed-stuck-at-two-lost-entries.md): After two losses in a row, some owners never gave finals again
 - [files-readable-by-others](bugs/files-readable-by-others.md): Two files in a data folder could be read by other users
+- [final-list-beside-unarchived-window](bugs/final-list-beside-unarchived-window.md): After a loss, a stored window listed fewer pairs than it counted, and called the list final
 - [final-pair-list-turns-provisional](bugs/final-pair-list-turns-provisional.md): An owner that parked windows called a final list of pairs provisional again
 - [final-pairs-change-before-named-times](bugs/final-pairs-change-before-named-times.md): After an accepted loss, final pairs changed in a window that ends before the named times
 - [final-window-lists-a-repeat](bugs/final-window-lists-a-repeat.md): During a preview, a final window listed a repeat as a counted event
@@ -359,6 +362,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [list-says-false-things](bugs/list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
 - [logs-not-whole-after-faults](bugs/logs-not-whole-after-faults.md): A node had not shown its logs whole 30 s after all faults had ended
 - [local-chronyd-is-trusted](bugs/local-chronyd-is-trusted.md): A chronyd without a source is trusted
+- [lone-node-forgets-accepted-loss](bugs/lone-node-forgets-accepted-loss.md): A cluster of one node forgot its accepted losses if their file was damaged
 - [long-audit-fails-under-keep](bugs/long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
 - [long-away-after-keeps-node-out](bugs/long-away-after-keeps-node-out.md): With a long `away_after`, a restarted node never took events again
 - [long-horizon-halts-partition](bugs/long-horizon-halts-partition.md): A partition halted when two horizons needed over 2,097,152 pages

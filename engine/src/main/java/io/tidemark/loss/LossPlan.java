@@ -121,10 +121,12 @@ final class LossPlan {
     }
     Windows windows = Windows.affectedBy(unknown, layout.settings());
     List<LostEntries> allLost = Stream.concat(lostEarlier.stream(), lost.stream()).toList();
+    NavigableMap<Integer, Long> disks = new TreeMap<>();
+    reports.forEach((node, report) -> disks.put(node, report.disk()));
     return new LossRecord(
         ballot.id(),
         ballot.word().run(),
-        List.copyOf(reports.keySet()),
+        disks,
         gathered.stream().sorted(Comparator.comparingInt(LaneEnding::lane)).toList(),
         List.copyOf(lost),
         new IncompleteWindows(windows.with(remains.unarchivedWithout(allLost)), Map.of()),

@@ -6,8 +6,11 @@ import io.tidemark.membership.KnownChanges;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -15,7 +18,8 @@ import java.util.stream.Stream;
  *
  * @param id a random number, which also names the files of its salvage
  * @param run as {@link Word#run}
- * @param participants the nodes from whose disks it was made
+ * @param participants the nodes from whose disks it was made, each with its {@link
+ *     LossState.Frozen#disk}
  * @param endings the lanes that go on in a new generation
  * @param lost the entries that no node waits for any more
  * @param unknownFromMicros from this window on, a disk that took no part may have stored events
@@ -27,7 +31,7 @@ import java.util.stream.Stream;
 public record LossRecord(
     long id,
     long run,
-    List<Integer> participants,
+    NavigableMap<Integer, Long> participants,
     List<LaneEnding> endings,
     List<LostEntries> lost,
     IncompleteWindows incomplete,
@@ -47,7 +51,7 @@ public record LossRecord(
     return new LossRecord(
         0,
         0,
-        List.of(),
+        Collections.emptyNavigableMap(),
         endings.distinct().sorted(order).toList(),
         lost.distinct().sorted(LostEntries.ORDER).toList(),
         incomplete,
@@ -60,7 +64,7 @@ public record LossRecord(
     return new LossRecord(
         in.int64(),
         in.int64(),
-        in.list(WireReader::natural),
+        readParticipants(in),
         in.list(LaneEnding::read),
         in.list(LostEntries::read),
         IncompleteWindows.read(in),
@@ -69,10 +73,22 @@ public record LossRecord(
         KnownChanges.read(in));
   }
 
+  private static NavigableMap<Integer, Long> readParticipants(WireReader in) {
+    NavigableMap<Integer, Long> disks = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      disks.put(in.natural(), in.int64());
+    }
+    return disks;
+  }
+
+  boolean wasMadeFrom(int node, long disk) {
+    return Long.valueOf(disk).equals(participants.get(node));
+  }
+
   WireWriter writeTo(WireWriter out) {
     out.int64(id)
         .int64(run)
-        .list(participants, (to, node) -> to.varint(node))
+        .list(participants.entrySet(), (to, one) -> to.varint(one.getKey()).int64(one.getValue()))
         .list(endings, (to, ending) -> ending.writeTo(to))
         .list(lost, (to, entries) -> entries.writeTo(to));
     return changes.writeTo(

@@ -33,8 +33,13 @@ record LossState(LossRecords records, Stage stage) {
 
   record Running() implements Stage {}
 
-  /** Its lanes and owners stand still, and it works for no lower ballot. */
-  record Frozen(Ballot ballot, Optional<Ballot.Vote> vote) implements Stage {}
+  /**
+   * Its lanes and owners stand still, and it works for no lower ballot.
+   *
+   * @param disk a random number, drawn when the node froze and kept through later ballots. It tells
+   *     this disk from any other that the node has had
+   */
+  record Frozen(long disk, Ballot ballot, Optional<Ballot.Vote> vote) implements Stage {}
 
   /**
    * Each start brings the disk in line with the records, until one has finished that.
@@ -65,7 +70,7 @@ record LossState(LossRecords records, Stage stage) {
     Stage stage =
         switch (in.below(3)) {
           case 0 -> new Running();
-          case 1 -> new Frozen(Ballot.read(in), Ballot.Vote.read(in));
+          case 1 -> new Frozen(in.int64(), Ballot.read(in), Ballot.Vote.read(in));
           default -> {
             NavigableMap<Integer, Long> kept = new TreeMap<>();
             for (int left = in.count(); left > 0; left--) {
@@ -80,7 +85,7 @@ record LossState(LossRecords records, Stage stage) {
   private void writeTo(WireWriter out) {
     records.writeTo(out);
     if (stage instanceof Frozen frozen) {
-      Ballot.Vote.write(frozen.ballot.writeTo(out.varint(1)), frozen.vote);
+      Ballot.Vote.write(frozen.ballot.writeTo(out.varint(1).int64(frozen.disk)), frozen.vote);
     } else if (stage instanceof Installing installing) {
       out.varint(2)
           .list(

@@ -7,6 +7,7 @@ import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Host;
 import io.tidemark.host.StateSaver;
+import io.tidemark.host.UnusableFolderException;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.lane.store.Journal;
@@ -36,11 +37,24 @@ public final class LossStore {
   /** Blocks while it reads the disk, and writes nothing. */
   public LossStore(Host host) throws IOException {
     this.host = host;
+    requireRecordsIfAlone(host);
     state = LossState.savedOn(host.disk(), host.layout().settings());
     saved = state;
     staging = host.worker("salvage", host.loop());
     records = state.records();
     saver = new StateSaver<>(host, LossState.FILE, this::onSaved);
+  }
+
+  /** No peer could give them back, and the incomplete windows would pass for final. */
+  private static void requireRecordsIfAlone(Host host) throws IOException {
+    String path = LossState.FILE.path();
+    if (host.layout().cluster().replicas() == 1
+        && host.disk().exists(path)
+        && LossState.FILE.read(host.disk()).isEmpty()) {
+      throw new UnusableFolderException(
+          "The file %s is damaged, and no other node knows which windows are incomplete. Put back a copy from after the last accepted loss, or restore the whole folder from a backup."
+              .formatted(path));
+    }
   }
 
   /** Those with which this engine has started. */
@@ -138,13 +152,14 @@ public final class LossStore {
       throw new IllegalStateException("A node can't freeze for " + ballot + " in " + state.stage());
     }
     Optional<Ballot.Vote> vote = frozen().flatMap(LossState.Frozen::vote);
-    change(new LossState(records, new LossState.Frozen(ballot, vote)));
+    long disk = frozen().map(LossState.Frozen::disk).orElseGet(host.random()::nextLong);
+    change(new LossState(records, new LossState.Frozen(disk, ballot, vote)));
   }
 
   void vote(LossRecord record) {
-    Ballot ballot = frozen().orElseThrow().ballot();
-    var vote = new Ballot.Vote(ballot, record);
-    change(new LossState(records, new LossState.Frozen(ballot, Optional.of(vote))));
+    LossState.Frozen was = frozen().orElseThrow();
+    var vote = Optional.of(new Ballot.Vote(was.ballot(), record));
+    change(new LossState(records, new LossState.Frozen(was.disk(), was.ballot(), vote)));
   }
 
   /**
@@ -154,15 +169,7 @@ public final class LossStore {
    *     was lost, and nothing is then cut a second time
    */
   void adopt(LossRecords newer, IntUnaryOperator generationOf) {
-    boolean tookPart =
-        frozen()
-            .flatMap(LossState.Frozen::vote)
-            .map(Ballot.Vote::record)
-            .filter(
-                own ->
-                    own.participants().contains(host.self())
-                        && records.with(own).agreed().equals(newer.agreed()))
-            .isPresent();
+    boolean tookPart = frozen().filter(own -> tookPart(own, newer)).isPresent();
     NavigableMap<Integer, Long> keptByLane = new TreeMap<>();
     long archivesUntilMicros = Micros.NEVER;
     List<LaneEnding> installed = records.endings().toList();
@@ -183,6 +190,16 @@ public final class LossStore {
         new LossState.Installing(
             keptByLane, tookPart ? Micros.NEVER : archivesUntilMicros, tookPart);
     change(new LossState(newer, installing));
+  }
+
+  /**
+   * A vote does not show that. A later ballot has an emptied disk save the record too, though its
+   * node may have acted on it, and acknowledged entries since.
+   */
+  private boolean tookPart(LossState.Frozen own, LossRecords newer) {
+    int next = records.agreed().size();
+    return newer.agreed().size() == next + 1
+        && newer.agreed().get(next).wasMadeFrom(host.self(), own.disk());
   }
 
   private void change(LossState next) {

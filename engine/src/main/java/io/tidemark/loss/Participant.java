@@ -122,10 +122,12 @@ final class Participant {
   }
 
   private void report(Caller caller, Promise promise) {
+    LossState.Frozen frozen = store.frozen().orElseThrow();
     var report =
         new Report(
             promise.token,
-            store.frozen().flatMap(LossState.Frozen::vote),
+            frozen.disk(),
+            frozen.vote(),
             holdings(),
             owned().orElseThrow(),
             node.changes().known(),

@@ -11,12 +11,14 @@ import java.util.Optional;
  *
  * @param token must come with every later request of the attempt. A node that has restarted no
  *     longer knows it, since it may no longer have what it reported
+ * @param disk as {@link LossState.Frozen#disk}
  * @param owned the times of which its owners have every saved event
  * @param storedBeforeMicros how far all partitions have been stored, as far as it has heard
  * @param finalBeforeMicros how far any owner has come, as far as it has heard
  */
 record Report(
     long token,
+    long disk,
     Optional<Ballot.Vote> vote,
     Holdings holdings,
     PartitionTimes owned,
@@ -27,6 +29,7 @@ record Report(
   static Report read(WireReader in) {
     return new Report(
         in.int64(),
+        in.int64(),
         Ballot.Vote.read(in),
         Holdings.read(in),
         PartitionTimes.read(in),
@@ -36,7 +39,7 @@ record Report(
   }
 
   WireWriter writeTo(WireWriter out) {
-    holdings.writeTo(Ballot.Vote.write(out.int64(token), vote));
+    holdings.writeTo(Ballot.Vote.write(out.int64(token).int64(disk), vote));
     return changes.writeTo(owned.writeTo(out)).int64(storedBeforeMicros).int64(finalBeforeMicros);
   }
 }

@@ -123,7 +123,7 @@ final class LossHandling {
         || agreement
             .records()
             .madeBy(telling.run())
-            .filter(record -> record.participants().contains(node))
+            .filter(record -> record.participants().containsKey(node))
             .isPresent();
   }
 

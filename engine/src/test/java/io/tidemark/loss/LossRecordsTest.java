@@ -10,6 +10,7 @@ import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.KnownChanges;
 import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class LossRecordsTest {
@@ -62,7 +63,7 @@ class LossRecordsTest {
     return new LossRecord(
         id,
         0,
-        List.of(),
+        new TreeMap<>(),
         endings,
         lost,
         window(1),

@@ -2,17 +2,23 @@ package io.tidemark.simulator;
 
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.event.Event;
+import io.tidemark.host.Disk;
+import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.loss.LossStore;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.DiskLoss.Declaration;
 import io.tidemark.node.Node;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.time.Cancellable;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -172,6 +178,35 @@ class LossAgreementTest extends LossStories {
     assertThat(records().epoch()).isNotEqualTo(epoch);
   }
 
+  /** They save that record a second time, but it was not made from their new disks. */
+  @Test
+  void holdersThatAreEmptiedWhileANodeStillWaitsForTheRecordGetNoSeatFromIt() {
+    List.of(0, 1).forEach(this::empty);
+    world.runFor(5 * SECOND);
+    world
+        .network()
+        .drop((from, to, message) -> to == 2 && message[0] == MessageTopic.LOSS_RECORDS.code());
+    tellOnce(2, Set.of(0, 1), 7);
+    assertThat(world.runUntil(() -> !records().list().isEmpty(), 10 * SECOND)).isTrue();
+    world.machine(2).kill();
+    awaitEndOfLoss();
+    for (int turn = 0; turn < 10; turn++) {
+      List.of(0, 1).forEach(node -> nodes[node].declareGone(Set.of(2)));
+      world.runFor(SECOND);
+    }
+    long window = save(0, "later", 9);
+
+    List.of(0, 1).forEach(this::empty);
+    world.network().heal();
+    world.machine(2).start();
+    world.runFor(20 * SECOND);
+
+    assertThat(isFinal(window)).as("%s", result(window)).isFalse();
+    runTheCommand(Set.of(0, 1), 8);
+    awaitWhole();
+    assertIncomplete(window, 0);
+  }
+
   @Test
   void aNodeThatLosesItsFileOfRecordsCutsNothingASecondTime() {
     loseAnEventThatOneOwnerHas();
@@ -191,6 +226,30 @@ class LossAgreementTest extends LossStories {
     }
     assertThat(nodes).allMatch(node -> node.lossRecords().list().size() == 1);
     assertThatAllOwnersCount(window, 9);
+  }
+
+  @Test
+  void aLoneNodeDoesNotStartWithoutItsRecords() throws IOException {
+    boot(1);
+    SimulatedMachine machine = world.machine(0);
+    SimulatedDisk backup = machine.disk().snapshot();
+    world.runFor(5 * SECOND);
+    long window = save(0, "after the backup", 9);
+    machine.crash();
+    machine.disk().restoreFiles(backup);
+    machine.start();
+    world.runFor(5 * SECOND);
+    runTheCommand(Set.of(), 7);
+    assertIncomplete(window, 0);
+
+    Host host = machine.host();
+    try (Disk.File file = host.disk().open("losses/records")) {
+      file.truncate(file.sizeBytes() - 1);
+    }
+
+    assertThatThrownBy(() -> new LossStore(host))
+        .isInstanceOf(UnusableFolderException.class)
+        .hasMessageContaining("losses/records");
   }
 
   @Test
