@@ -12,11 +12,24 @@ import java.util.stream.Stream;
  */
 public final class ScratchFolder implements Closeable {
   private final Path path;
+  private final boolean goesOnExit;
   private final Thread onExit = new Thread(this::deleteOnExit);
 
   public ScratchFolder(Path parent, String prefix) throws IOException {
+    this(parent, prefix, true);
+  }
+
+  private ScratchFolder(Path parent, String prefix, boolean goesOnExit) throws IOException {
     path = Files.createTempDirectory(parent, prefix);
-    Runtime.getRuntime().addShutdownHook(onExit);
+    this.goesOnExit = goesOnExit;
+    if (goesOnExit) {
+      Runtime.getRuntime().addShutdownHook(onExit);
+    }
+  }
+
+  /** One that only closing deletes, for work that goes on after the process was told to stop. */
+  public static ScratchFolder untilClosed(Path parent, String prefix) throws IOException {
+    return new ScratchFolder(parent, prefix, false);
   }
 
   public Path path() {
@@ -28,7 +41,9 @@ public final class ScratchFolder implements Closeable {
     try {
       Runtime.getRuntime().removeShutdownHook(onExit);
     } catch (IllegalStateException exiting) {
-      return;
+      if (goesOnExit) {
+        return;
+      }
     }
     delete(path);
   }

@@ -50,6 +50,7 @@ final class Reconciliation {
                         new CountAndSum(1, event.amount()), CountAndSum::plus);
                   }
                 })
+            .outlastingSignals()
             .run();
     CountAndSum replay = sum(replayed, lastWindow);
     CountAndSum finals = finalsSum.upTo(lastWindow);
