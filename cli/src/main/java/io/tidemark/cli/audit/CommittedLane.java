@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,21 +131,23 @@ public final class CommittedLane {
           .filter(found -> isThisEntry(copy, found))
           .ifPresent(found -> versions.put(copy, found.entry().bytes()));
     }
-    Optional<byte[]> agreed =
-        versions.values().stream()
-            .max(
-                Comparator.comparingLong(
-                    bytes ->
-                        versions.values().stream()
-                            .filter(other -> Arrays.equals(bytes, other))
-                            .count()));
-    versions.forEach(
-        (copy, bytes) -> {
-          if (!Arrays.equals(bytes, agreed.orElseThrow())) {
-            findings.damage(copy.node, place() + " differs from another holder's");
-          }
-        });
-    return agreed.map(LaneEntry::new);
+    ToLongFunction<byte[]> votes =
+        bytes -> versions.values().stream().filter(other -> Arrays.equals(bytes, other)).count();
+    Optional<byte[]> chosen = versions.values().stream().max(Comparator.comparingLong(votes));
+    long most = chosen.map(votes::applyAsLong).orElse(0L);
+    if (most < versions.size()) {
+      boolean isTie =
+          versions.values().stream().filter(bytes -> votes.applyAsLong(bytes) == most).count()
+              > most;
+      String doubt = isTie ? ", and no majority says which is right" : "";
+      versions.forEach(
+          (copy, bytes) -> {
+            if (isTie || votes.applyAsLong(bytes) < most) {
+              findings.damage(copy.node, place() + " differs from another holder's" + doubt);
+            }
+          });
+    }
+    return chosen.map(LaneEntry::new);
   }
 
   /**

@@ -241,6 +241,18 @@ class AuditTest {
   void namesTheOneHolderWhoseEntryWasAlteredUnderAGoodChecksum() throws Exception {
     FileTamperer.rewrite(folders.get(1), oneCentMore());
     assertOnlyDamage("us-west-0", "differs from another holder's");
+    assertThat(audit().run().findings()).hasSize(1);
+  }
+
+  @Test
+  void namesBothHoldersIfTheOnlyTwoCopiesDiffer() throws Exception {
+    FileTamperer.rewrite(folders.get(1), oneCentMore());
+    FileTamperer.rewrite(folders.get(0), (term, entry, to) -> {});
+    assertThat(audit().run().findings())
+        .filteredOn(finding -> finding.detail().contains("differs from another holder's"))
+        .allMatch(finding -> finding.detail().contains("no majority"))
+        .extracting(Finding::node)
+        .containsExactlyInAnyOrder("us-west-0", "london-0");
   }
 
   @Test
@@ -252,7 +264,12 @@ class AuditTest {
             to.append(term, entry);
           }
         });
-    assertOnlyDamage("us-west-0", "differs from another holder's");
+    // All later entries have moved up, and the last before the stop may be on just two holders.
+    assertThat(audit().run().findings())
+        .allMatch(finding -> finding.kind() == Finding.Kind.DAMAGE)
+        .filteredOn(finding -> !finding.detail().contains("no majority"))
+        .allMatch(finding -> finding.node().equals("us-west-0"))
+        .anyMatch(finding -> finding.detail().contains("differs from another holder's"));
   }
 
   @Test

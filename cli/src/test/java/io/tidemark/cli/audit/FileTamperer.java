@@ -161,7 +161,8 @@ final class FileTamperer {
   /** Puts other events in the place of each copy of the one with that id. */
   static Change replacing(String id, Function<Event, List<Event>> replacement) {
     return (term, entry, to) -> {
-      WireWriter out = LaneEntry.header(entry.frontier(), entry.reachMicros(), 0);
+      WireWriter out =
+          LaneEntry.header(entry.frontier(), entry.reachMicros(), entry.writtenAfterMicros(), 0);
       for (PartitionSections sections = entry.sections(); sections.next(); ) {
         EventCursor events = sections.events().cursor();
         EventWriter run = new EventWriter(0);
