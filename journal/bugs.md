@@ -246,6 +246,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [add-writes-unloadable-file](bugs/add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
 - [ask-names-wrong-partition](bugs/ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
 - [audit-aborts-when-a-folder-is-deleted](bugs/audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it
+- [audit-blames-either-side-of-a-tie](bugs/audit-blames-either-side-of-a-tie.md): The audit could blame the sound one of two copies
 - [audit-exports-share-a-file](bugs/audit-exports-share-a-file.md): The audit wrote both exports to one file, and exited with 0
 - [audit-fails-after-freed-archive](bugs/audit-fails-after-freed-archive.md): The audit failed for good after rot in a freed archive
 - [audit-fails-after-power-cut](bugs/audit-fails-after-power-cut.md): The audit called finals that a power cut had torn damage
@@ -260,6 +261,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-skips-finals-found-later](bugs/audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
 - [audit-walks-idle-time](bugs/audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
 - [backup-of-earlier-cluster-is-accepted](bugs/backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` was accepted
+- [demo-ends-without-audit-on-signal](bugs/demo-ends-without-audit-on-signal.md): After Ctrl-C, the demo crashed before its audit
 - [emptied-cluster-gives-final-zeros](bugs/emptied-cluster-gives-final-zeros.md): Nodes that all started on empty folders gave final zeros
 - [binary-ask-withdrawn-too-soon](bugs/binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
 - [blank-learner-hides-a-loss](bugs/blank-learner-hides-a-loss.md): A blank learner made the named loss too short
