@@ -213,11 +213,13 @@ final class RunningNode implements NodeContext {
     }
     LOG.info("{}: Restarting its engine.", name);
     clientListener = null;
-    clients.forEach(client -> ClientConnection.of(client).releaseAll());
+    List<ClientConnection> dropped = clients.stream().map(ClientConnection::of).toList();
     clients.add(listener);
     var closed = new CompletableFuture<Void>();
     clients.close().addListener(all -> closed.complete(null));
     closed
+        // Any earlier, and a call would get an error where it must see its connection end.
+        .thenRun(() -> dropped.forEach(ClientConnection::releaseAll))
         .thenRunAsync(this::stopEngine, loop::execute)
         .thenApplyAsync(stopped -> reopenDisk(), shared.threads().blocking())
         .thenComposeAsync(
