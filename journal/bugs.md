@@ -262,6 +262,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-walks-idle-time](bugs/audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
 - [backup-of-earlier-cluster-is-accepted](bugs/backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` was accepted
 - [demo-ends-without-audit-on-signal](bugs/demo-ends-without-audit-on-signal.md): After Ctrl-C, the demo crashed before its audit
+- [backup-of-format-8-passes-for-current](bugs/backup-of-format-8-passes-for-current.md): A backup of 926ea8bf that was restored with `cp -r` gave final zeros
 - [emptied-cluster-gives-final-zeros](bugs/emptied-cluster-gives-final-zeros.md): Nodes that all started on empty folders gave final zeros
 - [binary-ask-withdrawn-too-soon](bugs/binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
 - [blank-learner-hides-a-loss](bugs/blank-learner-hides-a-loss.md): A blank learner made the named loss too short
@@ -400,6 +401,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [one-batch-ends-node-with-small-heap](bugs/one-batch-ends-node-with-small-heap.md): One allowed batch ended a node with a small heap
 - [one-clock-outvotes-all](bugs/one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
 - [one-id-many-copies-exhausts-heap](bugs/one-id-many-copies-exhausts-heap.md): Many small copies of one id ran an owner out of memory
+- [one-node-refuses-its-backup](bugs/one-node-refuses-its-backup.md): A cluster of one refused a backup that was taken while it ran
 - [one-page-of-pairs-blocks-reads](bugs/one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes
 - [only-witness-of-rollback-is-away](bugs/only-witness-of-rollback-is-away.md): A lane that went back gives finals while the only node that knows is away
 - [other-format-is-mended](bugs/other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed
@@ -443,6 +445,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restart-forgets-found-damage](bugs/restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
 - [restart-with-dead-member-stalls](bugs/restart-with-dead-member-stalls.md): With one node dead, a joint restart of two others stopped their lanes and all finals
 - [restarts-forgive-a-jump](bugs/restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
+- [restore-waits-for-a-later-node](bugs/restore-waits-for-a-later-node.md): `restore` waited without end if the members had changed since the backup
 - [restored-holder-hears-nobody](bugs/restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
 - [rollback-unseen-though-finals-stored](bugs/rollback-unseen-though-finals-stored.md): A rollback went unnoticed though other disks had finals that proved it
 - [rolled-back-lane-commits-before-it-stops](bugs/rolled-back-lane-commits-before-it-stops.md): A lane that was known to have gone back committed once more, and finals changed
@@ -522,6 +525,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [slow-clocks-end-a-loss-too-early](bugs/slow-clocks-end-a-loss-too-early.md): With slow clocks on the new machines, a final of 1200 became a final 0
 - [slow-query-pins-evicted-pages](bugs/slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
 - [snapshot-computes-lost-windows](bugs/snapshot-computes-lost-windows.md): An owner that started from a snapshot stored lost windows as final zeros
+- [snapshot-repeats-an-adoption](bugs/snapshot-repeats-an-adoption.md): A snapshot of a folder that had just been adopted passed for current, despite `mark_dir`
 - [sniffer-releases-buffer-twice](bugs/sniffer-releases-buffer-twice.md): A client's first bytes were released twice if its connection was closed on its way to an HTTP loop
 - [source-hides-gap-after-early-crash](bugs/source-hides-gap-after-early-crash.md): A new Kafka source that crashed before its first flush left a silent gap
 - [source-never-starts-with-keep](bugs/source-never-starts-with-keep.md): With `keep` set and one owner dead, a new Kafka source wrote nothing
@@ -568,6 +572,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [unfinished-suspect-file-stays](bugs/unfinished-suspect-file-stays.md): A small temporary file stayed for good in a series' folder
 - [unknown-hides-its-sent](bugs/unknown-hides-its-sent.md): An `unknown` receipt did not say which `sent` to use
 - [unknown-then-not-found-then-counts](bugs/unknown-then-not-found-then-counts.md): After `Unknown`, a look-up said "not saved", and the event then counted
+- [unmounted-start-deletes-the-mark](bugs/unmounted-start-deletes-the-mark.md): With `mark_dir`, one start before the volumes were mounted made all folders copies
 - [unreadable-chunk-blocks-start](bugs/unreadable-chunk-blocks-start.md): A closed chunk that could not be read kept its node from starting
 - [unreadable-file-stops-scrubber-and-keep](bugs/unreadable-file-stops-scrubber-and-keep.md): One unreadable chunk stopped all scrubbing, and `keep` in its lane
 - [unreadable-lane-file-blocks-start](bugs/unreadable-lane-file-blocks-start.md): One unreadable file of a lane kept its node from starting
@@ -576,6 +581,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [unstarted-joiner-blocks-removal](bugs/unstarted-joiner-blocks-removal.md): While an added node had not been started, no node was whole and no removal ended
 - [unstarted-joiner-gives-up-the-past](bugs/unstarted-joiner-gives-up-the-past.md): `--accept-loss` gave up the whole past for a joining node that had never run
 - [up-forgets-data-paths](bugs/up-forgets-data-paths.md): `up` threw away edited `data` paths, and started empty nodes
+- [waiting-node-seals-a-backup](bugs/waiting-node-seals-a-backup.md): A waiting node sealed a backup that was copied into its folder, and then gave final zeros
 - [waiting-partitions-outgrow-budget](bugs/waiting-partitions-outgrow-budget.md): Partitions whose events waited each grew to the whole budget
 - [walk-back-misses-copy-at-window-edge](bugs/walk-back-misses-copy-at-window-edge.md): The walk over lost windows passed the copy that counts
 - [walk-back-stops-at-lost-windows](bugs/walk-back-stops-at-lost-windows.md): A look-up gave 503 for an intact event that was sent again after a loss

@@ -42,12 +42,24 @@ public final class RestoreBackups {
         () -> {
           local.requireRunning(local.nodes());
           try {
-            local.addresses().forEach(url -> client.only(url).status());
+            MembersResponse members = client.poll();
+            local.nodes().stream()
+                .filter(node -> members.node(local.cluster().name(node)).isPresent())
+                .forEach(node -> client.only(local.address(node)).status());
             return Optional.empty();
           } catch (MembersClient.Unavailable e) {
             return Optional.of("Waiting for the nodes to start.");
           }
         });
+    MembersResponse members = client.list();
+    local.nodes().stream()
+        .map(local.cluster()::name)
+        .filter(name -> !members.hasEverHad(name))
+        .forEach(
+            name ->
+                waiting.say(
+                    "The backups have no member %s. Use the cluster file from their time, and add nodes again afterwards."
+                        .formatted(name)));
   }
 
   /** Returns once finals flow. Fails by {@link SetupException} if nothing waits for that word. */
@@ -75,7 +87,7 @@ public final class RestoreBackups {
     return unheard.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "Waiting to hear from %s. Start each, with its backup or with an empty folder."
+            "Waiting to hear from %s. Start each, with its backup or with an empty folder. For one that was removed after the backup, or has no machine, run 'tidemark members remove --gone --accept-loss' instead."
                 .formatted(String.join(", ", unheard)));
   }
 

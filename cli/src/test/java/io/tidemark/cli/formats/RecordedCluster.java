@@ -1,7 +1,11 @@
 package io.tidemark.cli.formats;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.StoppedFolder;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -61,6 +65,16 @@ public record RecordedCluster(String name) {
         Files.readString(clusterFile)
             .replaceAll("\\{ offset_us = -?\\d+", "{ offset_us = " + offsetMicros)
             .replaceAll("drift_ppm = -?\\d+", "drift_ppm = 0"));
+  }
+
+  /** Unpacks it, and gives the word that the folders were only moved. */
+  public void moveTo(Path dir) throws IOException {
+    unpack(dir);
+    ClusterFile file = ClusterFile.read(dir.resolve(ClusterFile.NAME));
+    for (int node : file.present()) {
+      StoppedFolder folder = StoppedFolder.of(file, file.listed().name(node)).orElseThrow();
+      assertThat(folder.adopt(false)).isEmpty();
+    }
   }
 
   private List<JsonNode> lines() throws IOException {

@@ -75,6 +75,37 @@ class BackupsTest {
   }
 
   @Test
+  void aClusterOfOneIsRestoredFromABackupWhoseMarkWasReadAfterItsJournal() throws Exception {
+    String before = startAndSave(1);
+    run("cp -a $D/data $B");
+    String lost = saveUntilFinal("lost", 1_200);
+    run("cd $D/data; cp -a --parents */lanes/synced $B");
+    run("./tidemark down --dir $D; rm -r $D/data; cp -a $B $D/data");
+
+    assertThat(tidemark("up", "--dir", cluster.dir(), "--detach").err()).contains("are copies");
+    assertThat(status(0).get("folder").asText()).isEqualTo("old-copy");
+    succeed("restore", "--accept-loss", "--dir", cluster.dir());
+
+    assertRestored(before, lost);
+  }
+
+  @Test
+  @Timeout(120)
+  void aRestoreDoesNotWaitForANodeThatWasAddedAfterTheBackup() throws Exception {
+    String before = startAndSave(3);
+    run(stepsUnder("Of a running cluster"));
+    succeed("members", "add", "--dir", cluster.dir());
+    run("./tidemark down --dir $D; rm -r $D/data");
+    run(stepsUnder(RESTORE).replaceAll(".*tidemark restore.*", ""));
+
+    Outcome restore = tidemark("restore", "--accept-loss", "--dir", cluster.dir());
+
+    assertThat(restore.exit()).as(restore.err()).isZero();
+    assertThat(restore.err()).contains("The backups have no member frankfurt-0");
+    calls.awaitFinalSum(cluster.address(0), before, 7);
+  }
+
+  @Test
   void aMovedClusterIsAdoptedWhileItIsStoppedOrWithACodeThatWorksOnce() throws Exception {
     String before = startAndSave(3);
     run(stepsUnder(MOVE));

@@ -2,6 +2,7 @@ package io.tidemark.cli.operate;
 
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.cluster.Cluster;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +36,8 @@ class CopyToolsTest {
   }
 
   @TempDir private Path top;
+  private World world;
+  private SimulatedMachine machine;
   private Node node;
 
   @ParameterizedTest
@@ -62,11 +66,27 @@ class CopyToolsTest {
     assertThat(noticed).containsExactly(stopped, earlier, lastSecond);
   }
 
-  private boolean isNoticed(Backup backup, String restore) throws Exception {
-    Path dir = Files.createDirectory(top.resolve(backup.name()));
+  @Test
+  void aNodeThatWaitsOnAnEmptyFolderDoesNotSealABackupThatIsCopiedIntoIt() throws Exception {
+    begin(top);
+    machine.kill();
+    run(top, "cp -r data backup; rm -r data/*");
+    machine.start();
+    world.runFor(SECOND);
+
+    run(top, "sleep 0.1; cp -r backup/. data");
+    Throwable halt = catchThrowable(() -> world.runFor(11 * SECOND));
+    machine.kill();
+    machine.start();
+
+    assertThat(node.status().folder()).isEqualTo(CopiedFolder.State.COPY);
+    assertThat(halt).hasStackTraceContaining("lanes/seal was overwritten");
+  }
+
+  private void begin(Path dir) throws Exception {
     var disk = new FolderDisk(Files.createDirectory(dir.resolve("data")));
-    World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
-    SimulatedMachine machine = world.machine(0);
+    world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
+    machine = world.machine(0);
     world.boot(host -> (from, message) -> {});
     for (String emptyFile : machine.disk().paths()) {
       disk.open(emptyFile).close();
@@ -80,6 +100,11 @@ class CopyToolsTest {
     machine.start();
     world.runFor(2 * SECOND);
     assertThat(node.status().frontier()).isPositive();
+  }
+
+  private boolean isNoticed(Backup backup, String restore) throws Exception {
+    Path dir = Files.createDirectory(top.resolve(backup.name()));
+    begin(dir);
     if (backup == Backup.OF_A_STOPPED_NODE) {
       machine.kill();
     }

@@ -65,7 +65,7 @@ class IncompleteResultsTest {
   @BeforeAll
   @Timeout(300)
   static void start(@TempDir Path dir) throws Exception {
-    new RecordedCluster("926ea8bf/accepted-loss").unpack(dir);
+    new RecordedCluster("926ea8bf/accepted-loss").moveTo(dir);
     cluster = LocalCluster.start(new LocalSpec(dir).port(Ports.findFree(20))).awaitReady();
     node = cluster.address(0);
     OperatorCalls.until(() -> CALLS.get(node + "/v1/members").get("whole").asBoolean());

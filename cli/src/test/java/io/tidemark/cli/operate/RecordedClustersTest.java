@@ -4,6 +4,7 @@ import static io.tidemark.cli.operate.OperatorCalls.JSON;
 import static io.tidemark.cli.operate.OperatorCalls.tidemark;
 import static io.tidemark.cli.operate.OperatorCalls.until;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.formats.RecordedCluster;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,7 +54,7 @@ class RecordedClustersTest {
   @ParameterizedTest
   @MethodSource(ALL)
   void everyNodeGivesTheSameAnswersAndTheClusterGoesOn(RecordedCluster recorded) throws Exception {
-    recorded.unpack(dir);
+    recorded.moveTo(dir);
     JsonNode facts = recorded.facts();
 
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).port(Ports.findFree(20)))) {
@@ -80,6 +82,17 @@ class RecordedClustersTest {
     }
 
     assertKeepsWhatWasExported(facts, audit());
+  }
+
+  /** Unpacking keeps no file's times, and those folders have no seal. */
+  @Tag("slow")
+  @Test
+  void aBackupOfFormat8IsNotTakenForTheOriginal() throws Exception {
+    new RecordedCluster("926ea8bf/accepted-loss").unpack(dir);
+
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).port(Ports.findFree(20)))) {
+      assertThatThrownBy(cluster::awaitReady).hasMessageContaining("are copies");
+    }
   }
 
   private void assertKeepsWhatWasExported(JsonNode facts, JsonNode report) throws IOException {

@@ -1,8 +1,11 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.cluster.Settings;
 import io.tidemark.host.Disk;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Judges whether the data folder of a stopped node is the one that the node last wrote. Its calls
@@ -13,6 +16,7 @@ import java.util.Optional;
  * a *.damaged file that the seal names is gone                     SET_ASIDE_REMOVED
  * a sound journal ends before the seal's mark, or mark_dir's       OLD_COPY
  * the seal is broken, or a program has set the mark's mtime back   COPY
+ * a folder of format 8 was made after its newest entry             COPY
  * a damaged journal and its own mark end before mark_dir's         COPY
  * the mark is missing or overwritten, here or in mark_dir          NO_MARK
  * </pre>
@@ -31,17 +35,23 @@ public final class FolderCheck {
    * @return why that is refused, if it is. Nothing has changed then
    */
   public static Optional<String> adopt(Disk disk, boolean dryRun) throws IOException {
-    if (SavedCluster.readBeforeStart(disk).isEmpty()) {
+    Optional<SavedCluster> saved = SavedCluster.readBeforeStart(disk);
+    if (saved.isEmpty()) {
       return Optional.of("Its data folder is empty, or does not say whose it is.");
     }
     Optional<Seal> found = Seal.read(disk);
     Seal seal = found.orElse(Seal.NONE);
     JournalReplay replay = JournalReplay.read(disk, JournalSegment.SecondCopy.NONE);
+    Settings settings = saved.get().cluster().settings();
     Optional<String> refusal =
-        refusalToAdopt(examine(disk, found, replay).orWorse(seal.facts().finding()));
+        refusalToAdopt(examine(disk, settings, found, replay).orWorse(seal.facts().finding()));
     if (refusal.isEmpty() && !dryRun) {
       FolderFormat.mark(disk);
-      seal.renew(disk, seal.facts().with(FolderFinding.ADOPTED));
+      Optional<Disk> markFolder = disk.markFolder();
+      if (markFolder.isPresent()) {
+        OuterMark.deleteAll(markFolder.get());
+      }
+      seal.renew(disk, seal.facts().adopted());
       SyncedMark.rewrite(disk);
     }
     return refusal;
@@ -75,8 +85,8 @@ public final class FolderCheck {
    *
    * @param seal as {@link Seal#read} gave it
    */
-  static FolderFinding examine(Disk disk, Optional<Seal> seal, JournalReplay replay)
-      throws IOException {
+  static FolderFinding examine(
+      Disk disk, Settings settings, Optional<Seal> seal, JournalReplay replay) throws IOException {
     Seal.Facts facts = seal.orElse(Seal.NONE).facts();
     if (!QuarantinedSegments.damagedPaths(disk).containsAll(facts.neededFiles())) {
       return FolderFinding.SET_ASIDE_REMOVED;
@@ -92,17 +102,40 @@ public final class FolderCheck {
     if (seal.isEmpty()
         || seal.get().isBroken(disk)
         || (hasRecords && wasBackdated(disk, SyncedMark.PATH))
+        || (!facts.vouchesForJournal() && isNewerThanItsEntries(disk, settings, replay))
         || (endsBeforeOuter && outer.get().isBeyond(SyncedMark.read(disk)))) {
       return FolderFinding.COPY;
     }
     boolean lacksOuter =
         markFolder.isPresent()
             && outer.isEmpty()
-            && facts.finding() != FolderFinding.ADOPTED
             && (facts.hasOuterMark() || OuterMark.hasOtherThan(markFolder.get(), facts.markId()));
     return hasRecords && (lacksOuter || SyncedMark.isLost(disk))
         ? FolderFinding.NO_MARK
         : FolderFinding.NONE;
+  }
+
+  /**
+   * Format 8 has no seal, but its first file never changes. So that is older than the node's last
+   * run, unless a program has made it again. A clock that was far ahead then gives a false alarm.
+   */
+  private static boolean isNewerThanItsEntries(Disk disk, Settings settings, JournalReplay replay)
+      throws IOException {
+    Optional<Disk.FileTimes> made = disk.times(FolderFormat.PATH_OF_FORMAT_8);
+    if (made.isEmpty()) {
+      return false;
+    }
+    long firstFrontierMicros =
+        TimeUnit.NANOSECONDS.toMicros(made.get().changedNanos())
+            - settings.graceMicros()
+            - settings.maxUncertaintyMicros();
+    long lastFrontierMicros =
+        replay.lanes().values().stream()
+            .mapToLong(lane -> lane.boundaryAt(lane.last()).frontierMicros())
+            .filter(micros -> micros > Micros.BEGINNING && micros < Micros.NEVER)
+            .max()
+            .orElse(Micros.NEVER);
+    return lastFrontierMicros < firstFrontierMicros;
   }
 
   /** This needs no seal, so it also shows most copies of a folder that has never had one. */

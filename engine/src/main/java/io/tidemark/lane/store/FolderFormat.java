@@ -22,6 +22,9 @@ final class FolderFormat {
   private static final String PREFIX = "format-";
   private static final String PATH = JournalSegment.FOLDER + "/" + PREFIX + Format.FOLDER.version();
 
+  /** A folder that began in that format keeps this file. */
+  static final String PATH_OF_FORMAT_8 = JournalSegment.FOLDER + "/" + PREFIX + 8;
+
   private FolderFormat() {}
 
   /**

@@ -47,7 +47,14 @@ public final class FolderGuard {
     Optional<Seal> found = Seal.read(disk);
     Seal seal = found.orElse(Seal.NONE);
     Seal.Facts old = seal.facts();
-    FolderFinding news = FolderCheck.examine(disk, found, replay);
+    FolderFinding news = FolderCheck.examine(disk, host.layout().settings(), found, replay);
+    if (replay.damaged() && host.layout().cluster().replicas() == 1) {
+      // A backup of a running node often looks damaged. Only an accepted loss lets it go on.
+      if (!old.finding().orWorse(news).countsAsLost()) {
+        throw replay.lacksOtherCopies();
+      }
+      news = news.orWorse(FolderFinding.OLD_COPY);
+    }
     Optional<Disk> markFolder = disk.markFolder();
     boolean keepsMark = old.hasOuterMark() && markFolder.isPresent() && !news.countsAsLost();
     boolean beginsMark = markFolder.isPresent() && !keepsMark;
@@ -61,7 +68,7 @@ public final class FolderGuard {
             news == FolderFinding.SET_ASIDE_REMOVED ? List.of() : old.neededFiles(),
             beginsMark ? host.random().nextLong() : old.markId(),
             keepsMark);
-    if (beginsMark && !news.countsAsLost()) {
+    if (beginsMark && !news.countsAsLost() && replay.end().isBeyond(SyncedMark.START)) {
       // After a crash, a mark under the former id would pass for that of another folder.
       OuterMark.deleteAll(markFolder.get());
     }
@@ -200,6 +207,7 @@ public final class FolderGuard {
     worker.attempt(
         () -> {
           clusterFile.requireFolder();
+          last.requireNotOverwritten(host.disk());
           return last.renew(host.disk(), facts);
         },
         renewed -> {

@@ -107,9 +107,6 @@ public final class Journal {
                     .findFirst());
     Map<Integer, LaneState> lanes = replay.lanes();
     boolean hasOtherCopies = host.layout().cluster().replicas() > 1;
-    if (!hasOtherCopies) {
-      replay.requireUndamaged();
-    }
     Seal seal = FolderGuard.judge(host, replay);
     List<Map<Integer, SetAsideTail>> tails = replay.recover(host.disk(), hasOtherCopies);
     host.counters().add(Counter.ENTRIES_REPAIRED, replay.scan().mended().size());

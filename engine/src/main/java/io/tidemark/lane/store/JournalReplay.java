@@ -89,17 +89,11 @@ record JournalReplay(
     return JournalSegment.path(segment);
   }
 
-  /**
-   * For a cluster of one, which can't fetch what it lacks.
-   *
-   * @throws UnusableFolderException if the journal is damaged
-   */
-  void requireUndamaged() {
-    if (damaged) {
-      throw new UnusableFolderException(
-          "%s is damaged at byte %d, and no other node has a copy. Restore the data folder from a backup."
-              .formatted(path(), scan.end()));
-    }
+  /** Why a cluster of one does not start on a damaged journal. */
+  UnusableFolderException lacksOtherCopies() {
+    return new UnusableFolderException(
+        "%s is damaged at byte %d, and no other node has a copy. Restore the data folder from a backup."
+            .formatted(path(), scan.end()));
   }
 
   /**

@@ -24,6 +24,7 @@ final class OuterMark {
 
   private HeldFile held;
   private int nextSlot;
+  private boolean isAlone;
 
   private OuterMark(HeldFile held) {
     this.held = held;
@@ -51,15 +52,25 @@ final class OuterMark {
     return !paths(folder).stream().allMatch(path(id)::equals);
   }
 
-  /** Sets the mark to that place, even if it was further, and deletes those of earlier folders. */
+  /**
+   * Sets the mark to that place, even if it was further. Those of other folders go once the journal
+   * has a record. Until then, this folder may be a mount point whose volume is still to come.
+   */
   static OuterMark begin(Disk folder, long id, SyncedMark mark) throws IOException {
     OuterMark begun = new OuterMark(fill(folder, path(id), mark));
-    for (String other : paths(folder)) {
-      if (!other.equals(path(id))) {
-        folder.delete(other);
-      }
+    if (mark.isBeyond(SyncedMark.START)) {
+      begun.deleteOthers();
     }
     return begun;
+  }
+
+  private void deleteOthers() throws IOException {
+    for (String other : paths(held.disk())) {
+      if (!other.equals(held.path())) {
+        held.disk().delete(other);
+      }
+    }
+    isAlone = true;
   }
 
   static void deleteAll(Disk folder) throws IOException {
@@ -70,6 +81,9 @@ final class OuterMark {
 
   /** It may be repeated after a failure. */
   void write(SyncedMark mark, boolean mustLast) throws IOException {
+    if (!isAlone) {
+      deleteOthers();
+    }
     if (held.isDisplaced()) {
       HeldFile previous = held;
       held = fill(held.disk(), held.path(), mark);

@@ -1,6 +1,7 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.StateFile;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
@@ -46,6 +47,16 @@ record Seal(long serial, long changedNanos, Seal.Facts facts) {
     Facts with(FolderFinding newer) {
       return new Facts(newer, false, synced, neededFiles, markId, hasOuterMark);
     }
+
+    /** The next start begins a new {@link OuterMark}. */
+    Facts adopted() {
+      return new Facts(FolderFinding.ADOPTED, false, synced, neededFiles, markId, false);
+    }
+
+    /** Whether an operator has seen this journal, or a node that kept a seal has written it. */
+    boolean vouchesForJournal() {
+      return finding == FolderFinding.ADOPTED || synced.isBeyond(SyncedMark.START);
+    }
   }
 
   /** Empty if the folder has had a seal, and that is damaged or missing. */
@@ -62,6 +73,24 @@ record Seal(long serial, long changedNanos, Seal.Facts facts) {
   boolean isBroken(Disk disk) throws IOException {
     return serial > 0
         && disk.times(stampPath(serial)).filter(t -> t.changedNanos() == changedNanos).isEmpty();
+  }
+
+  /**
+   * For a running node, before it renews this seal. A backup that was copied over its files has
+   * brought a broken seal, and a new one would hide that. In a job, the exception halts the node.
+   */
+  void requireNotOverwritten(Disk disk) throws IOException {
+    try {
+      // A renewal that failed at its end has left another seal too, but not a broken one.
+      Seal found = FILE.read(disk).orElse(this);
+      if (!found.equals(this) && found.isBroken(disk)) {
+        throw new IOException(
+            "%s was overwritten while the node ran, so its folder counts as a copy. Start the node again once all files are in place."
+                .formatted(FILE.path()));
+      }
+    } catch (DiskUnavailableException e) {
+      // That shows no copy, and only a renewal gets rid of a bad sector.
+    }
   }
 
   /**

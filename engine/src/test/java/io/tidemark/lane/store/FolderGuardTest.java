@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one journal makes of its folder, with no replication above it. */
@@ -114,6 +115,35 @@ class FolderGuardTest {
   }
 
   @Test
+  void startsWhileTheVolumeIsNotMountedLeaveItsMarkAlone() {
+    disk.addMarkDevice();
+    begin();
+    SimulatedDisk snapshot = disk.snapshot();
+    saveAnEntry();
+    machine.crash();
+
+    startEmptyAndThenMount(disk.snapshot());
+    assertStartFinds(FolderFinding.NONE);
+    startEmptyAndThenMount(snapshot);
+    assertStartFinds(FolderFinding.OLD_COPY);
+  }
+
+  @Test
+  void aSnapshotFromBetweenAnAdoptionAndTheFirstStartWithAMarkDirIsNoticed() throws IOException {
+    begin();
+    move();
+    disk.addMarkDevice();
+    assertThat(FolderCheck.adopt(disk, false)).isEmpty();
+    SimulatedDisk snapshot = disk.snapshot();
+    begin();
+
+    machine.crash();
+    disk.rollBackTo(snapshot);
+
+    assertStartFinds(FolderFinding.NO_MARK);
+  }
+
+  @Test
   void aMarkThatIsMissingOrOverwrittenCountsAsALostDisk() throws IOException {
     begin();
     machine.crash();
@@ -170,6 +200,20 @@ class FolderGuardTest {
     assertStartFinds(FolderFinding.COPY);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3600, NONE", "0, NONE", "-60, COPY"})
+  void aFolderOfFormat8IsACopyIfItWasMadeAfterItsLastEntry(long laterSeconds, FolderFinding finding)
+      throws IOException {
+    disk.open("lanes/format-8").close();
+    long madeMicros = disk.times("lanes/format-8").orElseThrow().changedNanos() / 1000;
+    begin();
+    saveAnEntry(madeMicros + laterSeconds * SECOND - Settings.DEFAULTS.graceMicros());
+    machine.crash();
+    disk.lose("lanes/seal");
+
+    assertStartFinds(finding);
+  }
+
   @Test
   void aCopyStaysBlankIfTheRecordOfThatIsDamaged() {
     begin();
@@ -205,10 +249,27 @@ class FolderGuardTest {
   }
 
   private void saveAnEntry() {
-    log().append(0, new LaneEntry(LaneEntry.header(0, 0, 0).raw(new byte[40]).toBytes()));
+    saveAnEntry(0);
+  }
+
+  private void saveAnEntry(long frontierMicros) {
+    log()
+        .append(
+            0, new LaneEntry(LaneEntry.header(frontierMicros, 0, 0).raw(new byte[40]).toBytes()));
     var synced = new AtomicBoolean();
     requireNonNull(journal).sync(() -> synced.set(true));
     world.runUntil(synced::get, SECOND);
+  }
+
+  private void startEmptyAndThenMount(SimulatedDisk volume) {
+    machine.crash();
+    disk.wipe();
+    for (int start = 0; start < 2; start++) {
+      machine.start();
+      world.runFor(11 * SECOND);
+      machine.crash();
+    }
+    disk.rollBackTo(volume);
   }
 
   private void move() {

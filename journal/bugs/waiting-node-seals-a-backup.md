@@ -1,0 +1,9 @@
+# A waiting node sealed a backup that was copied into its folder, and then gave final zeros
+
+**Found** by asking what happens on new machines whose service runs before the backup arrives. On three real nodes, a final of 1,200 cents became a final 0.
+
+**Cause.** `cp -r` overwrites `lanes/cluster` in place, so the node did not notice it. Within 10 s it renewed the seal, which removed the only sign of the copy.
+
+**Fix.** A node reads its seal before it renews it. If that is another one, and broken, it stops and leaves it there.
+
+**Test.** `CopyToolsTest.aNodeThatWaitsOnAnEmptyFolderDoesNotSealABackupThatIsCopiedIntoIt`.
