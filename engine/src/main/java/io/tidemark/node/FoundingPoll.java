@@ -59,9 +59,9 @@ final class FoundingPoll {
   private @Nullable Poll running;
 
   /**
-   * @param hasEntries whether this folder has entries of some lane. In format 8, a cluster could
-   *     save those without an identity. It is founded already, so its first member draws one
-   *     unasked
+   * @param hasEntries whether this folder has entries of some lane, and is no copy. In format 8, a
+   *     cluster could save those without an identity. It is founded already, so its first member
+   *     draws one unasked
    */
   FoundingPoll(Host host, ClusterIdentity identity, boolean hasEntries) {
     this.host = host;

@@ -192,6 +192,20 @@ class FoundingTest {
     assertThat(identities()).hasSize(1).doesNotContain(NONE);
   }
 
+  /** As when a supervisor starts a node while its backup is still being unpacked. */
+  @Test
+  void aCopyThatLacksItsIdentityFoundsNothingUnasked() {
+    bootAndFound(3);
+    world.machine(0).crash();
+    var disk = world.machine(0).disk();
+    disk.restoreFiles(disk.snapshot(path -> path.startsWith("lanes/")));
+
+    restartAllAndEmpty(1, 2);
+    world.runFor(10 * SECOND);
+
+    assertAllWait();
+  }
+
   /** The transport writes these itself, and not through the node's network. */
   @Test
   void theNoticesToADuplicateCarryTheIdentity() {
