@@ -17,7 +17,7 @@ from cluster import ROOT, Trouble
 from contract_cli import exits, save_everywhere, unchanged
 from faults import ALERT_LAG, PATIENCE, STALL
 from gone import names_as_at_risk
-from polls import HELLO, MAGIC, frame, number, read_frame
+from polls import frame, hello, number, read_frame
 from rules import is_final, is_named
 from visitor import Visitor, same
 from web import MS, SECOND, now
@@ -98,7 +98,7 @@ def spellings_of(value):
 def submit(url, events):
     """Whether the one event of this frame was saved."""
     with dial(url) as line:
-        line.sendall(MAGIC + frame(HELLO, 0, number(1) + b"\0") + frame(SUBMIT, 1, events))
+        line.sendall(hello() + frame(SUBMIT, 1, events))
         while (reply := read_frame(line))[0] not in (ERROR, RECEIPTS):
             pass
     kind, body = reply
@@ -119,12 +119,11 @@ def hostile_bytes(v):
             yield same(f"saved with {field} as {spelling.hex()}", submit(url, event(b"not", **{field: spelling})), False)
     yield same("saved with no time", submit(url, b"\0\3bin\3not\x0e"), False)
     yield same("a look-up of what was refused", v.get("keys", "bin", "events", "not").status, 404)
-    hello = MAGIC + frame(HELLO, 0, number(1) + b"\0")
     for _ in range(600):
         noise, damaged = v.random.randbytes(v.random.choice([1, 9, 40, 3000])), bytearray(event(b"any"))
         damaged[v.random.randrange(len(damaged))] = v.random.randrange(256)
         target, data = v.random.choice([(v.random.choice(peer_urls(cluster)), noise), (url, noise), (url, b"GET /v1/" + noise + b" HTTP/1.1\r\n\r\n"),
-                                        (url, hello + frame(v.random.randrange(18), 1, noise)), (url, hello + frame(SUBMIT, 1, bytes(damaged)))])
+                                        (url, hello() + frame(v.random.randrange(18), 1, noise)), (url, hello() + frame(SUBMIT, 1, bytes(damaged)))])
         with contextlib.suppress(OSError), dial(target) as line:
             line.sendall(data)
             line.settimeout(0.02)

@@ -11,7 +11,7 @@ from contract_attacks import ERROR, RECEIPTS, SUBMIT, dial, final_count
 from contract_cli import exits
 from contract_clients import Follower
 from faults import PATIENCE, STALL
-from polls import HELLO, MAGIC, frame, number, read_frame
+from polls import frame, hello, number, read_frame
 from visitor import outcome, same
 from web import MS, SECOND, now
 
@@ -34,7 +34,7 @@ def huge_sum(v):
         return reply[0] == RECEIPTS and reply[1].count(b"\0" + struct.pack("<q", window) + b"\0") == BATCH  # each is saved, with that stamp
 
     with v.held([v.node], 200 * MS) as window, dial(v.cluster.urls[v.node]) as line:
-        line.sendall(MAGIC + frame(HELLO, 0, number(1) + b"\0"))
+        line.sendall(hello())
         for batch in range(BATCHES):
             events[6::size], events[7::size] = bytes([batch & 255]) * BATCH, bytes([batch >> 8]) * BATCH
             if not web.eventually(all_saved):

@@ -20,7 +20,7 @@ from contract_attacks import all_alive, dial, peer_urls
 from contract_cli import exits
 from contract_refusals import on_own_ports, run_node
 from faults import PATIENCE, STALL
-from polls import ASK, HELLO, MAGIC, frame, number
+from polls import ASK, WELCOME, frame, hello, number, read_frame
 from visitor import same
 from web import SECOND, now
 
@@ -207,7 +207,7 @@ def reads_stay_bounded(v):
         while not done.is_set():
             with contextlib.suppress(OSError), trusting.wrap_socket(dial(cluster.urls[node]), server_hostname="127.0.0.1") as line:
                 line.settimeout(STALL)
-                line.sendall(MAGIC + frame(HELLO, 0, number(1) + b"\1" + text(token(v, "read").encode())))
+                line.sendall(hello(token(v, "read").encode()))
                 for call_number in itertools.takewhile(lambda _: not done.wait(0.01), itertools.count(1)):
                     line.sendall(frame(ASK, call_number, number(0) + number(60 * SECOND) + number(call_number % 8) + query))
 
@@ -230,6 +230,9 @@ def reads_stay_bounded(v):
         yield all(served), f"Another token saves and reads during {what}: {served}"
         yield all_alive(v, f"after {what}")
 
+    with trusting.wrap_socket(dial(cluster.urls[v.node]), server_hostname="127.0.0.1") as line:
+        line.sendall(hello(token(v, "read").encode()))
+        yield same("a welcome, without which no ask is read", read_frame(line)[0], WELCOME)
     statuses, old = set(), v.rules.start(now())
     yield from flood("asks with long keys", ask, [b"\3" + text(b"\xff" * 2**18) + later])
     yield from flood("asks with many keys", ask, [finals_of([b"%064d" % n for n in range(16_000)]), finals_of([b"%c" % (32 + n % 95) for n in range(500_000)])])

@@ -14,6 +14,7 @@ POLLS = 3000  # on each node, all for one partition; within every limit of docs/
 WATCHED = 30  # windows
 LONGEST_DELAY = 5 * SECOND  # the lag at which docs/alerts.yml calls finals stalled
 MAGIC, HELLO, WELCOME, ASK = b"\xb7TDM", 1, 2, 7
+VERSION = 2  # of the protocol
 
 
 def number(value):
@@ -23,6 +24,11 @@ def number(value):
 def frame(kind, call, body):
     rest = bytes([kind]) + number(call) + body
     return struct.pack("<i", len(rest)) + rest
+
+
+def hello(token: bytes = b"") -> bytes:
+    """The first bytes of a connection."""
+    return MAGIC + frame(HELLO, 0, number(VERSION) + (b"\1" + number(len(token)) + token if token else b"\0"))
 
 
 def read_bytes(line, count):
@@ -45,7 +51,7 @@ def open_polls(url):
     """Asks the node for the changes of a key of partition 0 that never has an event. Returns the connection."""
     address = urlsplit(url)
     line = socket.create_connection((address.hostname, address.port))
-    line.sendall(MAGIC + frame(HELLO, 0, number(1) + b"\0"))
+    line.sendall(hello())
     kind, welcome = read_frame(line)
     if kind != WELCOME:
         raise ConnectionError(f"No welcome: {welcome}")

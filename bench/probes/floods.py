@@ -119,7 +119,7 @@ def asks(cluster, query, count, owners=1):
         rest = bytes([kind]) + number(call) + body
         return struct.pack("<i", len(rest)) + rest
     token, partitions = cluster.token("read").encode(), len({path.name for path in cluster.folder.glob("data/*/history/archive-*")})
-    return b"\xb7TDM" + frame(1, 0, bytes([1, 1, len(token)]) + token) + b"".join(
+    return b"\xb7TDM" + frame(1, 0, bytes([2, 1, len(token)]) + token) + b"".join(
         frame(7, call, bytes([call % owners, 0, call // owners % partitions]) + query) for call in range(1, count + 1))
 
 
