@@ -17,8 +17,8 @@ import java.util.function.IntFunction;
 
 /**
  * Gives out the events that a frozen owner has, so that lanes which have lost them can save them
- * again. A partition that was being fed is read through its shard, and any other from its archive.
- * Used on the node's loop.
+ * again. A partition whose shard was open is read through its shard, and any other from its
+ * archive. Used on the node's loop.
  */
 final class Salvage {
   private final Host host;
