@@ -110,6 +110,7 @@ class RedundancyTest {
                         0,
                         LaneMembership.NONE,
                         false,
+                        false,
                         0,
                         0,
                         9,

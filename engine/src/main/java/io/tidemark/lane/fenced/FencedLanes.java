@@ -338,6 +338,7 @@ public final class FencedLanes {
         lane,
         known.merge(LaneMembership.savedIn(log)),
         isBlank(lane),
+        log.standing().isDistrusted(),
         log.term(),
         log.removed(),
         log.committed(),

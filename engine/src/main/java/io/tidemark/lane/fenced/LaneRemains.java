@@ -204,9 +204,15 @@ public final class LaneRemains {
     return heard.contains(node) ? copy(node).last().number() == 0 : isGone(node);
   }
 
-  /** A change to the members is accepted only once every lane that is counted has run. */
+  /**
+   * A change to the members is accepted only once every lane that is counted has run. A copied
+   * folder assumes that the lane has, as in {@link LaneHolders#hasLived}.
+   */
   private boolean hasLived() {
-    return configuration.hasRun() || (layout.version() > 0 && !isJoining()) || mostCommitted() > 0;
+    return configuration.hasRun()
+        || (layout.version() > 0 && !isJoining())
+        || mostCommitted() > 0
+        || configuration.voters().stream().anyMatch(node -> copy(node).distrusted());
   }
 
   /** Only a voter's log can end that wait, since no other node can lead. */

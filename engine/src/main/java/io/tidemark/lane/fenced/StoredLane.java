@@ -11,6 +11,7 @@ import java.util.List;
  * What one node has or knows of a lane, whether or not it holds it.
  *
  * @param blank whether the disk may lack entries that its node has acknowledged
+ * @param distrusted whether it is blank because its folder is a copy
  * @param term the highest that it has seen
  * @param removed the last entry that {@code keep} has removed
  * @param frontierMicros the frontier of the entry {@code committed}
@@ -22,6 +23,7 @@ public record StoredLane(
     int lane,
     LaneMembership membership,
     boolean blank,
+    boolean distrusted,
     long term,
     long removed,
     long committed,
@@ -36,6 +38,7 @@ public record StoredLane(
         lane,
         membership,
         true,
+        false,
         0,
         0,
         0,
@@ -50,6 +53,7 @@ public record StoredLane(
         in.natural(),
         LaneMembership.read(in),
         in.bool(),
+        in.bool(),
         Terms.read(in),
         LogPosition.natural(in),
         LogPosition.natural(in),
@@ -60,7 +64,7 @@ public record StoredLane(
   }
 
   public WireWriter writeTo(WireWriter out) {
-    Terms.write(membership.writeTo(out.varint(lane)).bool(blank), term);
+    Terms.write(membership.writeTo(out.varint(lane)).bool(blank).bool(distrusted), term);
     last.writeTo(out.varint(removed).varint(committed).int64(frontierMicros));
     setAside.writeTo(out);
     return out.list(missing, (to, entries) -> entries.writeTo(to));
