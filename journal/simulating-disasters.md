@@ -5,7 +5,7 @@ So tens of thousands of seeds said nothing about an accepted loss, a restore of 
 
 **Choice.** Every eighth seed, or every seed with `--disasters`, founds its cluster and then has up to three disasters (`fault.Disasters`). Each takes at least most voters of one lane, and at most all nodes.
 A disk is emptied, restored from a backup, reverted beside its `mark_dir`, damaged, only moved, dead, or given up and later started with all that it had. Beforehand some survivors miss entries or feeds, and those messages arrive seconds later.
-Producers resend for two horizons. The operator adopts, restores and accepts. The command may die or run twice, nodes fail while it runs, and the next disaster may come before it has ended.
+A node may be joining or leaving. Producers resend for two horizons. The operator adopts, restores and accepts. The command may die or run twice, nodes fail while it runs, and the next disaster may come before it has ended.
 
 ## How answers are judged
 
@@ -36,7 +36,7 @@ At 3deaa83b the engine still handled losses as 926ea8bf did. `./tidemark simulat
 
 ## On the new engine
 
-Seeds found five bugs in [the record](one-record-for-a-loss.md), none of them a wrong final: [a halt](bugs/healthy-node-halts-after-a-loss.md), [one stall](bugs/feed-stuck-at-two-lost-entries.md) and [another](bugs/learner-hides-a-stranded-lane.md),
+Seeds found six bugs in [the record](one-record-for-a-loss.md), none of them a wrong final: [a halt](bugs/healthy-node-halts-after-a-loss.md), stalls of [a feed](bugs/feed-stuck-at-two-lost-entries.md), [a lane](bugs/learner-hides-a-stranded-lane.md) and [a join](bugs/restored-joiner-stays-joining.md),
 and surviving events that were left out in [one way](bugs/salvage-skips-owner-without-frontier.md) and [another](bugs/owner-begins-before-the-salvage.md). A story found [a wrong final](bugs/slow-clocks-end-a-loss-too-early.md).
 The stories are `FinalsAfterLossTest` and `InterruptedLossTest`.
 
@@ -69,6 +69,6 @@ Other work shared the machine, so these figures are rough.
 
 - Machines that were given up and go on running, and block snapshots without `mark_dir`. Nothing is promised of the first, and only stories have the second.
 - Wrong clocks during a disaster, but for one story.
-- A change of members that is under way when the disks are lost, or a restore of all nodes to other members.
+- A change of members that only lost nodes had accepted, or a restore of all nodes to other members.
 - After a run's first loss, single entries are no longer checked to be synced and to keep their lane's frontier. Receipts still are.
 - Events that only a relay's backlog has. They are not salvaged, and no rule asks for that.

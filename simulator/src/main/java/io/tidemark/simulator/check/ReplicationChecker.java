@@ -442,7 +442,12 @@ public final class ReplicationChecker {
           for (LaneEntry entry : entries) {
             number++;
             if (allowances.mayHaveLostEntries()) {
-              history.rewritten.read(lane, number, entry, world.nowMicros());
+              history.rewritten.read(
+                  lane,
+                  number,
+                  entry,
+                  world.layout().state(lane.id()) == MemberState.JOINING,
+                  world.nowMicros());
             } else if (history.read(host.self(), number, entry)) {
               requireSynced(lane.id(), number, entry);
               requireTimely(lane, entry);

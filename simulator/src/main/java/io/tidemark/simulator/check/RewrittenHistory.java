@@ -39,7 +39,8 @@ final class RewrittenHistory {
     }
   }
 
-  void read(Lane copy, long number, LaneEntry entry, long nowMicros) {
+  /** The lane of a joining node has no events, and may be begun again with the same numbers. */
+  void read(Lane copy, long number, LaneEntry entry, boolean isJoining, long nowMicros) {
     EntryId id = new EntryId(copy.termAt(number), number);
     byte[] first = entries.putIfAbsent(id, entry.bytes().clone());
     if (!Arrays.equals(first, entry.bytes())) {
@@ -50,7 +51,9 @@ final class RewrittenHistory {
         }
       }
       promised(entry.frontier());
-      if (first != null && id.term() != Lane.NO_TERM) {
+      if (isJoining) {
+        entries.put(id, entry.bytes().clone());
+      } else if (first != null && id.term() != Lane.NO_TERM) {
         conflicts.add("lane %d has two entries %s".formatted(copy.id(), id));
       }
     }

@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,18 +152,58 @@ final class Disasters {
     world.runFor(
         draws.roughly(200 * Micros.MILLI, 4 * Micros.SECOND)
             + (draws.oneIn(5) ? 15 * Micros.SECOND : 0));
+    if (draws.oneIn(8)) {
+      beginChangeOfMembers();
+    }
     lane = draws.oneIn(2) ? lane : new LaneFaults(nodes, power, draws);
   }
 
+  /** The disaster comes before it has ended. */
+  private void beginChangeOfMembers() {
+    boolean adds = members().size() <= world.layout().settings().replicas() || draws.oneIn(2);
+    awaitVerdict(adds ? operators.add() : operators.remove(draws.pick(members())));
+    world.runFor(draws.roughly(10 * Micros.MILLI, 3 * Micros.SECOND));
+  }
+
+  private boolean areMembersChanging() {
+    return world.layout().nodes(MemberState.ACTIVE).length < members().size();
+  }
+
+  /**
+   * The world has one list of members, so no change may be lost with the only nodes that know it.
+   */
+  private void awaitOneListOfMembers() {
+    for (int version = -1; version != world.layout().version(); ) {
+      version = world.layout().version();
+      lane.await(
+          () ->
+              members().stream()
+                  .map(world::machine)
+                  .filter(SimulatedMachine::isUp)
+                  .allMatch(
+                      machine -> machine.host().layout().version() == world.layout().version()),
+          5 * Micros.SECOND);
+      world.runFor(20 * Micros.MILLI);
+    }
+  }
+
   private void strike() {
+    if (areMembersChanging()) {
+      awaitOneListOfMembers();
+    }
     Set<Integer> victims = drawVictims();
     List<Integer> survivors = members().stream().filter(node -> !victims.contains(node)).toList();
     List<Cancellable> lags = new ArrayList<>();
-    for (int i = survivors.isEmpty() || !lost.isEmpty() ? 0 : draws.below(4); i > 0; i--) {
+    for (int i =
+            survivors.isEmpty() || !lost.isEmpty() || areMembersChanging() ? 0 : draws.below(4);
+        i > 0;
+        i--) {
       lags.add(holdBack(survivors));
       world.runFor(draws.roughly(100 * Micros.MILLI, 2 * Micros.SECOND));
     }
-    Inventory.takeAll(nodes, 20 * Micros.MILLI);
+    if (!areMembersChanging()) {
+      Inventory.takeAll(nodes, 20 * Micros.MILLI);
+    }
     Map<Integer, Harm> harms = drawHarms(victims);
     harm(harms);
     lags.forEach(Cancellable::cancel);
@@ -224,6 +263,8 @@ final class Disasters {
         (node, harm) -> {
           if (harm == Harm.REVERTED && world.machine(node).disk().markFolder().isEmpty()) {
             return Harm.RESTORED;
+          } else if (harm == Harm.DAMAGED && journalOf(node).isEmpty()) {
+            return Harm.EMPTIED;
           }
           return harm.staysDown() && (needsAll || noneIsSpared) ? Harm.EMPTIED : harm;
         });
@@ -279,12 +320,16 @@ final class Disasters {
     }
   }
 
+  /** Empty on a node that has never run. */
+  private List<String> journalOf(int node) {
+    SimulatedDisk disk = world.machine(node).disk();
+    return disk.paths().stream()
+        .filter(path -> path.endsWith(".log") && disk.size(path) > 0)
+        .toList();
+  }
+
   private void damageJournal(int node, SimulatedDisk disk) {
-    List<String> logs =
-        disk.paths().stream().filter(path -> path.endsWith(".log") && disk.size(path) > 0).toList();
-    if (logs.isEmpty()) {
-      throw new IllegalStateException("Node " + node + " has no journal to damage.");
-    }
+    List<String> logs = journalOf(node);
     nodes.allowances().corrupted(node);
     for (int i = draws.pick(1, 2, 10); i > 0; i--) {
       String path = draws.pick(logs);
@@ -320,6 +365,7 @@ final class Disasters {
     if (draws.oneIn(2)) {
       world.loop().schedule(draws.roughly(100 * Micros.MILLI, 3 * Micros.SECOND), backups::take);
     }
+    lost.retainAll(members());
     return new GoneCommand(nodes, lost, DiskLoss.Declaration.ACCEPT_LOSS);
   }
 
@@ -332,7 +378,7 @@ final class Disasters {
     if (lost.containsAll(members())) {
       backups.startOver();
     }
-    if (!down.isEmpty() && draws.oneIn(3)) {
+    if (!down.isEmpty() && !areMembersChanging() && draws.oneIn(3)) {
       changeMembers(operators.insist(new MemberChange.Leave(List.copyOf(down.keySet()))));
     }
     down.values().forEach(Runnable::run);
@@ -376,14 +422,17 @@ final class Disasters {
 
   /** Waits until a change that was asked for has been carried out, or has been refused. */
   private void changeMembers(Runnable stopAsking) {
+    awaitVerdict(stopAsking);
+    Promise.RECOVERY.require(
+        lane.await(() -> !areMembersChanging(), 30 * Micros.SECOND),
+        "waited 30 s for a change of members");
+    world.runFor(Micros.SECOND);
+  }
+
+  private void awaitVerdict(Runnable stopAsking) {
     int before = world.layout().version();
     lane.await(() -> world.layout().version() > before, 6 * Micros.SECOND);
     stopAsking.run();
-    BooleanSupplier isOver =
-        () -> world.layout().nodes(MemberState.ACTIVE).length == members().size();
-    Promise.RECOVERY.require(
-        lane.await(isOver, 30 * Micros.SECOND), "waited 30 s for a change of members");
-    world.runFor(Micros.SECOND);
   }
 
   private List<Integer> members() {
