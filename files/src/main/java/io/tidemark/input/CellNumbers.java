@@ -9,13 +9,9 @@ final class CellNumbers {
 
   private CellNumbers() {}
 
-  /**
-   * Without a scale, the only decimals allowed are ".0", which is how a whole number comes out of a
-   * floating-point column. 12.00 is how money is written, and may mean 1200.
-   */
   static long amount(String text, @Nullable Integer scale) throws BadCell {
     int point = pointOf("amount", text);
-    if (scale == null && point < text.length() && !text.endsWith(".0")) {
+    if (scale == null && needsScale(text, point)) {
       throw new BadCell(
           "amount",
           text,
@@ -26,7 +22,20 @@ final class CellNumbers {
   }
 
   static long integer(String column, String text) throws BadCell {
-    return scaled(column, text, pointOf(column, text), 0);
+    int point = pointOf(column, text);
+    if (needsScale(text, point)) {
+      throw new BadCell(
+          column, text, "Give a whole number, and money in cents. --scale moves only 'amount'.");
+    }
+    return scaled(column, text, point, 0);
+  }
+
+  /**
+   * Without a scale, the only decimals allowed are ".0", which is how a whole number comes out of a
+   * floating-point column. 12.00 is how money is written, and may mean 1200.
+   */
+  private static boolean needsScale(String text, int point) {
+    return point < text.length() && !text.endsWith(".0");
   }
 
   /** Where the decimal point or comma is, or else the length. */

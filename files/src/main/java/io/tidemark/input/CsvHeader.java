@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The line of a CSV input that names its columns, and the separator that it uses. */
 record CsvHeader(long line, char separator, List<String> names) {
@@ -65,6 +66,19 @@ record CsvHeader(long line, char separator, List<String> names) {
       throw fault(ColumnMap.unknownFault(columns.unknown()));
     }
     return cells;
+  }
+
+  /** The column that a cell of a later header names, or -1. */
+  int columnNamed(@Nullable String cell) {
+    // The parser takes quotes after a byte order mark for text.
+    String name =
+        cell != null && cell.startsWith("\uFEFF") ? cell.substring(1).replace("\"", "") : cell;
+    for (int column = 0; column < names.size(); column++) {
+      if (names.get(column).equalsIgnoreCase(name)) {
+        return column;
+      }
+    }
+    return -1;
   }
 
   private IllegalArgumentException fault(String what) {

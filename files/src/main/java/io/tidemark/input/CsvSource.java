@@ -21,6 +21,7 @@ final class CsvSource implements RawRow.Source {
   private final int[] cellByColumn;
   private final RowBuilder builder = new RowBuilder();
   private Iterator<RawRow> rows;
+  private boolean columnsMoved;
 
   /** How many lines came before the present parser's first. */
   private long linesBefore;
@@ -39,7 +40,7 @@ final class CsvSource implements RawRow.Source {
   @Override
   public @Nullable RawRow next() throws IOException {
     try {
-      return rows.hasNext() ? rows.next() : null;
+      return !columnsMoved && rows.hasNext() ? rows.next() : null;
     } catch (CsvParseException e) {
       // The parser wraps whatever else is thrown while it runs.
       if (e.getCause() != null && !(e.getCause() instanceof CsvParseException)) {
@@ -112,8 +113,12 @@ final class CsvSource implements RawRow.Source {
 
     @Override
     protected @Nullable RawRow buildRecord() {
-      if (blank || repeatsHeader()) {
+      boolean isHeader = !blank && isHeader(false);
+      if (blank || (isHeader && isHeader(true))) {
         return null;
+      } else if (isHeader) {
+        columnsMoved = true;
+        fault = "This is a header with the columns in another order. The rest was not read.";
       } else if (getFieldCount() != cellByColumn.length) {
         String wording =
             getFieldCount() > cellByColumn.length
@@ -127,12 +132,13 @@ final class CsvSource implements RawRow.Source {
       return new RawRow(line(), cells, fault);
     }
 
-    /** As in files that were joined with cat. */
-    private boolean repeatsHeader() {
+    /** Whether every cell that is read has a column's name, as in files that were joined. */
+    private boolean isHeader(boolean inOrder) {
       int alike = 0;
       for (int column = 0; column < cellByColumn.length; column++) {
         int cell = cellByColumn[column];
-        if (cell >= 0 && !header.names().get(column).equals(cells[cell])) {
+        int named = cell < 0 ? column : header.columnNamed(cells[cell]);
+        if (inOrder ? named != column : named < 0) {
           return false;
         }
         alike += cell >= 0 ? 1 : 0;

@@ -32,6 +32,12 @@ public record InputMapping(
     if (uncertaintyMicros != 0 && timeHeader == null) {
       throw new IllegalArgumentException("--uncertainty needs --time, to name the times to widen.");
     }
+    // Or else row 11 of part1 and row 1 of part11 would be one event.
+    if (idPrefix != null && idPrefix.matches("(?s).*\\d")) {
+      throw new IllegalArgumentException(
+          "--id-prefix can't end in a digit, since the row's number follows. Write %s-"
+              .formatted(idPrefix));
+    }
     if (scale != null && (scale < 0 || scale > MAX_SCALE)) {
       throw new IllegalArgumentException(
           "--scale is a number of decimal places, from 0 to %s: 2 reads 12.50 as 1250."

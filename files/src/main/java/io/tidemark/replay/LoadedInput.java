@@ -11,12 +11,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 
 /** One attempt to read an input: its copies of events, and what was wrong with it. */
 final class LoadedInput {
   private static final int MAX_FAULTS = 10;
   private static final String NO_TIME =
       "The event has no time. Name a column with --time, or give 'earliest' and 'latest'.";
+  private static final Predicate<String> PACKED_DATE =
+      Pattern.compile("20\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(\\d{4}|\\d{6})?")
+          .asMatchPredicate();
+
+  /** A time in 2001. */
+  private static final long REAL_MICROS = 1_000_000_000 * Micros.SECOND;
 
   private final EventReader head;
   private final ViewCatalog catalog;
@@ -64,10 +73,10 @@ final class LoadedInput {
     if (midpoints.getCount() == 0) {
       throw new IllegalArgumentException(EventReader.NO_EVENTS);
     }
-    Optional<String> unit = Micros.mistakenUnit(midpoints.getMin());
-    if (unit.isPresent() && unit.equals(Micros.mistakenUnit(midpoints.getMax()))) {
+    Optional<String> unit = mistakenUnit(midpoints.getMin(), midpoints.getMax());
+    if (unit.isPresent()) {
       throw new IllegalArgumentException(
-          "All times, such as %s, look like %s. Give microseconds, or ISO 8601."
+          "Times such as %s look like %s. Give microseconds, or ISO 8601 such as 2027-01-04T13:40:00Z."
               .formatted(midpoints.getMin(), unit.get()));
     }
     head.requireNamedColumns();
@@ -82,6 +91,15 @@ final class LoadedInput {
 
   Shuffle copies() {
     return copies;
+  }
+
+  /** Made-up times may start near 0 and pass through any range, so one time alone shows nothing. */
+  private static Optional<String> mistakenUnit(long first, long last) {
+    if (LongStream.of(first, last).mapToObj(Long::toString).allMatch(PACKED_DATE)) {
+      return Optional.of("dates without their dashes");
+    }
+    return Micros.mistakenUnit(first)
+        .filter(unit -> last >= REAL_MICROS || Micros.mistakenUnit(last).isPresent());
   }
 
   /**

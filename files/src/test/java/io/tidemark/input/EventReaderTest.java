@@ -49,6 +49,8 @@ class EventReaderTest {
         ",id,key,kind,amount\n0,7,Bäckerei,authorization,990.0\n1,8,Bäckerei,signal,\n",
         "\tid\tkey\tkind\tamount\n0\t7\tBäckerei\tauthorization\t990.0\n1\t8\tBäckerei\tsignal\t\n",
         "id,key,kind,amount\n7,Bäckerei,authorization,990\nid,key,kind,amount\n8,Bäckerei,signal,\n",
+        "\uFEFF'id',key,kind,amount\n7,Bäckerei,authorization,990\n"
+            + "\uFEFF'ID',Key,Kind,Amount\n8,Bäckerei,signal,\n",
         "{'id':7,'key':'Bäckerei','kind':'authorization','amount':990.0,'device':null}\n"
             + "{'id':8,'key':'B\\u00e4ckerei','kind':'signal','amount':null}",
         " [\n{'ID':'7',\n'key':'Bäckerei','kind':'authorization','amount':'990','note':{'id':[1]}},\n"
@@ -214,6 +216,31 @@ class EventReaderTest {
         "7: .*quote is never closed",
         "1: This is not valid JSON",
         "2: s2");
+  }
+
+  @Test
+  void rowsBelowAHeaderInAnotherOrderAreNotRead() throws IOException {
+    modes.add(Mode.LIVE);
+
+    read("id,key,kind\na,m,signal\nkey,id,kind\nm,b,signal\n");
+
+    assertLines("2: a", "3: .*another order");
+  }
+
+  @Test
+  void twoPrefixesNeverGiveTheSameId() {
+    assertThatThrownBy(() -> new InputMapping(null, 0, Map.of(), Map.of(), "part1", null, Set.of()))
+        .hasMessageContaining("part1-");
+  }
+
+  @Test
+  void moneyInAnIntegerFieldIsNotCutToWholeUnits() throws IOException {
+    mapping = new InputMapping(null, 0, Map.of(), Map.of(), null, 2, Set.of());
+    fields = List.of(new Field("fee", Field.Type.BIGINT));
+
+    read("id,key,kind,amount,fee\na,m,authorization,12.50,2.00\nb,m,authorization,12.50,200.0\n");
+
+    assertLines("2: 'fee' is '2.00'.*only 'amount'", "3: b");
   }
 
   private void assertLines(String... starts) {

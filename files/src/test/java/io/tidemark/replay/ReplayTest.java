@@ -112,6 +112,15 @@ class ReplayTest {
         .hasMessageContaining("--column card=");
   }
 
+  @Test
+  void numbersThatAreNoMicrosecondsAreNotFiledIn1970() {
+    for (String date : new String[] {"20261214", "202612140901", "20261214090121"}) {
+      assertThatThrownBy(() -> replay(COUNT, "id,t\na," + date)).hasMessageContaining("like dates");
+    }
+    assertThatThrownBy(() -> replay(COUNT, "id,t\na,1799000000\nb,2027-01-04\n"))
+        .hasMessageContaining("like seconds");
+  }
+
   private ReplayRun replay(String sql, String events) throws IOException {
     var constants = Map.of("key", "m", "kind", "signal");
     var mapping = new InputMapping("t", uncertainty, Map.of(), constants, idPrefix, null, Set.of());

@@ -5,9 +5,7 @@ import io.tidemark.event.Kind;
 import io.tidemark.input.InputRow;
 import io.tidemark.sort.ExternalSorter;
 import io.tidemark.sort.SortKey;
-import io.tidemark.sort.SpillFile;
 import io.tidemark.time.Stamp;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -17,23 +15,38 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file's events, kept on disk while {@code send} checks them. So what is sent is what was
  * checked, even if the file changes meanwhile.
+ *
+ * <p>Each event is sent once, since a repeat that went out two horizons later would count again.
  */
-final class CheckedFile implements Closeable {
+final class CheckedFile {
+  /**
+   * @param number its place among the input's rows, of which one line may have many
+   * @param repeats whether it is the same event as the row that came out before it
+   */
+  record Row(long number, boolean repeats, InputRow content) {}
+
+  interface Rows {
+    /** Null after the last. */
+    @Nullable Row next() throws IOException;
+  }
+
   private static final long SORT_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
   private static final Object[] NO_FIELDS = {};
 
-  private final SpillFile inOrder;
   private final ExternalSorter byIdentity;
+  private final ExternalSorter byFirstCopy;
 
-  CheckedFile(Path scratch) throws IOException {
-    inOrder = new SpillFile(scratch);
-    byIdentity = new ExternalSorter(scratch, SORT_BYTES);
+  CheckedFile(Path scratch) {
+    byIdentity = newSorter(scratch);
+    byFirstCopy = newSorter(scratch);
+  }
+
+  static ExternalSorter newSorter(Path scratch) {
+    return new ExternalSorter(scratch, SORT_BYTES);
   }
 
   void add(InputRow.Sound row) throws IOException {
-    byte[] bytes = encode(row);
-    inOrder.write(bytes, 0, bytes.length);
-    byIdentity.add(bytes);
+    byIdentity.add(encode(row, byIdentity.added()));
   }
 
   /**
@@ -44,16 +57,22 @@ final class CheckedFile implements Closeable {
   long findConflicts(Consumer<InputRow.Faulty> conflicts) throws IOException {
     long repeats = 0;
     InputRow.Sound first = null;
+    long firstNumber = 0;
+    SortKey out = new SortKey();
     ExternalSorter.Source sorted = byIdentity.sorted();
     for (byte[] bytes; (bytes = sorted.next()) != null; ) {
-      InputRow.Sound row = decode(bytes);
+      Row numbered = decode(new SortKey.Fields(bytes), false);
+      var row = (InputRow.Sound) numbered.content();
       if (first == null || !isSameEvent(first.event(), row.event())) {
         first = row;
-        continue;
+        firstNumber = numbered.number();
       }
+      boolean isRepeat = numbered.number() != firstNumber;
       String difference = difference(first.event(), row.event());
       if (difference == null) {
-        repeats++;
+        repeats += isRepeat ? 1 : 0;
+        out.clear().number(firstNumber).flag(isRepeat).tail().raw(bytes);
+        byFirstCopy.add(out);
       } else {
         String fault =
             "The id '%s' is on line %s too, with another %s. %s"
@@ -64,15 +83,18 @@ final class CheckedFile implements Closeable {
     return repeats;
   }
 
-  /** The rows in the order in which they were added, and then null. */
-  InputRow.@Nullable Sound next() throws IOException {
-    byte[] bytes = inOrder.read();
-    return bytes == null ? null : decode(bytes);
-  }
-
-  @Override
-  public void close() throws IOException {
-    inOrder.close();
+  /** The rows in the order in which they were added, but each repeat right after its first copy. */
+  Rows rows() throws IOException {
+    ExternalSorter.Source sorted = byFirstCopy.sorted();
+    return () -> {
+      byte[] bytes = sorted.next();
+      if (bytes == null) {
+        return null;
+      }
+      var in = new SortKey.Fields(bytes);
+      in.tail().skip(Long.BYTES);
+      return decode(in, in.flag());
+    };
   }
 
   private static boolean isSameEvent(Event a, Event b) {
@@ -89,10 +111,10 @@ final class CheckedFile implements Closeable {
     return Objects.equals(a.stamp(), b.stamp()) ? null : "time";
   }
 
-  private static byte[] encode(InputRow.Sound row) {
+  private static byte[] encode(InputRow.Sound row, long number) {
     Event event = row.event();
     SortKey out = new SortKey().text(event.id()).text(event.key());
-    out.flag(event.kind() == Kind.SIGNAL).number(row.line());
+    out.flag(event.kind() == Kind.SIGNAL).number(number).number(row.line());
     out.tail().zigzag(event.amount()).optional(event.device());
     out.flag(event.sent() != null);
     if (event.sent() != null) {
@@ -105,17 +127,17 @@ final class CheckedFile implements Closeable {
     return out.toBytes();
   }
 
-  private static InputRow.Sound decode(byte[] bytes) {
-    SortKey.Fields in = new SortKey.Fields(bytes);
+  private static Row decode(SortKey.Fields in, boolean repeats) {
     String id = in.text();
     String key = in.text();
     Kind kind = in.flag() ? Kind.SIGNAL : Kind.AUTHORIZATION;
+    long number = in.number();
     long line = in.number();
     long amount = in.tail().zigzag();
     String device = in.tail().optional();
     Long sent = in.flag() ? in.number() : null;
     Stamp stamp = in.flag() ? new Stamp(in.number(), in.number()) : null;
-    return new InputRow.Sound(
-        line, new Event(id, key, kind, amount, device, sent, stamp), NO_FIELDS);
+    Event event = new Event(id, key, kind, amount, device, sent, stamp);
+    return new Row(number, repeats, new InputRow.Sound(line, event, NO_FIELDS));
   }
 }

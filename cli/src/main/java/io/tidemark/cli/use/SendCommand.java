@@ -1,5 +1,7 @@
 package io.tidemark.cli.use;
 
+import io.tidemark.cli.use.CheckedFile.Row;
+import io.tidemark.cli.use.CheckedFile.Rows;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.cluster.Settings;
@@ -47,11 +49,6 @@ import picocli.CommandLine.Parameters;
       "%nExits with 0 if all were saved; 3 if not; " + ExitCodes.USUAL
     })
 public final class SendCommand implements Callable<Integer> {
-  private interface Rows {
-    /** Null after the last. */
-    @Nullable InputRow next() throws IOException;
-  }
-
   private static final int MAX_UNREPORTED = 100_000;
 
   @Mixin private ClusterOptions options;
@@ -96,13 +93,15 @@ public final class SendCommand implements Callable<Integer> {
       InputStream in, InputMapping mapping, TidemarkClient client, SendReport report)
       throws IOException {
     var rows = new SendableRows(in, mapping, client.layout().settings(), false);
-    try (ScratchFolder scratch = input.newScratchFolder();
-        CheckedFile checked = new CheckedFile(scratch.path())) {
+    try (ScratchFolder scratch = input.newScratchFolder()) {
+      var checked = new CheckedFile(scratch.path());
       var progress = new ProgressLogger(options.err());
       long count = 0;
       for (InputRow row; (row = rows.next()) != null; progress.tick(++count, "rows checked")) {
         if (row instanceof InputRow.Sound sound) {
           checked.add(sound);
+          rows.outsideHorizon(sound.event(), System.currentTimeMillis() * Micros.MILLI)
+              .ifPresent(refused -> report.add(sound, refused));
         } else {
           report.addMalformed((InputRow.Faulty) row);
         }
@@ -111,8 +110,11 @@ public final class SendCommand implements Callable<Integer> {
         rows.requireNamedColumns();
       }
       long repeats = checked.findConflicts(report::addMalformed);
+      if (repeats > 0) {
+        report.sortReceiptsIn(CheckedFile.newSorter(scratch.path()));
+      }
       return report.finishCheck(count, repeats)
-          && sendAll(checked::next, event -> send(client, event), report);
+          && sendAll(checked.rows(), event -> send(client, event), report);
     }
   }
 
@@ -122,7 +124,12 @@ public final class SendCommand implements Callable<Integer> {
     Settings settings = client.layout().settings();
     var rows = new SendableRows(in, mapping, settings, true);
     var recent = new RecentIds(2 * settings.horizonMicros());
-    return sendAll(rows::next, event -> sendUnlessInConflict(client, event, recent), report);
+    Rows asTheyCome =
+        () -> {
+          InputRow row = rows.next();
+          return row == null ? null : new Row(row.line(), false, row);
+        };
+    return sendAll(asTheyCome, event -> sendUnlessInConflict(client, event, recent), report);
   }
 
   private CompletableFuture<Receipt> sendUnlessInConflict(
@@ -151,12 +158,16 @@ public final class SendCommand implements Callable<Integer> {
     ExecutorService reporter = Executors.newSingleThreadExecutor();
     boolean allSaved;
     try {
-      for (InputRow next; (next = rows.next()) != null; ) {
-        InputRow row = next;
-        CompletableFuture<Receipt> receipt =
-            row instanceof InputRow.Sound sound
-                ? send.apply(sound.event())
-                : malformed(((InputRow.Faulty) row).fault());
+      CompletableFuture<Receipt> latest = null;
+      for (Row next; (next = rows.next()) != null; ) {
+        Row row = next;
+        if (latest == null || !row.repeats()) {
+          latest =
+              row.content() instanceof InputRow.Sound sound
+                  ? send.apply(sound.event())
+                  : malformed(((InputRow.Faulty) row.content()).fault());
+        }
+        CompletableFuture<Receipt> receipt = latest;
         room.acquireUninterruptibly();
         reporter.execute(() -> report(report, row, receipt));
       }
@@ -168,7 +179,7 @@ public final class SendCommand implements Callable<Integer> {
     return allSaved;
   }
 
-  private void report(SendReport report, InputRow row, CompletableFuture<Receipt> receipt) {
+  private void report(SendReport report, Row row, CompletableFuture<Receipt> receipt) {
     try {
       report.add(
           row,

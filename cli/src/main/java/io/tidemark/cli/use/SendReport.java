@@ -8,6 +8,8 @@ import io.tidemark.event.Refusal;
 import io.tidemark.input.EventReader;
 import io.tidemark.input.InputRow;
 import io.tidemark.server.http.ingest.ReceiptJson;
+import io.tidemark.sort.ExternalSorter;
+import io.tidemark.sort.SortKey;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -25,6 +27,8 @@ final class SendReport {
   private final Settings settings;
   private final ProgressLogger progress;
   private final Map<String, Long> notSaved = new TreeMap<>();
+  private @Nullable ExternalSorter unsorted;
+  private @Nullable IOException sortFailure;
   private long lines;
   private long saved;
   private @Nullable String lastKey;
@@ -63,7 +67,17 @@ final class SendReport {
     return lines == 0 && rows > 0;
   }
 
+  /** For rows that will come out of order. Their receipts are then printed at the end. */
+  void sortReceiptsIn(ExternalSorter sorter) {
+    unsorted = sorter;
+  }
+
   void add(InputRow row, Receipt receipt) {
+    add(new CheckedFile.Row(lines, false, row), receipt);
+  }
+
+  void add(CheckedFile.Row numbered, Receipt receipt) {
+    InputRow row = numbered.content();
     lines++;
     if (receipt instanceof Receipt.Saved done) {
       saved++;
@@ -85,7 +99,7 @@ final class SendReport {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      options.out().println(text);
+      printReceipt(numbered.number(), text.toString());
     }
     progress.tick(lines, "events");
   }
@@ -96,7 +110,7 @@ final class SendReport {
    * @param firstSent {@code NEVER} if every event had a time of its own. Only the first is safe for
    *     all lines: a later one may be over two horizons after a copy that was saved.
    */
-  boolean finish(long firstSent) {
+  boolean finish(long firstSent) throws IOException {
     PrintWriter out = options.json ? options.err() : options.out();
     out.printf("Saved %s of %s events.%n", TextFormats.count(saved), TextFormats.count(lines));
     notSaved.forEach((code, count) -> out.printf("  %9s  %s%n", TextFormats.count(count), code));
@@ -118,7 +132,30 @@ final class SendReport {
           "Read the last one's window: ./tidemark get %s --window %s '%s'%n",
           options.asArguments(), lastWindow, lastKey.replace("'", "'\\''"));
     }
+    if (unsorted != null) {
+      ExternalSorter.Source receipts = unsorted.sorted();
+      for (byte[] receipt; (receipt = receipts.next()) != null; ) {
+        var in = new SortKey.Fields(receipt);
+        in.tail().skip(Long.BYTES);
+        options.out().println(in.text());
+      }
+    }
+    if (sortFailure != null) {
+      throw sortFailure;
+    }
     return saved == lines;
+  }
+
+  private void printReceipt(long number, String json) {
+    if (unsorted == null) {
+      options.out().println(json);
+    } else if (sortFailure == null) {
+      try {
+        unsorted.add(new SortKey().number(number).text(json));
+      } catch (IOException e) {
+        sortFailure = e;
+      }
+    }
   }
 
   private void explain(InputRow row, String code, String detail) {

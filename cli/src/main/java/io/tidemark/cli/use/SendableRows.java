@@ -2,6 +2,8 @@ package io.tidemark.cli.use;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
 import io.tidemark.input.EventReader;
 import io.tidemark.input.EventReader.Mode;
 import io.tidemark.input.InputMapping;
@@ -46,6 +48,29 @@ final class SendableRows {
     Optional<String> fault =
         nameFault(sound.event()).or(() -> live ? Optional.empty() : timeFault(sound.event()));
     return fault.isEmpty() ? row : new InputRow.Faulty(row.line(), row.id(), fault.get());
+  }
+
+  /** What a node would answer, if the event's own time is over a horizon from the present. */
+  Optional<Receipt> outsideHorizon(Event event, long nowMicros) {
+    return outsideHorizon(event.sent(), nowMicros)
+        .or(
+            () ->
+                outsideHorizon(event.stamp() == null ? null : event.stamp().earliest(), nowMicros));
+  }
+
+  private Optional<Receipt> outsideHorizon(@Nullable Long timeMicros, long nowMicros) {
+    if (timeMicros == null || Math.abs(timeMicros - nowMicros) <= settings.horizonMicros()) {
+      return Optional.empty();
+    }
+    String gap =
+        "By this machine's clock, its time is over the horizon of "
+            + Micros.format(settings.horizonMicros());
+    return Optional.of(
+        timeMicros < nowMicros
+            ? new Receipt.Refused(
+                Refusal.PAST_HORIZON,
+                gap + " ago. It is too late to count this event, but `replay` takes any age.")
+            : new Receipt.Refused(Refusal.IN_THE_FUTURE, gap + " ahead. Is its time zone right?"));
   }
 
   /** For a file that has been read to its end. */

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -201,6 +202,41 @@ class CommandsTest {
     assertThat(repeats.err()).contains("2 of 3 rows repeat");
     assertThat(empty.exit()).isEqualTo(3);
     assertThat(empty.err()).contains("no events");
+  }
+
+  @Test
+  void aRepeatInAFileIsNotSentButHasItsReceiptInItsPlace(@TempDir Path folder) throws IOException {
+    List<String> ids = IntStream.rangeClosed(0, 3_000).mapToObj(row -> "s" + row % 3_000).toList();
+    String csv = "id,key,kind\n" + String.join(",far,signal\n", ids) + ",far,signal\n";
+
+    Run send = run("send", Files.writeString(folder.resolve("rows"), csv).toString(), "--json");
+
+    List<String> receipts = send.out().lines().toList();
+    assertThat(receipts).map(line -> HttpTestClient.parse(line).get("id").asText()).isEqualTo(ids);
+    // A copy with a stamp of its own would count, if the file took two horizons to send.
+    assertThat(receipts.get(3_000)).contains("saved").isEqualTo(receipts.get(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-3600,--time=t,past-horizon",
+    "3600,--time=t,in-the-future",
+    "-3600,--column=sent=t,past-horizon",
+    "3600,--column=sent=t,in-the-future"
+  })
+  void sendSavesNothingOfAFileWithARowOutsideTheHorizon(
+      long seconds, String option, String code, @TempDir Path folder) throws IOException {
+    long now = SharedClusters.now();
+    String csv =
+        "id,key,kind,t\na,untimely,signal,%s\nb,untimely,signal,%s\n"
+            .formatted(now, now + seconds * Micros.SECOND);
+
+    Run send = run("send", Files.writeString(folder.resolve("rows"), csv).toString(), option);
+
+    assertThat(send.exit()).isEqualTo(3);
+    assertThat(send.err()).contains("Line 3: " + code, "Nothing was sent");
+    assertThat(SharedClusters.node(0).get("/v1/keys/untimely/events/a?kind=signal").status())
+        .isNotEqualTo(200);
   }
 
   @Test
