@@ -25,6 +25,7 @@ import io.tidemark.wire.Build;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,28 +36,6 @@ import picocli.CommandLine.ScopeType;
     name = "tidemark",
     description = "Windowed totals and time joins that agree across nodes with imperfect clocks.",
     versionProvider = Main.Version.class,
-    subcommands = {
-      DemoCommand.class,
-      UpCommand.class,
-      StartCommand.class,
-      DownCommand.class,
-      FaultCommand.class,
-      MembersCommand.class,
-      AdoptCommand.class,
-      RestoreCommand.class,
-      AuditCommand.class,
-      ReplayCommand.class,
-      SendCommand.class,
-      TailCommand.class,
-      GetCommand.class,
-      PairsCommand.class,
-      EventsCommand.class,
-      StatusCommand.class,
-      ClockCommand.class,
-      InitCommand.class,
-      NodeCommand.class,
-      FoundCommand.class,
-    },
     footer = {
       "%nAlso:",
       "  bench     Runs a workload on a new cluster, and checks every answer.",
@@ -64,6 +43,29 @@ import picocli.CommandLine.ScopeType;
       "%nStart with: tidemark demo"
     })
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          UpCommand.class,
+          StartCommand.class,
+          DownCommand.class,
+          FaultCommand.class,
+          MembersCommand.class,
+          AdoptCommand.class,
+          RestoreCommand.class,
+          AuditCommand.class,
+          ReplayCommand.class,
+          SendCommand.class,
+          TailCommand.class,
+          GetCommand.class,
+          PairsCommand.class,
+          EventsCommand.class,
+          StatusCommand.class,
+          ClockCommand.class,
+          InitCommand.class,
+          NodeCommand.class,
+          FoundCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -85,17 +87,29 @@ public final class Main {
   }
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    // Reading every command's options would be much of the start. See journal/replay-speed.md.
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(
+                type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    System.exit(commandLine(new Main(), named.isEmpty() ? COMMANDS : named).execute(args));
   }
 
   public static CommandLine commandLine() {
-    return commandLine(new Main());
+    return commandLine(new Main(), COMMANDS);
   }
 
   /** Parses and fails as every command does. */
-  @SuppressWarnings("DefaultCharset") // Only this constructor passes on checkError, in Java 17.
   public static CommandLine commandLine(Object root) {
-    return new CommandLine(root)
+    return commandLine(root, List.of());
+  }
+
+  @SuppressWarnings("DefaultCharset") // Only this constructor passes on checkError, in Java 17.
+  private static CommandLine commandLine(Object root, List<Class<?>> subcommands) {
+    CommandLine line = new CommandLine(root);
+    subcommands.forEach(line::addSubcommand);
+    return line
         // Unlike picocli's own writer, this one tells of the errors that System.out swallows.
         .setOut(new PrintWriter(System.out, true))
         .setExecutionStrategy(Main::runAndCheckOutput)
