@@ -335,11 +335,13 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [hot-window-exhausts-heap](bugs/hot-window-exhausts-heap.md): One hot merchant's window ran all its owners out of memory, at every start
 - [http-swallows-engine-failure](bugs/http-swallows-engine-failure.md): A failure of the engine in an HTTP call left the node running
 - [http10-partial-window](bugs/http10-partial-window.md): Over HTTP/1.0, a window's listing could end early and look whole
+- [id-prefixes-collide](bugs/id-prefixes-collide.md): Two files with different `--id-prefix` could share ids
 - [init-makes-absolute-data-relative](bugs/init-makes-absolute-data-relative.md): `init` made an absolute data folder relative
 - [java-client-drops-signals-amount](bugs/java-client-drops-signals-amount.md): The Java client dropped a signal's amount without a word
 - [java-client-leaves-its-hold](bugs/java-client-leaves-its-hold.md): The Java client took another node's `frontier-passed` for the answer of the node with the hold
 - [java-client-saves-broken-names](bugs/java-client-saves-broken-names.md): The Java client made one event of two
 - [java-lookup-denies-old-event](bugs/java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
+- [joined-files-swap-columns](bugs/joined-files-swap-columns.md): A pipe of two CSV files saved rows with their columns swapped
 - [joiner-loses-most-holders](bugs/joiner-loses-most-holders.md): A node stays joining if most holders of its new lane are removed
 - [joiners-blind-failure-detector](bugs/joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
 - [joiners-never-join-after-accepted-loss](bugs/joiners-never-join-after-accepted-loss.md): After `--accept-loss`, added nodes never became active
@@ -393,6 +395,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [members-fails-on-host-with-underscore](bugs/members-fails-on-host-with-underscore.md): One host with `_` in its name made `members remove --gone` fail
 - [members-rewrites-data-paths](bugs/members-rewrites-data-paths.md): A change of members moved every node's data folder in the cluster file
 - [memory-mb-above-heap](bugs/memory-mb-above-heap.md): A `memory_mb` above the heap turned spilling off
+- [money-in-a-field-loses-its-scale](bugs/money-in-a-field-loses-its-scale.md): Money in an integer field was read a hundred times too small
 - [nested-element-fails-batch](bugs/nested-element-fails-batch.md): One deeply nested element failed its whole batch
 - [nested-file-hides-history](bugs/nested-file-hides-history.md): A file that lay inside another's range hid the positions before it
 - [new-streams-keep-a-queue-full](bugs/new-streams-keep-a-queue-full.md): After an overload, new streams kept a relay's network queue full
@@ -440,6 +443,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [repeated-event-stalls-finals](bugs/repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
 - [replay-after-lost-older-history-withholds-two-horizons](bugs/replay-after-lost-older-history-withholds-two-horizons.md): After lost older history, a replay gives up two horizons of new finals (a cost that was kept)
 - [replay-begins-before-whole-lane-loss-is-heard](bugs/replay-begins-before-whole-lane-loss-is-heard.md): With wide stamps, a loss of several lanes withheld two horizons of new finals
+- [replay-files-dates-in-1970](bugs/replay-files-dates-in-1970.md): `replay` read `20261214` as microseconds
 - [resend-after-loss-counts-twice-on-one-owner](bugs/resend-after-loss-counts-twice-on-one-owner.md): After `--accept-loss`, a resend counted on some owners only
 - [resend-after-whole-lane-loss-withholds-two-horizons](bugs/resend-after-whole-lane-loss-withholds-two-horizons.md): After a lane had lost all its entries, one resend withheld two horizons of new finals
 - [resend-without-sent-counts-twice](bugs/resend-without-sent-counts-twice.md): An event with no time of its own counted twice
@@ -455,8 +459,10 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [salvage-skips-owner-without-frontier](bugs/salvage-skips-owner-without-frontier.md): The salvage left out an owner that had started during the stall
 - [second-force-keeps-too-much](bugs/second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
 - [second-loss-of-whole-lane-looks-rolled-back](bugs/second-loss-of-whole-lane-looks-rolled-back.md): A lane that was forced before and then loses all its holders is taken for rolled back
+- [send-counts-distant-repeat-twice](bugs/send-counts-distant-repeat-twice.md): `send` counted a repeated row twice if the file took over two horizons
 - [send-holds-back-last-csv-row](bugs/send-holds-back-last-csv-row.md): `send` kept a piped CSV row back until the next began
 - [send-saves-cut-off-row](bugs/send-saves-cut-off-row.md): `send` saved a CSV row that was cut off
+- [send-saves-half-of-an-old-file](bugs/send-saves-half-of-an-old-file.md): `send` saved the recent rows of a file whose others were too old
 - [send-saves-rows-that-never-count](bugs/send-saves-rows-that-never-count.md): `send` called rows saved that could never count, and saved part of a file in the wrong unit
 - [set-aside-entries-not-taken-back](bugs/set-aside-entries-not-taken-back.md): Sound entries stayed in set-aside journals once a lane had skipped past them
 - [set-aside-entries-outvoted](bugs/set-aside-entries-outvoted.md): Two holders outvoted the only one that had a saved event
