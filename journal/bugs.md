@@ -325,6 +325,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [gone-omits-a-lane-that-moved](bugs/gone-omits-a-lane-that-moved.md): `--gone` did not at first name a lane that had lost all its holders
 - [gone-removes-on-one-missed-survey](bugs/gone-removes-on-one-missed-survey.md): `--gone` removed a running node that missed one survey
 - [gone-silences-a-running-node](bugs/gone-silences-a-running-node.md): A holder that had just started marked a running node as gone
+- [gone-stops-a-node-that-just-started](bugs/gone-stops-a-node-that-just-started.md): `--gone` could stop a named node that had just started
 - [gossip-forgets-rollback](bugs/gossip-forgets-rollback.md): Gossip forgot the entry that proved a rollback
 - [half-restored-folder-founds-a-cluster](bugs/half-restored-folder-founds-a-cluster.md): A node that started on half of its backup founded a new cluster unasked
 - [healthy-node-halts-after-a-loss](bugs/healthy-node-halts-after-a-loss.md): After an accepted loss, a healthy node halted as if it had been replaced

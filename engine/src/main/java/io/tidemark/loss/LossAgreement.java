@@ -3,10 +3,10 @@ package io.tidemark.loss;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.ReplacedException;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.fenced.StoredLane;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +27,10 @@ public final class LossAgreement {
   private final LossStore store;
   private final Calls calls;
   private final Participant participant;
-  private final Set<Integer> warnedOf = new HashSet<>();
+
+  /** When each node last showed records that don't fit these. It does so as long as it runs. */
+  private final Map<Integer, Long> conflictAtMicros = new TreeMap<>();
+
   private Optional<Attempt> attempt = Optional.empty();
   private int highestRound;
 
@@ -100,6 +103,22 @@ public final class LossAgreement {
             + " If one of them is lost too, run the command again and name it.");
   }
 
+  /** Names the running nodes that this one ignores for their records, in words for an operator. */
+  public Optional<String> conflict() {
+    long sinceMicros = host.loop().nowMicros() - Timing.GIVE_UP_MICROS;
+    List<Integer> others =
+        conflictAtMicros.entrySet().stream()
+            .filter(one -> one.getValue() > sinceMicros)
+            .map(Map.Entry::getKey)
+            .toList();
+    return others.isEmpty() ? Optional.empty() : Optional.of(describeConflictWith(others));
+  }
+
+  private String describeConflictWith(List<Integer> others) {
+    return "This node has accepted other losses than %s, so they ignore each other. Empty the folders that the cluster has gone on without."
+        .formatted(String.join(", ", others.stream().map(host.layout().cluster()::name).toList()));
+  }
+
   /** Takes a message of {@link MessageTopic#LOSS}. */
   public void receive(int from, WireReader in) {
     Calls.Kind kind = in.oneOf(KINDS);
@@ -166,10 +185,8 @@ public final class LossAgreement {
   /** Takes a message of {@link MessageTopic#LOSS_RECORDS}, from any epoch. */
   public void receiveRecords(int from, WireReader in) {
     LossRecords theirs = LossRecords.read(in);
-    if (!records().fits(theirs) && warnedOf.add(from)) {
-      LOG.error(
-          "{} has accepted other losses than this node, so the two ignore each other. Empty the folder of the one that the cluster has gone on without.",
-          host.layout().cluster().name(from));
+    if (!records().fits(theirs) && conflictAtMicros.put(from, host.loop().nowMicros()) == null) {
+      LOG.error("{}", describeConflictWith(List.of(from)));
     }
     LossRecords merged = records().merge(theirs);
     if (merged.equals(records()) || store.isInstalling()) {

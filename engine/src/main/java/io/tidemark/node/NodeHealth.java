@@ -217,6 +217,10 @@ final class NodeHealth {
     if (!owner.isReady()) {
       reasons.add("It is catching up on the results of its keys.");
     }
+    // One stray folder must not make the nodes that work without it unready.
+    if (!reasons.isEmpty()) {
+      losses.conflict().ifPresent(conflict -> reasons.add(0, conflict));
+    }
     return reasons;
   }
 

@@ -70,6 +70,26 @@ class GoneMarksTest {
   }
 
   @Test
+  void aNewProcessWhoseReportsHaveNotComeYetIsNotTakenForGone() {
+    start(3);
+    world.machine(2).kill();
+    world.runFor(2 * SECOND);
+    var cut =
+        world
+            .network()
+            .drop((from, to, message) -> from == 2 && to == 0 && LaneFixture.isReport(message));
+    world.machine(2).start();
+    world.runFor(SECOND * 9 / 10);
+
+    fixture.lanes(0).declareGone(Set.of(2));
+    cut.cancel();
+    world.runFor(2 * SECOND);
+
+    assertThat(world.machine(2).isUp()).isTrue();
+    fixture.assertRecovers();
+  }
+
+  @Test
   void aHolderThatHasJustStartedDoesNotTakeARunningNodeForGone() {
     start(3);
     world.machine(0).kill();

@@ -108,19 +108,18 @@ class LossAgreementTest extends LossStories {
     assertThatNewEventsBecomeFinal(1);
   }
 
-  @Test
-  void thePowerMayFailAtAnyWriteOfTheNodeThatHasTheSalvage() {
-    for (int change = 1; change <= 120; change += 7) {
-      long window = loseAnEventThatOneOwnerHas();
-      Cancellable held = stopAt(SAVE);
-      SimulatedMachine source = world.machine(otherHolders(strangerToKey())[1]);
-      source.disk().cutPowerAtChange(change);
-      held.cancel();
-      assertThat(world.runUntil(() -> !source.isUp(), 20 * SECOND)).isTrue();
-      source.disk().repair();
-      source.start();
-      assertOneRecordAndTheEventIn(window);
-    }
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 15, 22, 29, 36, 43, 50, 57, 64, 71, 78, 85, 92, 99, 106, 113, 120})
+  void thePowerMayFailAtAnyWriteOfTheNodeThatHasTheSalvage(int change) {
+    long window = loseAnEventThatOneOwnerHas();
+    Cancellable held = stopAt(SAVE);
+    SimulatedMachine source = world.machine(otherHolders(strangerToKey())[1]);
+    source.disk().cutPowerAtChange(change);
+    held.cancel();
+    assertThat(world.runUntil(() -> !source.isUp(), 20 * SECOND)).isTrue();
+    source.disk().repair();
+    source.start();
+    assertOneRecordAndTheEventIn(window);
   }
 
   @Test
@@ -154,8 +153,7 @@ class LossAgreementTest extends LossStories {
             .drop((from, to, message) -> (step == READ_OWNER || to == 3) && is(step, message));
     tellOnce(fedOwner(), named, 7);
     world.runFor(5 * SECOND);
-    List<SimulatedDisk> backups =
-        world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
+    List<SimulatedDisk> backups = backUpAll();
     held.cancel();
     world.runFor(10 * SECOND);
     awaitWhole();
@@ -164,11 +162,7 @@ class LossAgreementTest extends LossStories {
     assertThat(finalSum(window)).isEqualTo(9);
     int epoch = records().epoch();
 
-    world.machines().forEach(SimulatedMachine::crash);
-    world.runFor(SECOND);
-    world.machines().forEach(machine -> machine.disk().restoreFiles(backups.get(machine.node())));
-    world.machines().forEach(SimulatedMachine::start);
-    world.runFor(20 * SECOND);
+    restoreAll(backups);
     assertThat(records().list()).isEmpty();
 
     tellOnce(0, Set.of(), 8);
@@ -205,6 +199,30 @@ class LossAgreementTest extends LossStories {
     runTheCommand(Set.of(0, 1), 8);
     awaitWhole();
     assertIncomplete(window, 0);
+  }
+
+  @Test
+  void aFolderWithOtherRecordsSaysSoAndLeavesTheRestReady() {
+    awaitWhole();
+    List<SimulatedDisk> backups = backUpAll();
+    List<SimulatedDisk> before = backups;
+    for (int run = 7; run <= 8; run++) {
+      before = backUpAll();
+      restoreAll(backups);
+      tellOnce(0, Set.of(), run);
+      world.runFor(10 * SECOND);
+      awaitWhole();
+    }
+
+    world.machine(2).crash();
+    world.machine(2).disk().restoreFiles(before.get(2));
+    world.machine(2).start();
+    world.runFor(20 * SECOND);
+
+    assertThat(nodes[2].status().notReady().get(0)).contains("has accepted other losses than");
+    assertThat(nodes[0].status().notReady()).isEmpty();
+    empty(2);
+    awaitWhole();
   }
 
   @Test
@@ -322,6 +340,18 @@ class LossAgreementTest extends LossStories {
     boot(4, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "5s", "away_after", "15s"));
     named = Set.of(strangerToKey(), otherHolders(strangerToKey())[0]);
     return saveAndLose(Event.authorization("salvaged", KEY, 1200).withSent(world.nowMicros()));
+  }
+
+  private List<SimulatedDisk> backUpAll() {
+    return world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
+  }
+
+  private void restoreAll(List<SimulatedDisk> backups) {
+    world.machines().forEach(SimulatedMachine::crash);
+    world.runFor(SECOND);
+    world.machines().forEach(machine -> machine.disk().restoreFiles(backups.get(machine.node())));
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(20 * SECOND);
   }
 
   /** Gives the word, and holds back the messages of one step once the first is sent. */

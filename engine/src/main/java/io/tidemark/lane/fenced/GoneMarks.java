@@ -61,7 +61,10 @@ final class GoneMarks {
     }
   }
 
+  /** News of a new process may come before its own messages, and the word is not about it. */
   private boolean isRunning(int node) {
-    return node == holders.self || holders.peer(node).sinceHeardMicros() < RUNNING_MICROS;
+    return node == holders.self
+        || holders.peer(node).sinceHeardMicros() < RUNNING_MICROS
+        || holders.peer(node).sinceStartKnownMicros() < RUNNING_MICROS;
   }
 }

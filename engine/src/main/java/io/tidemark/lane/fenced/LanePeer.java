@@ -24,6 +24,7 @@ final class LanePeer {
   private long answeredAtMicros;
   private long unansweredSinceMicros = Micros.NEVER;
   private long heardAtMicros = Micros.BEGINNING;
+  private long startKnownAtMicros = Micros.BEGINNING;
   private long delayMicros;
   private boolean newest;
   private @Nullable LaneHello helloReply;
@@ -71,10 +72,18 @@ final class LanePeer {
   /** Starts a new session if that is not the incarnation that this one is with. */
   void expect(Incarnation newestKnown) {
     if (!newestKnown.equals(incarnation)) {
+      if (newestKnown.number() > incarnation.number()) {
+        startKnownAtMicros = clock.nowMicros();
+      }
       incarnation = newestKnown;
       theirStamp = 0;
       endSession();
     }
+  }
+
+  /** The time since its newest incarnation became known here, perhaps through another node. */
+  long sinceStartKnownMicros() {
+    return clock.nowMicros() - startKnownAtMicros;
   }
 
   void endSession() {
