@@ -488,6 +488,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-dead-letters-slower-than-stream](bugs/sink-dead-letters-slower-than-stream.md): After a short outage, a Kafka sink that easily carried its stream made dead letters of all of it
 - [sink-dies-without-read-right](bugs/sink-dies-without-read-right.md): With the documented token, one late record stopped the Kafka sink for good
 - [sink-drops-part-of-a-record](bugs/sink-drops-part-of-a-record.md): The Kafka sink dropped what followed a record's first JSON value, and counted a member that was given twice
+- [sink-fast-clock-stalls-finals](bugs/sink-fast-clock-stalls-finals.md): A producer whose clock was 4.8 s fast stopped all finals behind the Kafka sink
 - [sink-fast-clocks-pass-backlog](bugs/sink-fast-clocks-pass-backlog.md): Two polls of records from fast clocks moved the Kafka sink's hold past a backlog
 - [sink-fence-commits-old-offset-on-new-topic](bugs/sink-fence-commits-old-offset-on-new-topic.md): The Kafka sink committed an old topic's offset on the topic that was made again, and skipped records
 - [sink-files-backlog-by-arrival](bugs/sink-files-backlog-by-arrival.md): With its defaults, the Kafka sink misfiled a backlog, and lost records behind a dead worker
@@ -501,6 +502,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-idle-task-misses-others-holds](bugs/sink-idle-task-misses-others-holds.md): A new partition lost its first records if it went to an idle task in another region
 - [sink-ids-collide-between-topics](bugs/sink-ids-collide-between-topics.md): The Kafka sink made one event of two records in the same place
 - [sink-keeps-late-records-without-limit](bugs/sink-keeps-late-records-without-limit.md): The Kafka sink kept any number of late records in memory
+- [sink-lifts-hold-for-stale-broker](bugs/sink-lifts-hold-for-stale-broker.md): The Kafka sink lifted a partition's hold on the word of one broker
 - [sink-loses-backlog-with-its-holds-node](bugs/sink-loses-backlog-with-its-holds-node.md): The Kafka sink lost its backlog with the node that had its holds
 - [sink-misses-added-partition](bugs/sink-misses-added-partition.md): The Kafka sink did not read a new partition for 5 minutes
 - [sink-never-catches-up-at-its-bound](bugs/sink-never-catches-up-at-its-bound.md): After one outage, a Kafka sink that kept 100,000 late records never caught up
@@ -518,6 +520,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-restart-passes-unread-partitions](bugs/sink-restart-passes-unread-partitions.md): The Kafka sink moved its hold past partitions that it had not read yet
 - [sink-schema-changes-amount](bugs/sink-schema-changes-amount.md): Under a JSON schema, the Kafka sink counted 5.7 as 5
 - [sink-skips-start-of-new-topic-after-rebalance](bugs/sink-skips-start-of-new-topic-after-rebalance.md): The Kafka sink skipped the first poll of a topic that was made again, if a rebalance came just then
+- [sink-slow-clock-stalls-finals](bugs/sink-slow-clock-stalls-finals.md): A producer whose clock was an hour slow stopped all finals behind the Kafka sink
 - [sink-stalls-when-another-topic-is-deleted](bugs/sink-stalls-when-another-topic-is-deleted.md): Deleting one of a Kafka sink's topics stopped it for a minute
 - [sink-stays-on-node-that-refuses](bugs/sink-stays-on-node-that-refuses.md): The Kafka sink stayed on a node that took its holds but refused its records
 - [sink-stuck-at-lost-windows](bugs/sink-stuck-at-lost-windows.md): After an accepted loss, the Kafka sink stopped for good
@@ -526,6 +529,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-takes-stuck-watermark-for-silence](bugs/sink-takes-stuck-watermark-for-silence.md): The Kafka sink took a high watermark that stood still for silence
 - [sink-takes-unreachable-broker-for-silence](bugs/sink-takes-unreachable-broker-for-silence.md): The Kafka sink took one unreachable broker for a silent partition
 - [sink-task-dies-with-consumer-protocol](bugs/sink-task-dies-with-consumer-protocol.md): With `group.protocol=consumer`, a Kafka sink's task failed for good in a rebalance
+- [sink-transform-changes-amount](bugs/sink-transform-changes-amount.md): A transform made the Kafka sink count 70,000 as 4,464
 - [sink-trusts-deposed-leader](bugs/sink-trusts-deposed-leader.md): The Kafka sink trusted a leader that did not know that it was deposed
 - [sink-wrapped-amount-with-leading-zero](bugs/sink-wrapped-amount-with-leading-zero.md): The Kafka sink still counted 2^64 + 5 as 5 if it had a leading zero
 - [skip-file-is-not-written-again](bugs/skip-file-is-not-written-again.md): A skip's terms were never saved if the disk refused them once

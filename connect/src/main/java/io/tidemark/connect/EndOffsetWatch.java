@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class EndOffsetWatch {
   private static final Logger LOG = LoggerFactory.getLogger(EndOffsetWatch.class);
-  private static final long PERIOD_MICROS = 100 * Micros.MILLI;
+  static final long PERIOD_MICROS = 100 * Micros.MILLI;
   static final long OVERDUE_MICROS = Micros.SECOND;
 
   /** The time that producers get to deliver what they kept. */
@@ -43,6 +43,7 @@ final class EndOffsetWatch {
 
   private @Nullable Question open;
   private boolean failing;
+  private boolean hasNewAnswer;
 
   /** Those of the last answer. */
   private Map<TopicPartition, Integer> leaderEpochs = Map.of();
@@ -57,6 +58,22 @@ final class EndOffsetWatch {
 
   /** Call it only when every record that has been polled is dealt with. */
   void advance(Set<TopicPartition> assigned, long nowMicros) {
+    keepAsking(assigned, nowMicros);
+    if (!hasNewAnswer) {
+      return;
+    }
+    hasNewAnswer = false;
+    // The newest may be reached first, if a log has been cut back.
+    if (!unreached.isEmpty() && reportIfReached(unreached.getLast(), assigned)) {
+      unreached.clear();
+    }
+    while (!unreached.isEmpty() && reportIfReached(unreached.getFirst(), assigned)) {
+      unreached.removeFirst();
+    }
+  }
+
+  /** Watches Kafka while polled records wait, and reports no progress. */
+  void keepAsking(Set<TopicPartition> assigned, long nowMicros) {
     if (open == null) {
       interrupted();
     } else {
@@ -69,13 +86,7 @@ final class EndOffsetWatch {
         return;
       }
       takeAnswer(open, nowMicros);
-    }
-    // The newest may be reached first, if a log has been cut back.
-    if (!unreached.isEmpty() && reportIfReached(unreached.getLast(), assigned)) {
-      unreached.clear();
-    }
-    while (!unreached.isEmpty() && reportIfReached(unreached.getFirst(), assigned)) {
-      unreached.removeFirst();
+      hasNewAnswer = true;
     }
     open = new Question(nowMicros, ask(Set.copyOf(assigned)));
   }

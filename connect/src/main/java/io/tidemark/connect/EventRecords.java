@@ -42,7 +42,7 @@ final class EventRecords {
       SinkRecord record, Settings settings, Predicate<String> ignored, FilingTime time) {
     Map<Object, Object> whole = members(record.value());
     Map<Object, Object> value = without(ignored, whole);
-    requireUncutNumbers(RecordBytes.check(record, ignored), value);
+    requireUncutNumbers(RecordBytes.check(record, value, ignored), value);
     Kind kind = kind(text(value, "kind"), settings);
     Long amount = number(value, "amount");
     if ((amount == null) != (kind == Kind.SIGNAL)) {
@@ -223,7 +223,7 @@ final class EventRecords {
     return number;
   }
 
-  private static @Nullable Long asNumber(@Nullable Object field) {
+  static @Nullable Long asNumber(@Nullable Object field) {
     if (field instanceof Long
         || field instanceof Integer
         || field instanceof Short

@@ -65,9 +65,12 @@ final class FutureRecords {
     }
   }
 
-  /** Sleeps until those that are only a little ahead are due. Only after {@link #prepareFor}. */
-  void awaitNearlyDue(Collection<Event> events) {
-    long nowMicros = MovingHold.monotonicMicros() + clockOffsetMicros;
+  /**
+   * Sleeps until those that are only a little ahead are due, and runs {@code meanwhile} every so
+   * often. Only after {@link #prepareFor}.
+   */
+  void awaitNearlyDue(Collection<Event> events, Runnable meanwhile) {
+    long nowMicros = estimatedNowMicros();
     long lastMicros =
         events.stream()
             .mapToLong(this::dueMicros)
@@ -75,13 +78,20 @@ final class FutureRecords {
             .reduce(nowMicros, Math::max);
     if (lastMicros > nowMicros) {
       try {
-        TimeUnit.MICROSECONDS.sleep(lastMicros - nowMicros);
+        for (long at = nowMicros; at < lastMicros; at = estimatedNowMicros()) {
+          TimeUnit.MICROSECONDS.sleep(Math.min(lastMicros - at, EndOffsetWatch.PERIOD_MICROS));
+          meanwhile.run();
+        }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new RetriableException("The wait for a record's time was interrupted.", e);
       }
       prepareFor(events);
     }
+  }
+
+  private long estimatedNowMicros() {
+    return MovingHold.monotonicMicros() + clockOffsetMicros;
   }
 
   /** Events that are due later are not sent. */

@@ -1,6 +1,7 @@
 package io.tidemark.connect;
 
 import static io.tidemark.connect.EventRecords.malformed;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -54,12 +55,23 @@ final class RecordBytes {
   }
 
   /**
-   * Throws a {@link DataException} if that converter would drop or force a value or a member.
-   * Returns what it makes of each number in the record's value that does not fit, with no names,
-   * since a transform may have changed them. Ignored fields may hold anything.
+   * Throws a {@link DataException} if that converter would drop or force a value or a member, or if
+   * a transform has changed a time or the amount. Returns what it makes of each number in the
+   * record's value that does not fit, with no names, since a transform may have changed them.
+   * Ignored fields may hold anything.
    */
-  static Set<Long> check(SinkRecord record, Predicate<String> ignored) {
-    try (JsonParser parser = JSON.createParser(originalValue(record))) {
+  static Set<Long> check(
+      SinkRecord record, Map<Object, Object> delivered, Predicate<String> ignored) {
+    ConsumerRecord<?, ?> original = originalOf(record);
+    if (original == null) {
+      return Set.of();
+    }
+    if (original.timestamp()
+        != requireNonNullElse(record.timestamp(), ConsumerRecord.NO_TIMESTAMP)) {
+      throw changed("timestamp");
+    }
+    byte[] value = original.value() instanceof byte[] given ? given : new byte[0];
+    try (JsonParser parser = JSON.createParser(value)) {
       var bytes = new RecordBytes(parser, record.valueSchema() != null);
       if (parser.nextToken() == JsonToken.START_OBJECT) {
         Map<String, Object> root = bytes.readObject(ignored);
@@ -70,6 +82,9 @@ final class RecordBytes {
         if (bytes.hasSchema) {
           requireFit("payload", root.get("payload"), root.get("schema"));
         }
+        requireUnchanged(
+            bytes.hasSchema && root.get("payload") instanceof Map<?, ?> payload ? payload : root,
+            delivered);
       }
       return bytes.lowBits;
     } catch (IOException noJson) {
@@ -97,7 +112,7 @@ final class RecordBytes {
     return members;
   }
 
-  /** A map, list, string or whole number. Any other value is given as its token. */
+  /** A map, list, string or number. Any other value is given as its token. */
   private Object read(Predicate<String> ignored) throws IOException {
     return switch (parser.currentToken()) {
       case START_OBJECT -> readObject(ignored);
@@ -115,6 +130,7 @@ final class RecordBytes {
         }
         yield number;
       }
+      case VALUE_NUMBER_FLOAT -> parser.getDoubleValue();
       case VALUE_STRING -> parser.getText();
       default -> parser.currentToken();
     };
@@ -154,6 +170,28 @@ final class RecordBytes {
     }
   }
 
+  /** What is delivered as no whole number is malformed anyway, with a better message. */
+  private static void requireUnchanged(Map<?, ?> written, Map<Object, Object> delivered) {
+    for (String name : List.of("amount", "sent", "earliest", "latest")) {
+      Long number = EventRecords.asNumber(delivered.get(name));
+      if (written.get(name) instanceof Number before
+          && (number == null ? delivered.get(name) == null : !isSame(before, number))) {
+        throw changed("'" + name + "'");
+      }
+    }
+  }
+
+  /** One that was cut to 64 bits is found by its low bits. */
+  private static boolean isSame(Number written, long delivered) {
+    return written instanceof Double fraction
+        ? fraction == (double) delivered
+        : written.longValue() == delivered;
+  }
+
+  private static DataException changed(String what) {
+    return malformed("A transform or converter has changed or dropped the record's " + what + ".");
+  }
+
   private static Map<Object, Object> fieldsOf(Map<?, ?> struct) {
     Map<Object, Object> byName = new HashMap<>();
     if (struct.get("fields") instanceof List<?> fields) {
@@ -166,17 +204,14 @@ final class RecordBytes {
     return byName;
   }
 
-  /** Empty for a record that no worker has made, or that has no value. */
-  private static byte[] originalValue(SinkRecord record) {
+  /** Null for a record that no worker has made. */
+  private static @Nullable ConsumerRecord<?, ?> originalOf(SinkRecord record) {
     if (record.getClass() == SinkRecord.class) {
-      return new byte[0];
+      return null;
     }
     try {
       Object context = record.getClass().getMethod("context").invoke(record);
-      Object original = context.getClass().getMethod("original").invoke(context);
-      return ((ConsumerRecord<?, ?>) original).value() instanceof byte[] value
-          ? value
-          : new byte[0];
+      return (ConsumerRecord<?, ?>) context.getClass().getMethod("original").invoke(context);
     } catch (ReflectiveOperationException | ClassCastException e) {
       throw WorkerFields.unsupported("a record's bytes", e);
     }

@@ -250,6 +250,41 @@ class EventRecordsTest {
     assertThat(delivered("a,18446744073709551621".getBytes(UTF_8), value).amount()).isEqualTo(5);
   }
 
+  /** Each is delivered with an amount of 4464 and a {@code sent} of 9, as by a cast or a mask. */
+  @ParameterizedTest
+  @CsvSource({"amount, 70000", "amount, 4464.7", "sent, 8", "earliest, 9", "latest, 9"})
+  void anAmountOrTimeThatATransformHasChangedOrDroppedIsMalformed(String name, String written) {
+    var value =
+        new SchemaAndValue(
+            null, Map.of("kind", "authorization", "amount", (short) 4464, "sent", 9L));
+    byte[] bytes = "{\"%s\": %s}".formatted(name, written).getBytes(UTF_8);
+
+    assertThatThrownBy(() -> delivered(bytes, value))
+        .isInstanceOf(DataException.class)
+        .hasMessageContainingAll("malformed", "transform", "'" + name + "'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"amount\": 5}", "{\"amount\": \"5\"}", "{\"cents\": 5}"})
+  void aTransformMayRenameAnAmountOrChangeItsType(String json) {
+    var value = new SchemaAndValue(null, Map.of("kind", "authorization", "amount", 5, "sent", 9L));
+
+    assertThat(delivered(json.getBytes(UTF_8), value).amount()).isEqualTo(5);
+  }
+
+  @Test
+  void aTimestampThatATransformHasChangedIsMalformed() {
+    var value = Map.of("kind", "signal");
+    var record =
+        new InternalSinkRecord(
+            new ProcessingContext<>(new ConsumerRecord<>("events", 0, 0, new byte[0], new byte[0])),
+            new SinkRecord(
+                "events", 0, null, "shop", null, value, 0, 7L, TimestampType.CREATE_TIME));
+
+    assertThatThrownBy(() -> byArrival(record, List.of()))
+        .hasMessageContainingAll("malformed", "transform", "timestamp");
+  }
+
   private static Event fromJson(String amount, String sent, String sim) {
     return converted(
         """

@@ -6,12 +6,31 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A hold outlives its task, and a restart of all nodes. */
 @Tag("slow")
 class HoldHandOverTest extends TaskFixture {
+  @Test
+  void aHoldIsNotLiftedOnTheWordOfABrokerThatHasYetToHearOfItsTopic() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, HOLD, 0);
+    beginABacklog(sink);
+    String name = new MovingHold(client(), "kafka/test").nameOf(partition(0));
+    unknownToTheBroker = Set.of(partition(0));
+
+    sink.close(List.of(partition(0)));
+    assertThat(client().findHold(0, name).get()).isPresent();
+
+    // A topic that is really deleted takes its offsets with it.
+    sink.open(List.of(partition(0)));
+    committed.clear();
+    sink.close(List.of(partition(0)));
+    assertThat(client().findHold(0, name).get()).isEmpty();
+  }
+
   @Test
   void aPartitionTakesItsHoldToATaskThatWouldHaveChosenAnotherNode() throws Exception {
     startCluster(3);

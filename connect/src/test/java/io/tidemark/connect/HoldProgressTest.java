@@ -4,6 +4,7 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.TidemarkClient;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -72,6 +73,32 @@ class HoldProgressTest extends TaskFixture {
     assertThat(deadLettersOnceCommitted(sink))
         .hasSize(4)
         .allMatch(letter -> letter.startsWith("frontier-passed"));
+  }
+
+  @Test
+  void aClockThatIsOverAHorizonSlowDoesNotStopTheHold() throws Exception {
+    assertTheHoldMovesOnWithin(300, -3_600 * SECOND);
+  }
+
+  /** Each poll waits for longer than the task may leave Kafka unwatched. */
+  @Test
+  void aClockThatIsAlmostFiveSecondsFastDoesNotStopTheHold() throws Exception {
+    assertTheHoldMovesOnWithin(8, 4_800 * MILLI);
+  }
+
+  private void assertTheHoldMovesOnWithin(int polls, long clockErrorMicros) throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, HOLD, 0);
+    pollUntilTheHoldMoves(sink);
+    TidemarkClient client = client();
+    String name = new MovingHold(client, "kafka/test").nameOf(partition(0));
+    long goal = now() + SECOND;
+
+    for (int poll = 0; client.findHold(0, name).get().orElseThrow() < goal; poll++) {
+      assertThat(poll).as("polls until the hold has moved on").isLessThan(polls);
+      put(sink, stamped(0, now() + clockErrorMicros));
+      Thread.sleep(100);
+    }
   }
 
   @Test

@@ -72,6 +72,9 @@ abstract class TaskFixture {
 
   boolean hasUnassignedPartition;
 
+  /** The broker that is asked says that these don't exist. */
+  Set<TopicPartition> unknownToTheBroker = Set.of();
+
   /** The consumer has them, whether or not the worker has told the task. */
   Set<TopicPartition> owned = Set.of();
 
@@ -121,6 +124,11 @@ abstract class TaskFixture {
         @Override
         public Set<TopicPartition> owned() {
           return owned;
+        }
+
+        @Override
+        public Set<TopicPartition> deletedAmong(Set<TopicPartition> partitions) {
+          return unknownToTheBroker;
         }
 
         @Override
