@@ -210,7 +210,8 @@ final class Participant {
   private void save(Caller caller, Promise promise, LossRecord record) {
     // A read may have found damage, and left out events that the record counts on.
     PartitionTimes reported = promise.report.orElseThrow().owned();
-    if (owned().filter(now -> now.includes(reported)).isEmpty()) {
+    // What keep has removed since does not count, or a long salvage would never be saved.
+    if (owned().filter(now -> now.withRemovedIn(node.history()).includes(reported)).isEmpty()) {
       refuse(caller);
     } else {
       store.vote(record);

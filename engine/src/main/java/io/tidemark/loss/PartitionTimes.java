@@ -26,11 +26,19 @@ public record PartitionTimes(NavigableMap<Integer, Ranges> byPartition) {
     NavigableMap<Integer, Ranges> archived = new TreeMap<>();
     for (int partition : history.numbers(SeriesKind.ARCHIVE)) {
       Catalog catalog = history.catalog(SeriesId.archive(partition));
-      Coverage coverage = catalog.coverage();
-      Ranges sound = coverage.present().without(catalog.damaged());
-      archived.put(partition, sound.with(Micros.BEGINNING, coverage.removed().position()));
+      archived.put(partition, catalog.coverage().present().without(catalog.damaged()));
     }
-    return new PartitionTimes(archived);
+    return new PartitionTimes(archived).withRemovedIn(history);
+  }
+
+  /** Adds the windows that {@code keep} has removed from a node's archives. */
+  PartitionTimes withRemovedIn(History history) {
+    NavigableMap<Integer, Ranges> all = new TreeMap<>(byPartition);
+    for (int partition : history.numbers(SeriesKind.ARCHIVE)) {
+      Coverage coverage = history.catalog(SeriesId.archive(partition)).coverage();
+      all.put(partition, of(partition).with(Micros.BEGINNING, coverage.removed().position()));
+    }
+    return new PartitionTimes(all);
   }
 
   static PartitionTimes union(Stream<PartitionTimes> all) {
