@@ -488,7 +488,7 @@ public final class Owner {
 
     void reply(Answer answer) {
       if (!over) {
-        over = true;
+        end();
         reply.accept(answer);
       }
     }
@@ -496,9 +496,15 @@ public final class Owner {
     @Override
     public void cancel() {
       if (!over) {
-        over = true;
         asked.cancel();
+        end();
       }
+    }
+
+    /** A caller may keep this for minutes, and must not keep a closed shard's memory with it. */
+    private void end() {
+      over = true;
+      asked = Cancellable.NOTHING;
     }
   }
 }

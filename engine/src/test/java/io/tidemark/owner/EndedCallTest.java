@@ -1,0 +1,35 @@
+package io.tidemark.owner;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.query.Query;
+import io.tidemark.time.Cancellable;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EndedCallTest {
+
+  /** What holds the query also holds its shard, which may be closed long before the caller ends. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itKeepsNothingOfTheShardOnTheHeap(boolean isCancelled) {
+    var fixture = new OwnerFixture(List.of());
+    Query[] query = {new Query.Digest(0, 0, SECOND)};
+    var held = new WeakReference<>(query[0]);
+    Cancellable call = fixture.owner.ask(query[0], "", 0, answer -> {});
+    query[0] = null;
+    if (isCancelled) {
+      call.cancel();
+    }
+    fixture.world.runFor(SECOND);
+
+    System.gc();
+
+    assertThat(held.get()).isNull();
+    Reference.reachabilityFence(call);
+  }
+}
