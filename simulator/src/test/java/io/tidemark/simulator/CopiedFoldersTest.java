@@ -14,6 +14,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Result;
 import io.tidemark.result.Status;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -34,10 +35,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Whole nodes whose folders are moved or restored. All times are simulated. */
 @Tag("slow")
 class CopiedFoldersTest {
-  /** The ways of going back that a node can notice by itself. */
+  /** The ways of going back. A node notices all but the last by itself. */
   enum Restore {
     FILE_COPY,
-    BLOCK_SNAPSHOT_WITH_MARK_DIR
+    BLOCK_SNAPSHOT_WITH_MARK_DIR,
+    BARE_SNAPSHOT
   }
 
   private BareCluster cluster;
@@ -45,7 +47,7 @@ class CopiedFoldersTest {
   private Restore way;
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "BARE_SNAPSHOT")
   void oneRestoredNodeCatchesUpByItselfAndCannotBeAdopted(Restore how) {
     boot(4, how);
     Map<Integer, SimulatedDisk> backups = backUp(0);
@@ -114,7 +116,7 @@ class CopiedFoldersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "BARE_SNAPSHOT")
   void aClusterThatIsRestoredGivesNoFinalZeros(Restore how) {
     boot(6, how);
     long before = save(0, "before");
@@ -152,6 +154,10 @@ class CopiedFoldersTest {
     restore(backups);
     world.network().heal();
 
+    if (how == Restore.BARE_SNAPSHOT) {
+      expectWrongFinal(window);
+      return;
+    }
     assertWaitsAcrossRestarts(0, "tidemark restore --accept-loss");
     assertThat(finals("paid", window)).isEmpty();
     acceptLoss();
@@ -171,6 +177,10 @@ class CopiedFoldersTest {
     restore(backups);
     cuts.forEach(Cancellable::cancel);
 
+    if (how == Restore.BARE_SNAPSHOT) {
+      expectWrongFinal(window);
+      return;
+    }
     assertWaitsAcrossRestarts(2, "tidemark restore --accept-loss");
     assertThat(finals("paid", window)).isEmpty();
     world.network().heal();
@@ -191,6 +201,14 @@ class CopiedFoldersTest {
     acceptLoss();
 
     assertThat(finals("paid", window)).containsExactly(1_200L, 1_200L, 1_200L);
+  }
+
+  private void expectWrongFinal(long window) {
+    world.runFor(60 * SECOND);
+    List<Long> sums = finals("paid", window);
+    KnownBug.expectFailure(
+        "reverted-snapshots-give-wrong-finals",
+        () -> assertThat(sums).as("no final, or the right one").isSubsetOf(1_200L));
   }
 
   /** As {@code restore} does. It returns when windows are final again. */
@@ -241,7 +259,7 @@ class CopiedFoldersTest {
         (node, backup) -> {
           switch (way) {
             case FILE_COPY -> disk(node).restoreFiles(backup);
-            case BLOCK_SNAPSHOT_WITH_MARK_DIR -> disk(node).rollBackTo(backup);
+            case BLOCK_SNAPSHOT_WITH_MARK_DIR, BARE_SNAPSHOT -> disk(node).rollBackTo(backup);
           }
         });
     world.machines().forEach(SimulatedMachine::start);

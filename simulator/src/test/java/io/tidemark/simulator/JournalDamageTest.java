@@ -14,6 +14,7 @@ import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -377,6 +378,23 @@ class JournalDamageTest {
 
     assertFinalsWait(window, 0);
     assertIncompleteOnceRestored(window);
+  }
+
+  @Test
+  void norToSuchASnapshotWithoutMarkDir() throws IOException {
+    SimulatedDisk backup = disk(1).snapshot();
+    long window = saveInTheLastWrite("paid")[0];
+    cutPower();
+    world.runFor(5 * SECOND);
+    disk(0).corrupt(LOG, journal(0).indexOf("paid"));
+    disk(1).rollBackTo(backup);
+    startAll();
+    world.runFor(20 * SECOND);
+
+    Long sum = finalSum(window);
+    KnownBug.expectFailure(
+        "reverted-snapshots-give-wrong-finals",
+        () -> assertThat(sum).as("no final, or the right one").isIn(null, 1_200L));
   }
 
   @Test

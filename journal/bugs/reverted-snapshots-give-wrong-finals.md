@@ -1,0 +1,13 @@
+# Disks that are reverted to block snapshots can give a wrong final
+
+**How it shows.** Two of a lane's three holders save an event of 1,200 cents while the third is cut off. Both disks are then reverted to earlier block snapshots, and `mark_dir` is unset.
+If no other running node has heard of the event, its window is final with 0. The same happens if one disk is reverted, and the event's bytes are damaged on the other.
+
+**Found by.** It is what [the seal](../copied-folders.md) has left of [two-rolled-back-drops-new-events](two-rolled-back-drops-new-events.md),
+[only-witness-of-rollback-is-away](only-witness-of-rollback-is-away.md) and [rot-and-backup-lose-event](rot-and-backup-lose-event.md). All are beyond assumption 1 of the guarantees.
+
+**Cause.** A block snapshot brings back the files' change times too. So every node that can be heard has the very disk that it would have if the event had never been sent, and then finals must go on.
+
+**Not fixed.** Only something that was not reverted can tell the two cases apart. `mark_dir` is that, but it needs a second device, so it can't be the default.
+
+**Tests.** These are expected to fail: the two `BARE_SNAPSHOT` cases in `CopiedFoldersTest`, and `JournalDamageTest.norToSuchASnapshotWithoutMarkDir`.
