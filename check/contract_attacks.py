@@ -214,7 +214,10 @@ def two_rolled_back(v):
     spans = cluster.outlast_incomplete()
     yield not any(is_named(spans, copy["window"], "pairs") for copy in earlier), ("incomplete long before the backups", spans)
     later += [copy for node in cluster.names for copy in save_on_many_keys(v, node)]
-    yield from all_are_kept(v, earlier + salvageable + sum(beside.values(), []) + later, spans)
+    kept = [copy for copy in before if copy in salvageable or copy not in lost]
+    yield from all_are_kept(v, earlier + kept + sum(beside.values(), []) + later, spans)
+    for copy in (copy for copy in before if copy not in kept):
+        yield same(f"the final of {copy}", final_count(v, copy, "20s"), None if is_named(spans, copy["window"], "totals") else 1)
 
 
 def all_restored(v: Visitor) -> Iterator[tuple[bool, object]]:

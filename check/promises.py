@@ -571,7 +571,7 @@ def stalls_are_measured(history):
     yield from seen(history, "alert fires")
 
 
-@promise(92, "A true `--gone` forces nothing, even on a node that was cut off and knows only the lane's old holders")
+@promise(92, "A true `--gone` gives up nothing, even on a node that was cut off and knows only the lane's old holders")
 def stale_nodes_force_nothing(history):
     yield from seen(history, "loses nothing by a stale node")
     yield from members_agree(history, catalogue.STALE)

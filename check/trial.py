@@ -44,8 +44,7 @@ def record(cluster, folder, seed, rate, flood_rate, faults, linger):
         injector.settle()
         sweep(client, rules, pick, plan.first_window, end(client, rules))
         processes["s"].join(60)
-        if not set(faults) & set(catalogue.FORCED | catalogue.FORCED_EARLY):  # a node that missed a forced change keeps its files
-            files.note_keepers(injector)
+        files.note_keepers(injector)
     except Trouble as trouble:
         client.note("trouble", detail=str(trouble))
     finally:

@@ -2,6 +2,7 @@
 
 One file for each decision: the problem, the options, what was measured, and what we guessed wrong.
 Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the current ones.
+The work was done by language models. Where a file says "a tester", "a reader", "a review" or "someone", that was a model too, and no person.
 
 | File | Question |
 |---|---|
@@ -91,6 +92,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [client-on-netty.md](client-on-netty.md) | Should the Java client have its own selector loop, or use Netty? |
 | [reading-files.md](reading-files.md) | What does `send` do with a bad file, which numbers does it refuse, and which library reads CSV? |
 | [quick-ci.md](quick-ci.md) | How do all tests run side by side, and how are planted bugs found again after a change? |
+| [tests-after-the-loss-record.md](tests-after-the-loss-record.md) | Are the tests that were rewritten for copies, founding and accepted losses as strict as before? |
 | [releases.md](releases.md) | What is in a release, and how does the client live beside another Netty? |
 | [sql-parser.md](sql-parser.md) | Which library parses a view, and how is all that is outside the subset refused? |
 | [view-bounds.md](view-bounds.md) | How does a sliding window keep exact bounds, at a cost that follows its events? |

@@ -146,7 +146,7 @@ final class RecoveryCheck {
         () -> {
           long before = fewest[0];
           fewest[0] = Math.min(before, everyNode().stream().mapToLong(nodes::entriesToCopy).sum());
-          return isShrunk && fewest[0] < before && (fewest[0] > 0 || before < Long.MAX_VALUE);
+          return isShrunk && fewest[0] < before;
         };
     awaitAll("to show its logs whole", everyNode(), nodes::whenWhole, getsFurther);
   }
@@ -319,10 +319,13 @@ final class RecoveryCheck {
 
   private void await(String goal, Supplier<Collection<?>> missing, BooleanSupplier earnsMoreTime) {
     long deadline = world.nowMicros() + TIMEOUT_MICROS;
+    // The first question comes before the limit, so that even the first overrun must be earned.
+    long askAtMicros = deadline - MORE_TIME_MICROS;
     while (!missing.get().isEmpty() && world.nowMicros() < deadline) {
       world.runFor(STEP_MICROS);
-      if (world.nowMicros() >= deadline && earnsMoreTime.getAsBoolean()) {
-        deadline += MORE_TIME_MICROS;
+      if (world.nowMicros() >= askAtMicros) {
+        askAtMicros += MORE_TIME_MICROS;
+        deadline = earnsMoreTime.getAsBoolean() ? askAtMicros : deadline;
       }
     }
     Promise.RECOVERY.require(

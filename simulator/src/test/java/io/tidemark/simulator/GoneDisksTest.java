@@ -3,15 +3,20 @@ package io.tidemark.simulator;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.fenced.StoredLane;
+import io.tidemark.lane.store.Journal;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.DiskLoss.Declaration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an operator's word that disks are lost covers, and what it does not. */
 @Tag("slow")
@@ -116,6 +121,71 @@ class GoneDisksTest extends LossStories {
 
     assertThat(finalSum(window)).isEqualTo(9);
     assertThat(copiesOfFirstLane(holders[2])).extracting(StoredLane::generation).containsOnly(1);
+  }
+
+  /** A second run begins just as the first has made its record, with the new disks still bare. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100, 300, 1_000})
+  void norDoesANewWordThatIsGivenWhileTheyCatchUp(long afterMillis) {
+    Set<Integer> named = Set.of(0, 1);
+    named.forEach(this::empty);
+    world.runFor(3 * SECOND);
+    acceptTheLossOf(named, 7, Set.of());
+    assertThat(world.runUntil(() -> !nodes[2].lossRecords().list().isEmpty(), 10 * SECOND))
+        .isTrue();
+    world.runFor(afterMillis * 1_000);
+
+    acceptTheLossOf(named, 8, Set.of());
+    awaitWhole();
+    awaitEndOfLoss();
+    world.network().isolate(0, 1);
+    world.runFor(SECOND);
+    acceptTheLossOf(named, 8, named);
+    long window = save(0, "new", 9);
+    world.runFor(5 * SECOND);
+    world.network().heal();
+    awaitWhole();
+
+    assertThat(IntStream.of(ownersOfKey())).map(owner -> finalSum(window, owner)).containsOnly(9L);
+    assertThat(records().list()).hasSize(1);
+  }
+
+  /** A former holder comes back with the longest log, all of which the first record gave up. */
+  @Test
+  void aSecondRecordDoesNotGoByADiskThatMissedTheFirst() {
+    boot(5, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("horizon", "2s", "away_after", "5m"));
+    int second = world.layout().holders(0)[1];
+    int third = world.layout().holders(0)[2];
+    world.network().isolate(third);
+    world.runFor(60 * SECOND);
+    long stale = copiesOfFirstLane(second).get(0).committed();
+    List.of(0, second).forEach(node -> world.machine(node).crash());
+    world.network().heal();
+    world.runFor(5 * SECOND);
+    acceptTheLossOf(Set.of(0, second), 7, Set.of());
+    world.runFor(10 * SECOND);
+    awaitEndOfLoss();
+    long window = save(third, "between", 9);
+    world.runFor(3 * SECOND);
+
+    int[] spares = IntStream.range(1, 5).filter(node -> node != second && node != third).toArray();
+    IntStream.of(spares).forEach(node -> world.machine(node).crash());
+    world.runFor(SECOND);
+    long survived = copiesOfFirstLane(third).get(0).committed();
+    assertThat(stale).isGreaterThan(survived);
+    empty(0);
+    world.machine(second).start();
+    world.runFor(5 * SECOND);
+    for (int turn = 0; turn < 15; turn++) {
+      acceptTheLossOf(setOf(spares), 8, Set.of());
+      world.runFor(SECOND);
+    }
+
+    assertThat(endingOf(0).generation()).isEqualTo(2);
+    assertThat(endingOf(0).kept()).isEqualTo(survived);
+    IntStream.of(spares).forEach(this::empty);
+    awaitWhole();
+    assertThatAllOwnersCount(window, 9);
   }
 
   /** The command has not seen them, and the process that did is gone. There are spares. */
@@ -227,6 +297,7 @@ class GoneDisksTest extends LossStories {
     acceptTheLossOf(Set.of(holders[0], holders[1]), 7, Set.of());
     world.runFor(10 * SECOND);
     assertThat(nodes[learner].lossRecords().list()).hasSize(1);
+    assertThat(endingOf(0).kept()).isGreaterThanOrEqualTo(survived);
   }
 
   @Test

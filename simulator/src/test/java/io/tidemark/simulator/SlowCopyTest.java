@@ -47,7 +47,7 @@ class SlowCopyTest {
 
   @Test
   void aCopyThatStopsIsStillAViolation() {
-    emptyOneNode(SizeLimit.HISTORY_REPLY_BYTES.least());
+    long startMicros = emptyOneNode(SizeLimit.HISTORY_REPLY_BYTES.least());
     world
         .loop()
         .schedule(
@@ -59,6 +59,7 @@ class SlowCopyTest {
 
     assertThatThrownBy(recovery::awaitWholeLogs)
         .hasMessageContaining("to show its logs whole: [2]");
+    assertThat(world.nowMicros() - startMicros).isEqualTo(30 * SECOND);
   }
 
   private long emptyOneNode(int replyBytes) {

@@ -172,8 +172,7 @@ class LostDisksTest {
           .as("%s", progress)
           .hasToString("[\"london-0\"]");
       assertThat(client.list().removed()).containsExactly("frankfurt-0");
-      calls.awaitSum(
-          cluster.address(2), calls.save(cluster.address(2), "a1", 100), "incomplete|final", 100);
+      assertNewEventCounts(cluster.address(2));
       calls.awaitFinalSum(cluster.address(2), before, 7);
     }
   }
@@ -211,12 +210,27 @@ class LostDisksTest {
 
       cluster.reload();
       assertThat(cluster.awaitReady().nodes()).hasSize(6 - names.size());
-      String status = names.size() > 1 ? "incomplete|final" : "final";
-      calls.awaitSum(cluster.address(0), calls.save(cluster.address(0), "later", 100), status, 100);
+      if (names.size() == 1) {
+        assertThat(calls.get(cluster.address(0) + "/v1/status").get("incomplete")).isEmpty();
+      }
+      assertNewEventCounts(cluster.address(0));
       load.assertEveryNodeCountsWhatWasSaved(cluster);
       cluster.stop();
       succeed("audit", "--dir", dir);
     }
+  }
+
+  /** It must be incomplete if the node's status names its window, and else final. */
+  private void assertNewEventCounts(String node) throws Exception {
+    String path = calls.save(node, "later", 100);
+    long window = Long.parseLong(path.replaceAll(".*/windows/(\\d+)/.*", "$1"));
+    String status = "final";
+    for (JsonNode span : calls.get(node + "/v1/status").get("incomplete")) {
+      if (span.get("from").asLong() <= window && window < span.get("until").asLong()) {
+        status = span.at("/totals/status").asText();
+      }
+    }
+    calls.awaitSum(node, path, status, 100);
   }
 
   private long answering(LocalCluster cluster, int asked) throws Exception {

@@ -106,10 +106,9 @@ final class OperatorCalls {
     awaitSum(node, resultPath, "final", sum);
   }
 
-  /** {@code status} is a regular expression. */
   void awaitSum(String node, String resultPath, String status, long sum) throws Exception {
     String url = node + resultPath + "?wait=5s";
-    until(() -> get(url).at("/totals/status").asText().matches(status));
+    until(() -> get(url).at("/totals/status").asText().equals(status));
     assertThat(get(url).at("/totals/sum").asLong()).isEqualTo(sum);
   }
 }

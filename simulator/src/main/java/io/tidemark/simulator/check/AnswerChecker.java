@@ -216,9 +216,8 @@ public final class AnswerChecker {
     } else if (answer instanceof Answer.Events events) {
       judgeList((Query.Events) query, events);
     } else if (answer instanceof Answer.Digest digest
-        && !replication.allowances().isLossAccepted()) {
-      // A loss takes windows out of the digests. The owners still compare theirs.
-
+        && !losses.mayTouch(((Query.Digest) query).fromMicros(), digest.untilMicros())) {
+      // A loss takes its windows out of the digests.
       List<Object> range = List.of(query, digest.untilMicros());
       long first = checksums.computeIfAbsent(range, unused -> digest.checksum());
       require(digest.checksum() == first, digest, "the checksum " + first);

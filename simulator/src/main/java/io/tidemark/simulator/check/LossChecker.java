@@ -104,6 +104,11 @@ public final class LossChecker {
         .orElseThrow();
   }
 
+  /** Whether any of these windows may be incomplete. For the end of a run. */
+  boolean mayTouch(long fromMicros, long untilMicros) {
+    return fromMicros < untilMicros && !mayBeIncomplete.within(fromMicros, untilMicros).isEmpty();
+  }
+
   /** For the end of a run, when all losses are known. */
   void requireMayBeIncomplete(long fromMicros, long untilMicros) {
     Ranges called = Ranges.of(fromMicros, untilMicros);

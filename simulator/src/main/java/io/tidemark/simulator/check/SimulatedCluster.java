@@ -40,7 +40,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -48,7 +47,6 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -378,24 +376,11 @@ public final class SimulatedCluster {
     List<String> faults = new ArrayList<>(process(node).lanes().missingHistory());
     for (int lane = 0; lane < world.layout().cluster().size(); lane++) {
       if (IntStream.of(world.layout().holders(lane)).noneMatch(holder -> holder == node)
-          && hasFilesOf(machine, SeriesId.lane(lane))
-          && !wasForced(lane)) {
+          && hasFilesOf(machine, SeriesId.lane(lane))) {
         faults.add("It still has chunks of lane " + lane + ".");
       }
     }
     return faults;
-  }
-
-  /** A former holder that has missed a forced change keeps its files (docs/history.md). */
-  private boolean wasForced(int lane) {
-    return runningCopies(lane).anyMatch(copy -> copy.generation() > 0);
-  }
-
-  private Stream<Lane> runningCopies(int lane) {
-    return IntStream.of(world.layout().holders(lane))
-        .filter(holder -> world.machine(holder).isUp())
-        .mapToObj(holder -> process(holder).lanes().get(lane))
-        .filter(Objects::nonNull);
   }
 
   /** Calls back once the node's present process has caught up and shown all its log copies. */
