@@ -453,6 +453,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restarts-forgive-a-jump](bugs/restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
 - [restore-waits-for-a-later-node](bugs/restore-waits-for-a-later-node.md): `restore` waited without end if the members had changed since the backup
 - [restored-holder-hears-nobody](bugs/restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
+- [restored-joiner-stays-joining](bugs/restored-joiner-stays-joining.md): A joining node stayed joining after a restore
 - [reverted-snapshots-give-wrong-finals](bugs/reverted-snapshots-give-wrong-finals.md): Disks that are reverted to block snapshots can give a wrong final
 - [rollback-unseen-though-finals-stored](bugs/rollback-unseen-though-finals-stored.md): A rollback went unnoticed though other disks had finals that proved it
 - [rolled-back-lane-commits-before-it-stops](bugs/rolled-back-lane-commits-before-it-stops.md): A lane that was known to have gone back committed once more, and finals changed

@@ -2,6 +2,7 @@
 
 **How it shows.** Two of a lane's three holders save an event of 1,200 cents while the third is cut off. Both disks are then reverted to earlier block snapshots, and `mark_dir` is unset.
 If no other running node has heard of the event, its window is final with 0. The same happens if one disk is reverted, and the event's bytes are damaged on the other.
+It was also seen on three real nodes whose folders were copied and adopted, and which later started on the untouched originals. That case has no test.
 
 **Found by.** It is what [the seal](../copied-folders.md) has left of [two-rolled-back-drops-new-events](two-rolled-back-drops-new-events.md),
 [only-witness-of-rollback-is-away](only-witness-of-rollback-is-away.md) and [rot-and-backup-lose-event](rot-and-backup-lose-event.md). All are beyond assumption 1 of the guarantees.
