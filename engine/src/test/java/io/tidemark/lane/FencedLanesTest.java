@@ -171,6 +171,22 @@ class FencedLanesTest {
     fixture.assertRecovers();
   }
 
+  @Test
+  void norDoesItOnceItHasHeardFromBothOthers() {
+    world.network().drop((from, to, message) -> to == 2 && LaneFixture.isAppend(message));
+    world.runFor(2 * SECOND);
+    world.network().drop((from, to, message) -> to == 1 && LaneFixture.isAppend(message));
+    wipeAndStart(1);
+    world.runFor(2 * SECOND);
+
+    world.machine(0).pause();
+    world.network().heal();
+
+    assertThat(world.runUntil(() -> fixture.lane(2, 0).leads(), 10 * SECOND)).isFalse();
+    world.machine(0).resume();
+    fixture.assertRecovers();
+  }
+
   /** Why three of four are not enough: the fourth may still count what the lost disk had. */
   @Test
   void withFiveHoldersAWipedNodeWaitsEvenForASilentLeader() {

@@ -5,12 +5,14 @@ import static io.tidemark.owner.EventFixtures.authorization;
 import static io.tidemark.owner.EventFixtures.ms;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.history.Ranges;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -184,6 +186,36 @@ class LookUpsTest {
               assertThat(found.event()).isEqualTo(counted);
               assertThat(found.isFinal()).isTrue();
             });
+  }
+
+  /** The first copy's page ends within two horizons of the second, so it has to be read. */
+  @Test
+  void aCopyIsNotDeniedWhileTheDiskIsReadToSeeWhetherItIsARepeat() {
+    Event again = authorization("a", 1, 60_500, 60_500);
+    var owner =
+        new OwnerFixture(
+            1,
+            Settings.DEFAULTS,
+            1 << 10,
+            List.of(
+                authorization("a", 1, 0, 0),
+                authorization("a", 1, 100, 100),
+                authorization("b", 1, 900, 900),
+                again));
+    owner.settle(ms(30_000));
+    owner.settle(ms(60_000));
+    owner.machine.disk().hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    owner.settle(ms(60_600));
+
+    Query find =
+        new Query.FindEvent(owner.partitionOf(KEY), KEY, Kind.AUTHORIZATION, "a", ms(60_500));
+    List<Answer> answers = owner.askLater(find, 0);
+    owner.world.runFor(Micros.SECOND / 2);
+    owner.machine.disk().respond();
+    owner.world.runFor(Micros.SECOND);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.Unavailable.class);
+    assertThat(owner.ask(find, Answer.Found.class).event()).isEqualTo(again);
   }
 
   @Test

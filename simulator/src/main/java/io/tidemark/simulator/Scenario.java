@@ -40,7 +40,9 @@ record Scenario(
   static final long AMPLE = 64 << 20;
 
   /** Above this, runs are short and the faults few, so that they stay affordable. */
-  static final int LARGE = 40;
+  private static final int LARGE = 40;
+
+  private static final int SEEDS_PER_DISASTER = 8;
 
   private static final List<Fault> WRONG_CLOCKS = List.of(Fault.NODE_CLOCK, Fault.REGION_CLOCKS);
   private static final List<Fault> OUTAGES =
@@ -73,7 +75,10 @@ record Scenario(
           Fault.SLOW_DISK);
 
   /** With {@code nodes} of 0, the seed chooses the size too. */
-  static Scenario draw(RandomDraws draws, int nodes) {
+  static Scenario draw(long seed, RandomDraws draws, int nodes) {
+    if (seed % SEEDS_PER_DISASTER == 0 && nodes != 1 && nodes <= LARGE) {
+      return withDisasters(draws, nodes);
+    }
     int size = nodes > 0 ? nodes : draws.pick(1, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 6, 7, 9, 13);
     if (size > LARGE) {
       return new Scenario(

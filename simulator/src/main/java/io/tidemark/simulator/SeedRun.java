@@ -47,7 +47,6 @@ final class SeedRun {
   private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
   private static final long MAX_HOLD_UP_MICROS = 2 * Micros.SECOND;
 
-  private static final int SEEDS_PER_DISASTER = 8;
   private static final int SEEDS_PER_OVERLOAD = 5;
   private static final int SEEDS_PER_RECOVERY_READER = 8;
 
@@ -99,10 +98,7 @@ final class SeedRun {
   }
 
   static SeedResult run(long seed, int nodes) {
-    if (seed % SEEDS_PER_DISASTER == 0 && nodes != 1 && nodes <= Scenario.LARGE) {
-      return runDisasters(seed, nodes);
-    }
-    return run(seed, draws -> Scenario.draw(draws, nodes));
+    return run(seed, draws -> Scenario.draw(seed, draws, nodes));
   }
 
   static SeedResult runDisasters(long seed, int nodes) {

@@ -1,5 +1,6 @@
 package io.tidemark.simulator;
 
+import io.tidemark.simulator.check.Promise;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -53,9 +54,13 @@ record Plant(String name, List<String> lines) {
     return Files.exists(PLANTS.resolve(name));
   }
 
-  /** The promises that it may be caught breaking. */
+  /** The promises that it may be caught breaking. A wrong final may first contradict another. */
   List<String> breaks() {
-    return choices("breaks: ");
+    List<String> promises = new ArrayList<>(choices("breaks: "));
+    if (promises.contains(Promise.RIGHT_ANSWERS.name())) {
+      promises.addAll(List.of(Promise.FINALS_NEVER_DIFFER.name(), Promise.COUNTED_ONCE.name()));
+    }
+    return promises;
   }
 
   List<String> needs() {

@@ -148,7 +148,7 @@ class PlantsTest {
   }
 
   private static boolean hasAnyFault(long seed, List<String> needs) {
-    Scenario scenario = Scenario.draw(new RandomDraws(new SplittableRandom(seed)), 0);
+    Scenario scenario = Scenario.draw(seed, new RandomDraws(new SplittableRandom(seed)), 0);
     return needs.isEmpty()
         || needs.contains(scenario.sequence().name())
         || scenario.faults().stream().map(Fault::name).anyMatch(needs::contains);
