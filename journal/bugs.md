@@ -291,6 +291,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [emptied-nodes-ignore-removed-list](bugs/emptied-nodes-ignore-removed-list.md): Emptied nodes founded the cluster anew, though their file listed a removed node
 - [emptied-participant-is-seated-by-old-record](bugs/emptied-participant-is-seated-by-old-record.md): Nodes that were emptied after a loss took their seats from its record, and gave final zeros
 - [emptied-while-running](bugs/emptied-while-running.md): A node whose folder was emptied gave receipts for a journal that no longer existed
+- [ended-query-keeps-closed-shard](bugs/ended-query-keeps-closed-shard.md): An answered query kept a closed shard on the heap, and a catch-up ran out of memory
 - [engine-restart-keeps-memory](bugs/engine-restart-keeps-memory.md): The restart of an engine kept the old one on the heap, and the leases of its open calls
 - [event-list-not-marked-provisional](bugs/event-list-not-marked-provisional.md): A window's list of events did not say whether it was final, and a final one could list a repeat
 - [evicted-frames-stay-queued](bugs/evicted-frames-stay-queued.md): The frames of a connection that had to give way stayed in memory
@@ -352,6 +353,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [keep-during-search-gives-410](bugs/keep-during-search-gives-410.md): A look-up got a 410 for an event that was still kept
 - [keep-late-by-two-horizons](bugs/keep-late-by-two-horizons.md): `keep` is late by two horizons
 - [keep-not-noted-on-a-full-disk](bugs/keep-not-noted-on-a-full-disk.md): A `keep` that was set on full disks failed the audit
+- [keep-starves-a-slow-salvage](bugs/keep-starves-a-slow-salvage.md): With `keep`, a slow salvage was never recorded, and all nodes stayed frozen
 - [large-finals-end-subscriptions](bugs/large-finals-end-subscriptions.md): A window with very many keys ended every stream that came to it
 - [large-finals-never-copied](bugs/large-finals-never-copied.md): A window with over 64 MB of finals could not be copied
 - [large-new-cluster-crashes-at-start](bugs/large-new-cluster-crashes-at-start.md): Nodes of a large new cluster crashed as it first started
