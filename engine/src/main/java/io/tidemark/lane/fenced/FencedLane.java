@@ -637,7 +637,7 @@ final class FencedLane implements Lane {
       LOG.error(
           holders.isRolledBack()
               ? "Lane {} has gone back, and lacks entries that it had committed. It stays stopped, so finals wait. See 'tidemark members remove --help'."
-              : "Lane {} has lost most of its disks and stays stopped, so finals wait. Bring one of those disks back, or see 'tidemark members remove --help'.",
+              : "Lane {} has lost most of its disks, or they are copies. It stays stopped, so finals wait. 'tidemark status' says what to do.",
           name());
     }
   }
