@@ -46,4 +46,37 @@ Coming much nearer needs a parser of bytes into columns, which would be our own.
 
 A part begins after a line end, which may lie inside a quote. The part before it then ends in an open quote, which is a fault. After any fault the file is read again by one thread, which also gives the true line.
 
-The worst gap left is the start. The JVM and the SQL parser take 1.4 s, and compiling takes about 8 CPU seconds more than the warm code would. So a million rows take over 4 s, and the bar is met only by large files or many cores.
+## The start
+
+A million rows took 11 CPU seconds, of which warm code needs under 3. In a log of loaded classes, 100 rows took 1.3 s: 0.2 for the JVM, 0.5 for picocli to read all twenty commands,
+and 0.5 for Calcite. We put the rest down to compiling, and to slow code that waits for it. A profile of 5 million rows had no method over 7%.
+
+Each change by itself, in turn, on three cores with JDK 25. These are medians of five runs, or three for 5 million. The machine's load was over 100, so trust the CPU seconds, which come first, more than the elapsed ones.
+
+| Change | 100 rows | 1 million | 5 million | Kept |
+|---|---|---|---|---|
+| Before | 2.5, 2.4 | 11.5, 6.8 | | |
+| Only the named command is built. Each line below adds to this one | 1.9, 1.6 | 11.2, 6.5 | 29.4, 14.2 | yes |
+| `-XX:FreqInlineSize=60` | 1.8, 1.9 | 7.8, 4.6 | 23.9, 12.6 | yes |
+| An archive of classes (CDS) | 1.2, 1.1 | 9.5, 5.3 | | before Java 25 |
+| An AOT cache, which also has profiles, trained on 200,000 other rows and another view | 1.2, 0.9 | 9.9, 4.6 | 25.1, 11.6 | from Java 25 |
+| That cache and less inlining | 1.0, 1.0 | 7.1, 4.0 | 22.4, 11.7 | yes |
+
+At a load of 50 to 60, all together took 100 rows from 1.1 to 0.5 s, a million from 4.4 to 2.5 s, and 5 million from 7.6 to 6.4 s. They did nothing for 20 million: 14.2 and 15.9 s before, and 14.9 and 15.5 s after.
+
+These were not kept. They are CPU seconds for a million rows, as medians of three, in a series where the default took 14.0 and `FreqInlineSize=60` took 9.7.
+
+| Flag | CPU seconds |
+|---|---|
+| `InlineSmallCode=500` | 10.8 |
+| `InlineSmallCode=800` on top of `FreqInlineSize=60` | 9.6 |
+| `MaxInlineLevel=4` | 12.8 |
+| No tiers | 12.4 |
+| Profiling only while the compiler's queue is short (`Tier3DelayOn=1`) | 12.6 |
+| Four compiler threads | 11.8 |
+| A young generation of 64 MB | 11.4 |
+
+The cache is made by a checkout's build, which it costs about 14 CPU seconds and 31 MB. Making it in the first replay would slow the very run that a newcomer sees. It fits only one JVM and one path, so a release has none.
+The JVM passes it over without a word if it does not fit, as with a heap of 40 GB.
+
+A million rows in a second is out of reach on three such cores: the warm code alone needs 0.9 s of each.
