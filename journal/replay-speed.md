@@ -80,3 +80,15 @@ The cache is made by a checkout's build, which it costs about 14 CPU seconds and
 The JVM passes it over without a word if it does not fit, as with a heap of 40 GB.
 
 A million rows in a second is out of reach on three such cores: the warm code alone needs 0.9 s of each.
+
+## On an idle machine
+
+The changes to the start were timed again together, on an idle AMD EPYC: 43a943f9 against a3d4a956, in turn, three runs each, in seconds. Both gave the same alerts for 5 million rows.
+
+| Rows | 4 cores, before | after | 32 cores, before | after |
+|---|---|---|---|---|
+| 100 | 0.99-1.21 | 0.43-0.57 | 1.18-1.37 | 0.63-0.70 |
+| 1 million | 2.80-3.57 | 1.66-1.79 | 2.72-2.93 | 1.29-1.43 |
+| 5 million | 5.76-6.07 | 4.30-5.00 | 4.28-4.67 | 2.97-3.14 |
+
+With 32 cores, 5 million rows keep only six busy on average.

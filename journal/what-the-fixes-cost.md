@@ -106,3 +106,16 @@ So on 48 nodes they cost about 10% more CPU, and 7 ms for receipts and finals. O
 - OpenAPI now has an exception that the contract always had: ids that were chosen to collide in a digest ([the disagreements](suspects/disagreements.md)).
 - With windows of under a second, the audit [takes the loss of the last second of one node's stored finals for lag](bugs/audit-fails-after-power-cut.md).
 - A new cluster goes on without [a founder that never started](bugs/gone-never-starts-new-cluster.md) only by `--accept-loss`. Plain `--gone` now refuses, where it waited for ever.
+
+## Founding, copies and the record of a loss
+
+926ea8bf against 43a943f9, in turn, on an idle AMD EPYC with 32 cores: `everyday.json --nodes 6 --rate 1000000 --seconds 40 --seed 8101`. All six runs were right and sustained.
+
+| | 926ea8bf | 43a943f9 |
+|---|---|---|
+| CPU s per million | 6.11, 4.54, 4.80 | 4.98, 4.89, 4.86 |
+| Totals, p99, ms | 323, 106, 99 | 98, 106, 102 |
+| Receipts, p99, ms | 174, 33, 34 | 34, 33, 36 |
+| Bytes written for each event | not reported | 310 to 311 |
+
+The median CPU is 2% higher, inside the older commit's range. That range rests on one bad run, and against the other two the cost is 1 to 10%. The changes were not timed one by one.
