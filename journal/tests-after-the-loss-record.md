@@ -27,6 +27,8 @@ It covered `check/`, the simulator's checks, the plants, the model's searches an
 | A copy with tiny replies may overrun 30 s while it gets further | [The old limit asked the impossible](bugs/logs-not-whole-after-faults.md). A copier that is needlessly slow only with tiny replies would pass |
 | Two given-up disks that are both put back need a second record. The lane used to go on | They replace two of the new holders, which is a second loss |
 | Three plants and the searches of the forced change are gone | So is their code. `loss.pml` takes out eleven rules in their place. `HEARING_SOME` now rests on one story and its plant |
+| A plant's search tries remembered seeds first, and two finals that differ count as a wrong answer | It has the same 10,000 seeds, and the one that finds the plant must still pass without it |
+| `wiped-node-votes`, `denial-during-repeat-check` and `forced-without-accepted-loss` are found by stories, and no longer by seeds | Each bug still fails a test, and now in every run. **But nothing shows any more that random seeds can find them** |
 | `KeepLagTest` allows the margin that it used to call a bug | [The promise was corrected](bugs/keep-late-by-two-horizons.md), and not the code. The test bounds it on both sides |
 | The check greets with version 2 of the binary protocol | Nodes refuse version 1, so clause 119 passed with no ask read. It now requires a welcome, and no limit changed |
 | `ConnectorsTest` produces only once the sink runs | Under the new default, earlier records are dead letters, as the guide says |
