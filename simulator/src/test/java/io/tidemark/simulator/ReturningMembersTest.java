@@ -1,0 +1,62 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.node.DiskLoss.Declaration;
+import io.tidemark.testkit.KnownBug;
+import io.tidemark.testkit.world.World;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A disk that was given up comes back, with a change to the members that no survivor knew. */
+@Tag("slow")
+class ReturningMembersTest {
+  private static final int SURVIVOR = 1;
+  private static final Set<Integer> LOST = Set.of(0, 2, 3);
+
+  private final BareCluster cluster = new BareCluster(0, 1, 2, 3);
+  private final World world = cluster.world;
+
+  static List<MemberChange> changes() {
+    return List.of(BareCluster.join(5), new MemberChange.Leave(List.of(3)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("changes")
+  void aChangeThatWasLostStaysLost(MemberChange change) {
+    world.machine(SURVIVOR).crash();
+    world.runFor(SECOND);
+    cluster.agree(change);
+    world.runFor(SECOND / 4);
+    world.machine(0).crash();
+    var givenUp = world.machine(0).disk().snapshot();
+    cluster.empty(LOST);
+    world.machine(SURVIVOR).start();
+    world.runFor(5 * SECOND);
+    for (int round = 0; round < 30 && !cluster.finalsFlow(); round++) {
+      cluster.tellAll(LOST, Declaration.ACCEPT_LOSS);
+      world.runFor(SECOND);
+    }
+    cluster.awaitWhole();
+    assertThat(cluster.node(SURVIVOR).lossRecords().list()).hasSize(1);
+    assertThat(survivorsChanges()).isEmpty();
+
+    world.machine(0).crash();
+    world.machine(0).disk().rollBackTo(givenUp);
+    world.machine(0).start();
+    world.runFor(10 * SECOND);
+
+    KnownBug.expectFailure(
+        "lost-disk-brings-back-members", () -> assertThat(survivorsChanges()).isEmpty());
+  }
+
+  private List<Proposal> survivorsChanges() {
+    return world.machine(SURVIVOR).host().layout().history();
+  }
+}
