@@ -10,7 +10,6 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
-import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -100,7 +99,7 @@ public final class Inventory {
       openReads++;
       nodes.call(node, service -> readLog(lane, 0));
     }
-    long first = nodes.world().layout().settings().windowOf(World.EPOCH_MICROS - 2 * Micros.SECOND);
+    long first = nodes.world().layout().settings().windowOf(0);
     PartitionSet computed = process.owner().partitions();
     computed.stream().forEach(partition -> readFinals(partition, first, true));
     lists.stream().filter(list -> computed.contains(list.partition())).forEach(this::readEvents);
