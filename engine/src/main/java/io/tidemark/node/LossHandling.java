@@ -98,7 +98,11 @@ final class LossHandling {
         lastRun = telling.run();
         lanes.beginWord();
       }
-      declareGone(named, absent);
+      // A node that is cut off must not stop gossiping with those that the command can see.
+      Set<Integer> unseen = new TreeSet<>(named);
+      unseen.removeAll(telling.back());
+      changes.forgetListsOf(named);
+      declareGone(unseen, absent);
       if (word == DiskLoss.Declaration.ACCEPT_LOSS
           && loss.blocker().isEmpty()
           && (loss.needsRecord() || !stranded.isEmpty())) {

@@ -83,7 +83,7 @@ public final class LaneRemains {
       return isJoining() ? lacksHolder && !isGone(lane) : lacksHolder || named.isEmpty();
     }
     return !configuration.isQuorum(node -> !isGone(node))
-        || membership.isRolledBack()
+        || isRolledBack()
         || awaitsWhatWasSetAside()
         || (hasLived()
             && (configuration.mayHaveLostEntries(this::isLost, lane)
@@ -97,7 +97,9 @@ public final class LaneRemains {
 
   /** Owners may then have gone past events that the lane had, so their frontiers prove nothing. */
   public boolean isRolledBack() {
-    return membership.isRolledBack();
+    // Damage may have taken its voters back to a generation that a record has ended.
+    return membership.isRolledBack()
+        || configuration.voters().stream().anyMatch(node -> copy(node).membership().isRolledBack());
   }
 
   /** The committed entries that no copy has, but for those whose loss has been accepted. */
