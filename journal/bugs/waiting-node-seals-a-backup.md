@@ -7,3 +7,6 @@
 **Fix.** A node reads its seal before it renews it. If that is another one, and broken, it stops and leaves it there.
 
 **Test.** `CopyToolsTest.aNodeThatWaitsOnAnEmptyFolderDoesNotSealABackupThatIsCopiedIntoIt`.
+
+**The first fix halted too often.** It also stopped a healthy node over whose files its own older backup was copied, which had always mended itself, and
+`ReturningDisksTest` failed. Such a node's next seal names a place beyond that backup's end, so it hides nothing, and the node goes on.

@@ -204,10 +204,15 @@ public final class FolderGuard {
     Seal.Facts old = last.facts();
     var facts =
         new Seal.Facts(now, true, appender.syncedUpTo(), needed, old.markId(), old.hasOuterMark());
+    boolean holdsEntries =
+        now == FolderFinding.NONE
+            && logs.values().stream()
+                .anyMatch(log -> log.standing() == Standing.CURRENT && log.last() > 0);
+    SyncedMark proven = holdsEntries ? facts.synced() : SyncedMark.START;
     worker.attempt(
         () -> {
           clusterFile.requireFolder();
-          last.requireNotOverwritten(host.disk());
+          last.requireNotOverwritten(host.disk(), proven);
           return last.renew(host.disk(), facts);
         },
         renewed -> {

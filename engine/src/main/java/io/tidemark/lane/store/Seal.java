@@ -78,12 +78,17 @@ record Seal(long serial, long changedNanos, Seal.Facts facts) {
   /**
    * For a running node, before it renews this seal. A backup that was copied over its files has
    * brought a broken seal, and a new one would hide that. In a job, the exception halts the node.
+   *
+   * @param proven how far this node has synced entries as a current holder. An earlier backup of
+   *     this same folder does no harm: the node mends its journal, and until then the new seal
+   *     shows that the journal ends too soon
    */
-  void requireNotOverwritten(Disk disk) throws IOException {
+  void requireNotOverwritten(Disk disk, SyncedMark proven) throws IOException {
     try {
       // A renewal that failed at its end has left another seal too, but not a broken one.
       Seal found = FILE.read(disk).orElse(this);
-      if (!found.equals(this) && found.isBroken(disk)) {
+      boolean isOutdated = found.serial < serial && proven.isBeyond(found.facts.synced);
+      if (!found.equals(this) && !isOutdated && found.isBroken(disk)) {
         throw new IOException(
             "%s was overwritten while the node ran, so its folder counts as a copy. Start the node again once all files are in place."
                 .formatted(FILE.path()));
