@@ -130,7 +130,7 @@ def long_outage(old: Cluster, new: Cluster) -> None:
     expect(
         "the older Java client is told to upgrade", sent.returncode != 0 and "Upgrade the client" in sent.stderr, sent
     )
-    read = json_lines(old.run("get", "shop", "--event=a1", "--json").stdout)
+    read = json_lines(old.run("get", "shop", "--event=a1", f"--sent={saved[0]['sent']}", "--json").stdout)
     expect("the older `get` still reads, by HTTP", read[0]["amount"] == 1, read)
     new.run("down")
     expect_refusal("the older release refuses an upgraded folder", old, "london-0", "The data folder's format is")
