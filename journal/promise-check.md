@@ -1,6 +1,8 @@
 # The promises, checked after the fixes
 
-All 120 promises in [ALL-PROMISES.md](../check/ALL-PROMISES.md) were judged. **117 were kept. P38 and P42 were broken, and so was P94, which was then fixed.**
+[The check of 0.2.0](#the-check-of-020) is the latest. The rest of this file is about the code up to 926ea8bf.
+
+The first 120 promises in [ALL-PROMISES.md](../check/ALL-PROMISES.md) were judged. **117 were kept. P38 and P42 were broken, and so was P94, which was then fixed.**
 No saved event was lost, and no final was wrong. "Kept" means only that the evidence below showed no breach. These runs do not make the faults of the README's known issues, which still stand against the promises.
 The checker wrote none of the code. Fixes were still coming in, so most of this ran at 95de744a and some at 13d03029. **Neither is the final code.**
 **A [later, partial check](#a-later-check) found P14 and P115 broken too.** P38's fault has since been [fixed](bugs/pause-loses-hold.md), and its reproduction passes.
@@ -175,6 +177,51 @@ One part each of `failures`, `members`, `moves`, `no-spare`, `harms` and `warmin
 The 92 reproductions of b356b388's bugs passed on that code. They ran from copies that add `sent` and `read_committed`, and one of them now waits for at least one hold for each task, and not exactly one.
 Of the first 16,000 new seeds from 13100001, [one](bugs/window-called-lost-is-passed-later.md) and [another](bugs/logs-not-whole-after-faults.md) fail.
 With an empty Maven cache, `mvn -B verify` took 9:10 on two cores, while others were busy. It had taken 11:22 on an overloaded machine.
+
+## The check of 0.2.0
+
+This followed founding, copied folders, the record of a loss and `incomplete`, and added P121 to P161. It is **partial, and not of the final code.**
+No final was wrong, and no saved event was lost but by an accepted loss. All runs had seed 1, on an overloaded machine and without `--timed`.
+
+| Commit | `check/run` | The outside check |
+|---|---|---|
+| 43a943f9 | `gone`, `backup`, `growth`; clauses 47, 58, 110, 111, 128, 129 | `gone_mix`, `smeared3`, `journals3`, `members_old`, `moved`, `loss3`, `restored`, `reverted` |
+| 57878bd1, with the check of 3d718690 | `harms`; `members` 0 with `--rate 500 --flood 10000`; clauses 30 to 35, 43, 45, 51, 56, 59, 90, 109, 119, 122, 123, 127 | `unmounted`, `loss5`, `went_back` |
+| 061cdae8 | | `frenzy`, `journals_apart3`, `members_tls` |
+| 3e6851d4 | Clauses 128 and 129; `check/upgrade.py` from 926ea8bf | `went_back`, `loss3` |
+
+The trials judged 775,366 saved copies one by one. The outside runs saved 747,696, through 337 power cuts, and accepted losses took 10,053 of those out of the logs.
+
+**Not run:** `failures`, `members` 1 and 2, `machines`, `fleet`, `no-spare`, `files`, `moves`, `warming`, `stale`, `replay`, `keep`, the other clauses, and anything of Kafka, views or releases.
+Nor were the stricter 99 and 110 of fd47a178. **`stalls` has no verdict.** Its first run died as below, and its second was stopped for lack of time in its fourth fault.
+By then its idle polls had been taken, and had delayed no window by over 0.4 s.
+
+### What the outside check learnt
+
+It had never accepted a loss, and `check/run` lets nothing fail while one is recorded. Also, clause 110 restores copies, which nodes now notice by themselves, so it no longer shows that other nodes catch a lane that has gone back.
+
+| New scenario | What it does, among power cuts |
+|---|---|
+| `unmounted` | All nodes start without their volumes, and `found` gets a stale code |
+| `moved` | All folders are copied and adopted |
+| `loss3`, `loss5` | Two holders lose their disks while the third is behind, three times |
+| `restored` | All nodes are restored from backups that were taken while they ran |
+| `reverted`, `went_back` | Disk images are put back: all with `mark_dir`, and two holders' without |
+
+Its oracle allows `incomplete` only in a loss's spans, and `final` there only before the command returned. A final must count every saved event, lost or not. It also judges `complete_before` and paged events.
+Six forgeries of one record were all caught. It does not judge the values of a key's windows around a copy that has no receipt and may have been lost: a few thousand in each run with a loss.
+
+### What failed
+
+| Failure | Cause | Change |
+|---|---|---|
+| `stalls` died at its idle polls | The check still spoke version 1 of the binary protocol. So 109 and 124 could not pass, and 119 would have passed with no ask read | One hello for all. 119 requires a welcome |
+| `upgrade.py` did not find an event | It gave no `sent`, so only two horizons were searched, and the busy machine took longer | It gives `sent`, and then passed |
+| `went_back`: incomplete windows began 8 to 9 s before the snapshot, and 5 s were allowed | `RollbackCheck` goes back 10 s more on purpose, which members.md did not say | It says so, and that scenario allows it |
+| The first `loss3`: the oracle stopped at a stream's span, and then rejected an incomplete look-up in a window whose totals were final | An authorization's status includes its pairs, which were incomplete | The oracle was corrected, and the same record held |
+| Nodes that only waited for `adopt` logged that their disks were lost, and named `members remove` | The lane's message knew no copies | It names both cases, and sends the reader to `status` |
+
+One flaw is left. If the power fails during `--accept-loss` and the nodes finish by themselves, the command, run again, exits with 1 and says that the node "still has its data". It does not name the record.
 
 ## Each promise
 
