@@ -261,6 +261,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-skips-finals-found-later](bugs/audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
 - [audit-walks-idle-time](bugs/audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
 - [backup-of-earlier-cluster-is-accepted](bugs/backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` was accepted
+- [closing-client-halts-a-restart](bugs/closing-client-halts-a-restart.md): A client that hung up during an accepted loss halted its node
 - [cut-off-node-never-gossips-again](bugs/cut-off-node-never-gossips-again.md): A node that was cut off during a restore stayed away for good
 - [damage-takes-a-lane-behind-its-record](bugs/damage-takes-a-lane-behind-its-record.md): No record ended a lane that damage had taken back behind an earlier record
 - [demo-ends-without-audit-on-signal](bugs/demo-ends-without-audit-on-signal.md): After Ctrl-C, the demo crashed before its audit

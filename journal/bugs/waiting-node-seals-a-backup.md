@@ -10,3 +10,4 @@
 
 **The first fix halted too often.** It also stopped a healthy node over whose files its own older backup was copied, which had always mended itself, and
 `ReturningDisksTest` failed. Such a node's next seal names a place beyond that backup's end, so it hides nothing, and the node goes on.
+A doubt remains for a backup that looks damaged, since a start then ignores that place. One simulated story of it gave no wrong final.

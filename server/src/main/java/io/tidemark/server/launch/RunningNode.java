@@ -213,7 +213,9 @@ final class RunningNode implements NodeContext {
     }
     LOG.info("{}: Restarting its engine.", name);
     clientListener = null;
-    List<ClientConnection> dropped = clients.stream().map(ClientConnection::of).toList();
+    // Connections close on other threads, and a stream of the group fails if its size changes.
+    List<ClientConnection> dropped =
+        List.copyOf(clients).stream().map(ClientConnection::of).toList();
     clients.add(listener);
     var closed = new CompletableFuture<Void>();
     clients.close().addListener(all -> closed.complete(null));
