@@ -350,3 +350,13 @@ Plain numbers are those of [check/PROMISES.md](../check/PROMISES.md) that had ev
 | P118 | kept | 116, 122 |
 | P119 | kept | 123 |
 | P120 | kept | 127 |
+
+### After the last fixes of 0.2.0
+
+| Commit | Run | Outcome |
+|---|---|---|
+| dd965fbc | The trial `stalls`; clauses 47, 110, 128 and 129; four scenarios with real power cuts | All promises kept |
+| dd965fbc | The trial `gone`, with two replaced disks | **Failed:** [a node halted](bugs/closing-client-halts-a-restart.md), and the run never ended. No final was wrong |
+| dd965fbc | Repeated losses with power cuts | No verdict: its own Java driver had been compiled by two runs at once, and did not start |
+| 2d0da56c, with the fix | Those last two, once each | All promises kept |
+| ed1b1508, whose engine is the same | 7354 new seeds, from 41000001 | No violation. The rest of 20,000 was not run |

@@ -27,6 +27,8 @@ One whole run at 11501e92, on a 32-core Xeon that other tests were also using, t
 | Simulated stories | 562 |
 
 177 minutes on 32 cores are 5.5, so that is the floor. The stories take 80 of them, and are where to look next.
+A second run, at 2d0da56c, shared the machine with a sweep of seeds on 30 threads and three checks on real processes. It took over 14 minutes, and ended on two stories
+that each use one core for minutes, in `FailureCostTest` and `SnapshotTest`.
 On two busy cores, `mvn -B verify` alone took 9 minutes 45 s at 43a943f9, which leaves little room for more quick tests.
 
 **What went wrong first.** Two tests failed in the first run, both through the new arrangement. With only 250 ports, a random choice gave a broker and a cluster the same ones before either
