@@ -51,8 +51,12 @@ public interface Host {
     counters().milestones().reached(milestone, windowEndMicros, loop().nowMicros());
   }
 
+  MemoryBudget memory();
+
   /** What the owner may hold in memory before it spills. */
-  long memoryBudget();
+  default long memoryBudget() {
+    return memory().ceilingBytes(MemoryBudget.Use.STATE);
+  }
 
   Tuning tuning();
 

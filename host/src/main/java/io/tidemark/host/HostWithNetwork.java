@@ -77,8 +77,8 @@ public record HostWithNetwork(Host real, Network network) implements Host {
   }
 
   @Override
-  public long memoryBudget() {
-    return real.memoryBudget();
+  public MemoryBudget memory() {
+    return real.memory();
   }
 
   @Override

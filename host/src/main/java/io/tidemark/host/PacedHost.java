@@ -103,8 +103,8 @@ public record PacedHost(Host real, Loop loop) implements Host {
   }
 
   @Override
-  public long memoryBudget() {
-    return real.memoryBudget();
+  public MemoryBudget memory() {
+    return real.memory();
   }
 
   @Override

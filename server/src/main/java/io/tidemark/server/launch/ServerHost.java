@@ -6,6 +6,7 @@ import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ForwardingNetwork;
 import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Network;
 import io.tidemark.host.TableHash;
 import io.tidemark.host.Tuning;
@@ -46,7 +47,7 @@ final class ServerHost implements Host {
   private final ClockSource clock;
   private final Counters counters;
   private final HaltHandler halt;
-  private final long memoryBudgetBytes;
+  private final MemoryBudget memory;
   private final Tuning tuning = Tuning.forHeap(Runtime.getRuntime().maxMemory());
   private final TableHash tableHash = new TableHash(new SecureRandom().nextLong());
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -85,7 +86,11 @@ final class ServerHost implements Host {
     loop = new NettyLoop(setup.thread(), halt);
     network = new ForwardingNetwork(this, transport);
     Settings settings = layout().settings();
-    memoryBudgetBytes = memoryBudget(settings, Runtime.getRuntime().maxMemory(), shared.nodes());
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    memory =
+        new MemoryBudget(
+            heapBytes * 2 / 3 / shared.nodes(), memoryBudget(settings, heapBytes, shared.nodes()));
+    long memoryBudgetBytes = memoryBudget();
     if (settings.memoryBytes() > memoryBudgetBytes) {
       LOG.warn(
           "memory_mb is more than this node's heap can spare, so it spills at {} MB. Raise -Xmx for more.",
@@ -177,8 +182,8 @@ final class ServerHost implements Host {
   }
 
   @Override
-  public long memoryBudget() {
-    return memoryBudgetBytes;
+  public MemoryBudget memory() {
+    return memory;
   }
 
   /**

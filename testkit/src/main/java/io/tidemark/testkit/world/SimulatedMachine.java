@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.SimulatedClock;
 import io.tidemark.host.Tuning;
 import io.tidemark.time.Micros;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's hardware. Its disk and clock outlive the processes that run on it. */
 public final class SimulatedMachine {
+  private static final long PLENTY_BYTES = 1L << 42;
   public static final long USUAL_LATENESS_MICROS = 200;
   private static final long CLOCK_BOUND_MICROS = 100 * Micros.MILLI;
 
@@ -38,6 +40,7 @@ public final class SimulatedMachine {
   private @Nullable SimulatedProcess replaced;
 
   private IntPredicate besideReplaced = other -> false;
+  private long memoryBytes = PLENTY_BYTES;
   private long memoryBudget = 64L << 20;
   private Tuning tuning = Tuning.USUAL;
   private long latenessMicros = USUAL_LATENESS_MICROS;
@@ -57,6 +60,7 @@ public final class SimulatedMachine {
 
   SimulatedMachine equippedLike(SimulatedMachine other) {
     program = other.program;
+    memoryBytes = other.memoryBytes;
     memoryBudget = other.memoryBudget;
     tuning = other.tuning;
     return this;
@@ -85,8 +89,18 @@ public final class SimulatedMachine {
     clock = new SimulatedClock(world::nowMicros, world.nowMicros(), offset, bound, driftPpm, bound);
   }
 
+  /** Limits the partitions' state, as {@code memory_mb} does. All else has plenty. */
   public void setMemoryBudget(long bytes) {
-    memoryBudget = bytes;
+    setMemory(PLENTY_BYTES, bytes);
+  }
+
+  /** Sets the node's whole {@link MemoryBudget}. */
+  public void setMemory(long totalBytes, long mostStateBytes) {
+    memoryBytes = totalBytes;
+    memoryBudget = mostStateBytes;
+    if (process != null) {
+      process.memory().resize(totalBytes, mostStateBytes);
+    }
   }
 
   public void setTuning(Tuning sizes) {
@@ -256,6 +270,10 @@ public final class SimulatedMachine {
 
   Tuning tuning() {
     return tuning;
+  }
+
+  long memoryBytes() {
+    return memoryBytes;
   }
 
   long memoryBudget() {

@@ -7,6 +7,7 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.ForwardingNetwork;
 import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Network;
 import io.tidemark.host.ReplacedException;
@@ -34,6 +35,7 @@ final class SimulatedProcess implements Host {
   private final SimulatedDisk disk;
   private final SplittableRandom random;
   private final TableHash tableHash;
+  private final MemoryBudget memory;
   private final Counters counters = new Counters();
   private final SimulatedCpu processor;
   private final SimulatedThread loopThread;
@@ -63,6 +65,7 @@ final class SimulatedProcess implements Host {
   SimulatedProcess(SimulatedMachine machine, boolean warm) {
     this.machine = machine;
     world = machine.world;
+    memory = new MemoryBudget(machine.memoryBytes(), machine.memoryBudget());
     disk = machine.disk();
     layout = machine.firstLayout;
     random = machine.random.split();
@@ -266,8 +269,8 @@ final class SimulatedProcess implements Host {
   }
 
   @Override
-  public long memoryBudget() {
-    return machine.memoryBudget();
+  public MemoryBudget memory() {
+    return memory;
   }
 
   @Override
