@@ -27,6 +27,9 @@
 #ifndef RESTARTING /* the nodes that may do so */
 #define RESTARTING 31
 #endif
+#ifndef COUNTING /* the followers that count notices of syncs, and so commit by themselves */
+#define COUNTING 2
+#endif
 #ifndef CHANGES /* changes of holders that are begun, each to the set TARGET1 or TARGET2 */
 #define CHANGES 0
 #endif
@@ -163,8 +166,7 @@ typedef Process {
   unsigned inherited : 2;
   unsigned barrier : 3;
   unsigned installed : 5; /* who has saved this leader's configuration */
-  byte synced[NODES];
-  byte early[NODES]; /* what that follower has been told that it may commit with the leader alone */
+  byte synced[NODES]; /* how much of the leader's log each node has said that it has */
   Disk disk
 }
 
@@ -184,11 +186,11 @@ byte awaited; /* the nodes that have not been whole since the last loss */
 byte committed[ENTRIES];
 byte committedIn[ENTRIES]; /* the earliest term in which it was */
 
-hidden byte i, j, n, set, newest, incoming;
+hidden byte i, j, n, set, newest, incoming, revived;
 
 /* SPIN does not let a loop end an atomic step, so some of these end with a skip. */
 
-/* Invariant 1: two entries with one number are never both committed. Process p is the leader. */
+/* Invariant 1: two entries with one number are never both committed. Process p has them in its log. */
 inline commit(p, upTo) {
   for (j : 0 .. upTo - 1) {
     assert(committed[j] == 0 || committed[j] == P[p].disk.log[j]);
@@ -221,7 +223,7 @@ inline noteWhole(p) {
 
 inline stopLeading(p) {
   P[p].inherited = 0; P[p].barrier = 0; P[p].installed = 0;
-  for (j : 0 .. NODES - 1) { P[p].synced[j] = 0; P[p].early[j] = 0 }
+  for (j : 0 .. NODES - 1) { P[p].synced[j] = 0 }
   skip
 }
 
@@ -242,7 +244,12 @@ inline dropLog(copy) {
 /* Forgets what node m has acknowledged, and takes `set` out of the tallies of answers. */
 inline forget(p, m) {
 #ifndef WITHOUT_FORGETTING
-  P[p].heard = P[p].heard & ~set; P[p].installed = P[p].installed & ~set; P[p].synced[m] = 0;
+  P[p].heard = P[p].heard & ~set; P[p].installed = P[p].installed & ~set;
+#ifdef WITHOUT_NOTICES_INCARNATION
+  P[p].synced[m] = (P[p].role == LEADER -> 0 : P[p].synced[m]);
+#else
+  P[p].synced[m] = 0;
+#endif
 #endif
   skip
 }
@@ -351,7 +358,11 @@ inline configurationChanged(p) {
   if
   :: P[p].disk.stamp > P[p].disk.term -> fence(p, P[p].disk.stamp)
   :: else -> if :: P[p].role == LEADER -> P[p].role = FOLLOWER; P[p].heard = 0; stopLeading(p) :: else fi
-  fi
+  fi;
+#ifndef WITHOUT_NOTICES_CONFIGURATION
+  for (j : 0 .. NODES - 1) { P[p].synced[j] = 0 }
+#endif
+  skip
 }
 
 inline learnConfiguration(p, from) {
@@ -373,23 +384,12 @@ inline learnConfiguration(p, from) {
 #endif
 #define inSession(p, q) (P[p].node != P[q].node && listens(p, q) && listens(q, p))
 
-inline noteEarlyCommits(p) {
-  for (j : 0 .. NODES - 1) {
-    if
-    :: j != P[p].node && quorum(p, bit(j) | self(p)) -> P[p].early[j] = P[p].disk.length
-    :: else
-    fi
-  }
-  skip
-}
-
 inline install(p) {
   P[p].installed = self(p);
-  P[p].barrier = (P[p].disk.length > P[p].inherited -> P[p].disk.length : P[p].inherited + 1);
-  noteEarlyCommits(p)
+  P[p].barrier = (P[p].disk.length > P[p].inherited -> P[p].disk.length : P[p].inherited + 1)
 }
 
-/* Makes `set` the nodes that leader p knows to have synced so many entries. */
+/* Makes `set` the nodes that p knows to have synced so many entries. */
 inline findSynced(p, entries) {
   set = (P[p].disk.length >= entries -> self(p) : 0);
   for (j : 0 .. NODES - 1) { set = set | (P[p].synced[j] >= entries -> bit(j) : 0) }
@@ -407,6 +407,41 @@ inline commitAsLeader(p) {
 #endif
   :: else
   fi
+}
+
+#ifdef WITHOUT_LEADERS_NOTICE
+#define hasLeader(p, s) true
+#else
+#define hasLeader(p, s) has(s, owner[P[p].disk.term])
+#endif
+#ifdef WITHOUT_NOTICES_JOINT_QUORUM
+#define noticesSuffice(p, s) (hasLeader(p, s) && (majority(s, P[p].disk.holders) || majority(s, P[p].disk.next)))
+#elif defined(WITHOUT_NOTICES_QUORUM)
+#define noticesSuffice(p, s) (hasLeader(p, s) && count(s) > 1)
+#else
+#define noticesSuffice(p, s) (hasLeader(p, s) && quorum(p, s))
+#endif
+#ifdef WITHOUT_NOTICES_OWN_ENTRY
+#define isOfThisTerm(p, number) true
+#else
+#define isOfThisTerm(p, number) (termOf(P[p].disk.log[number - 1]) == P[p].disk.term)
+#endif
+
+/*
+ * A follower commits what a quorum has synced, by the notices that it has. Entries may overtake the
+ * configuration under which they were appended, but the leader's notice of them can't.
+ */
+inline commitAsFollower(p) {
+  n = 0;
+  for (i : 1 .. P[p].disk.length) { findSynced(p, i); n = (noticesSuffice(p, set) && isOfThisTerm(p, i) -> i : n) }
+  if
+  :: n > 0 ->
+     commit(p, n);
+     /* Notices that have done their work would only multiply the states. */
+     for (j : 0 .. NODES - 1) { P[p].synced[j] = (P[p].synced[j] > n -> P[p].synced[j] : 0) }
+  :: else
+  fi;
+  skip
 }
 
 /* Sets n to whether leader p may leave its configuration. */
@@ -428,20 +463,36 @@ inline findSettled(p) {
 #define mayHaveLostEntries(p, s) (majority(s, P[p].disk.holders) || \
   majority(s, P[p].disk.next) && has(s | ~voters(p), owner[P[p].disk.stamp]))
 
-/* An old disk may show a majority as gone that has long come back. Any of them would say so. */
-#ifdef WITHOUT_HEARING_SOME
-#define hasHeardAll(p) ((voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0)
+/*
+ * A start has heard all of some holders, or so many that are not blank that one more old disk still
+ * leaves a witness of every quorum. That is four of five, and never fewer than all of three.
+ */
+#ifdef WITHOUT_LEAVING_OUT_BLANKS
+#define witnesses(p) (P[p].heard | self(p))
 #else
-#define hasHeardAll(p) ((voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0 && quorum(p, P[p].heard | self(p)))
+#define witnesses(p) ((P[p].heard | self(p)) & ~lost(p))
+#endif
+#define hasHeardOf(p, s) (((s) & ~(P[p].heard | self(p) | gone(p))) == 0 || count((s) & witnesses(p)) >= count(s) / 2 + 2)
+#ifdef WITHOUT_EACH_HALF
+#define hasHeardHalves(p) (hasHeardOf(p, voters(p)) || count(witnesses(p)) >= 4)
+#else
+#define hasHeardHalves(p) (hasHeardOf(p, P[p].disk.holders) && hasHeardOf(p, P[p].disk.next))
 #endif
 
-/* Admission. A voter hears from all the others, and any other node from a quorum. */
+/* An old disk may show a majority as gone that has long come back. Any of them would say so. */
+#ifdef WITHOUT_HEARING_SOME
+#define hasHeardEnough(p) hasHeardHalves(p)
+#else
+#define hasHeardEnough(p) (hasHeardHalves(p) && quorum(p, P[p].heard | self(p)))
+#endif
+
+/* Admission. Any node but a voter needs only a quorum. */
 inline admitIfHeard(p) {
   set = lost(p);
 #ifdef WITHOUT_HEARING_ALL
   n = quorum(p, P[p].heard | self(p));
 #else
-  n = (isVoter(p) -> hasHeardAll(p) : quorum(p, P[p].heard));
+  n = (isVoter(p) -> hasHeardEnough(p) : quorum(p, P[p].heard));
 #endif
   n = n && (isVoter(p) && !P[p].asLearner || passesHomePoll(p));
 #ifndef WITHOUT_STRANDING
@@ -479,6 +530,27 @@ inline findMatch(follower, leader) {
 /* A tally that nothing will read would only multiply the states. */
 #define mayChange(p) (changes < CHANGES || P[p].disk.next != 0)
 
+/* Whether q's report names p's term and configuration. The session has checked its incarnation. */
+#ifdef WITHOUT_NOTICES_TERM
+#define namesTerm(q, p) true
+#else
+#define namesTerm(q, p) (P[q].disk.term == P[p].disk.term)
+#endif
+#ifdef WITHOUT_NOTICES_CONFIGURATION
+#define isNotice(q, p) (admitted(q) && namesTerm(q, p))
+#else
+#define isNotice(q, p) (admitted(q) && namesTerm(q, p) && rank(q) == rank(p))
+#endif
+
+/* Sets n to how much q says that it has of its leader's log. Less than an entry of that term is of no use. */
+inline findNoticed(q, p) {
+#ifdef WITHOUT_NOTICES_OWN_ENTRY
+  findMatch(q, p); n = (P[q].role == LEADER -> n : 0)
+#else
+  n = (P[q].disk.length > 0 && isOfThisTerm(q, P[q].disk.length) -> P[q].disk.length : 0)
+#endif
+}
+
 inline takeReport(p, q) {
   if :: P[q].disk.term > P[p].disk.term -> fence(p, P[q].disk.term) :: else fi;
   if
@@ -496,6 +568,8 @@ inline takeReport(p, q) {
      if :: changes < CHANGES && admitted(q) -> P[p].heard = P[p].heard | self(q) & ~voters(p) :: else fi;
      if :: mayChange(p) && !newer(p, q) -> P[p].installed = P[p].installed | self(q) :: else fi;
      commitAsLeader(p)
+  :: P[p].role == FOLLOWER && !isCandidate(p) && has(COUNTING, P[p].node) && isNotice(q, p) ->
+     findNoticed(q, p); P[p].synced[P[q].node] = n; commitAsFollower(p)
   :: else
   fi
 }
@@ -510,7 +584,7 @@ inline takeReport(p, q) {
 inline claimIfDiscovered(p) {
   if
   :: !takesPart(p) && isVoter(p) && mayClaim(p) &&
-     (!RESTARTS || hasHeardAll(p)) -> claim(p)
+     (!RESTARTS || hasHeardEnough(p)) -> claim(p)
   :: else
   fi
 }
@@ -564,7 +638,7 @@ inline hear(p, q) {
   claimIfDiscovered(p);
   if :: !takesPart(p) && !isVoter(p) && !isReplaced(p) -> fenceEarlierProcess(p) :: else fi;
   if
-  :: replyCounts(p, q) && P[p].role == STARTING && P[p].disk.blank && takesPart(q) ->
+  :: replyCounts(p, q) && P[p].role == STARTING && (P[p].disk.blank || NODES > 4) && takesPart(q) ->
      P[p].blanks = P[p].blanks & ~self(q) | P[q].disk.blank << P[q].node
   :: else
   fi;
@@ -581,7 +655,7 @@ inline hear(p, q) {
   noteWhole(p)
 }
 
-/* Process p takes one more entry from leader q. It may commit with the leader alone. */
+/* Process p takes one more entry from leader q. */
 inline takeEntry(p, q) {
   incoming = own(q); learnIncarnation(p, P[q].node, incoming);
   if :: P[q].disk.term > P[p].disk.term -> fence(p, P[q].disk.term) :: else fi;
@@ -594,11 +668,7 @@ inline takeEntry(p, q) {
   fi;
   P[p].floor = (end(p) >= P[p].floor -> 0 : P[p].floor);
   P[p].disk.blank = P[p].disk.blank && P[p].floor != 0;
-  n = (P[q].early[P[p].node] < n -> P[q].early[P[p].node] : n);
-  if
-  :: n > 0 && termOf(P[p].disk.log[n - 1]) == P[p].disk.term -> commit(q, n)
-  :: else
-  fi;
+  commitAsFollower(p);
   noteWhole(p)
 }
 
@@ -651,7 +721,7 @@ inline keepRunning(old, p) {
   P[old].floor = P[p].floor; P[old].spent = P[p].spent; P[old].relearnt = P[p].relearnt;
   P[old].asLearner = P[p].asLearner;
   P[old].inherited = P[p].inherited; P[old].barrier = P[p].barrier; P[old].installed = P[p].installed;
-  for (j : 0 .. NODES - 1) { P[old].synced[j] = P[p].synced[j]; P[old].early[j] = P[p].early[j] }
+  for (j : 0 .. NODES - 1) { P[old].synced[j] = P[p].synced[j] }
   skip
 }
 
@@ -696,7 +766,7 @@ inline loseDisk(p) {
 #ifdef WITHOUT_CONSTANT_SIZE
 #define keepsSize(s) true
 #else
-#define keepsSize(s) (count(s) == count(FOUNDERS))
+#define keepsSize(s) (count(s) >= 3)
 #endif
 #define CHANGE(s) :: d_step { changes < CHANGES && keepsSize(s) && P[p].role == LEADER && isVoter(p) \
                               && P[p].disk.next == 0 && P[p].disk.holders != s && (s & ~voters(p) & ~P[p].heard) == 0 -> \
@@ -769,8 +839,7 @@ proctype Node(byte p) {
   /* It appends an entry. */
   :: d_step {
        P[p].role == LEADER && P[p].disk.length < ENTRIES ->
-       P[p].disk.log[P[p].disk.length] = P[p].disk.term * 16 + P[p].serial; P[p].disk.length++;
-       noteEarlyCommits(p)
+       P[p].disk.log[P[p].disk.length] = P[p].disk.term * 16 + P[p].serial; P[p].disk.length++
      }
 
   /* It finishes a change. */
@@ -823,6 +892,10 @@ inline findLacking(p, before) {
   skip
 }
 
+/* A vote carries its sender's incarnations. So some replaced processes can vote only with those that still listen to them. */
+#define hearsRevived(p, k) (!has(revived, k) || listens(p, (NODES + k) % PROCESSES))
+#define votesWithRevived(p) ((p < NODES || has(revived << NODES, p)) && hearsRevived(p, 0) && hearsRevived(p, 1))
+
 /*
  * Invariant 2: a leader has every entry that was committed in an earlier term. So has any process
  * that the others would elect now, which checks one more term than the search goes through.
@@ -834,9 +907,13 @@ inline checkLeaders() {
     findLacking(i, TERMS + 1);
     if
     :: n && isVoter(i) && backs(i, i) ->
-       set = self(i);
-       for (j : 0 .. PROCESSES - 1) { set = set | (backs(j, i) && inSession(i, j) && !newer(j, i) -> self(j) : 0) }
-       assert(!quorum(i, set))
+       for (revived : 0 .. bit(PROCESSES - NODES) - 1) {
+         set = self(i);
+         for (j : 0 .. PROCESSES - 1) {
+           set = set | (backs(j, i) && inSession(i, j) && !newer(j, i) && votesWithRevived(j) -> self(j) : 0)
+         }
+         assert(!quorum(i, set))
+       }
     :: else
     fi
   }

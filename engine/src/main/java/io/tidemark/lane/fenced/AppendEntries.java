@@ -12,8 +12,8 @@ import java.util.Optional;
 /**
  * A stretch of the leader's log, perhaps empty.
  *
- * @param synced how much of its log the leader has on its own disk, if that and the receiver's are
- *     a quorum; else 0
+ * @param synced how much of its log the leader has on its own disk
+ * @param installed as {@link HolderReport#installed}
  * @param after the entry before the first
  * @param skipTo present if the receiver may skip all up to {@code after}
  */
@@ -21,6 +21,7 @@ record AppendEntries(
     long term,
     long committed,
     long synced,
+    long installed,
     LogPosition after,
     Optional<SkipPoint> skipTo,
     long[] terms,
@@ -29,6 +30,7 @@ record AppendEntries(
     long term = Terms.read(in);
     long committed = LogPosition.natural(in);
     long synced = LogPosition.natural(in);
+    long installed = LogPosition.natural(in);
     LogPosition after = LogPosition.read(in);
     Optional<SkipPoint> skipTo = in.bool() ? Optional.of(SkipPoint.read(in)) : Optional.empty();
     if (skipTo.filter(point -> point.number() != after.number()).isPresent()) {
@@ -40,11 +42,11 @@ record AppendEntries(
       terms[i] = Terms.read(in);
       entries.add(entry(in));
     }
-    return new AppendEntries(term, committed, synced, after, skipTo, terms, entries);
+    return new AppendEntries(term, committed, synced, installed, after, skipTo, terms, entries);
   }
 
   WireWriter writeTo(WireWriter out) {
-    after.writeTo(Terms.write(out, term).varint(committed).varint(synced));
+    after.writeTo(Terms.write(out, term).varint(committed).varint(synced).varint(installed));
     out.bool(skipTo.isPresent());
     skipTo.ifPresent(point -> point.writeTo(out));
     out.varint(terms.length);
@@ -52,6 +54,10 @@ record AppendEntries(
       Terms.write(out, terms[i]).bytes(entries.get(i).bytes());
     }
     return out;
+  }
+
+  SyncNotice notice() {
+    return new SyncNotice(term, installed, synced);
   }
 
   int entryBytes() {

@@ -25,7 +25,7 @@ final class FollowerReplicator {
 
   final LanePeer peer;
   private final LaneReplica replica;
-  private final LaneHolders holders;
+
   private final LaneLog log;
   private final AwakeClock clock;
   private final Tuning tuning;
@@ -45,9 +45,8 @@ final class FollowerReplicator {
   private long awaited;
   private long awaitedSinceMicros;
 
-  FollowerReplicator(
-      LanePeer peer, LaneReplica replica, LaneHolders holders, AwakeClock clock, Tuning tuning) {
-    this.holders = holders;
+  FollowerReplicator(LanePeer peer, LaneReplica replica, AwakeClock clock, Tuning tuning) {
+
     this.tuning = tuning;
     this.peer = peer;
     this.replica = replica;
@@ -127,13 +126,7 @@ final class FollowerReplicator {
 
   /** Lets the follower commit without waiting for its acknowledgement to go there and back. */
   void announceSync() {
-    if (isQuorumWithLeader()) {
-      send(List.of());
-    }
-  }
-
-  private boolean isQuorumWithLeader() {
-    return holders.configuration().isQuorum(node -> node == holders.self || node == peer.node);
+    send(List.of());
   }
 
   void pump() {
@@ -190,7 +183,8 @@ final class FollowerReplicator {
         new AppendEntries(
             term,
             log.committed(),
-            isQuorumWithLeader() ? replica.saved().matched() : 0,
+            replica.saved().matched(),
+            replica.saved().installed(),
             new LogPosition(log.termAt(after), after),
             skipTo.filter(point -> point.number() == after),
             terms,

@@ -80,6 +80,10 @@ record HolderReport(
     return (flags & flag) != 0;
   }
 
+  SyncNotice notice() {
+    return new SyncNotice(term, installed, synced);
+  }
+
   boolean isCaughtUp() {
     return is(VOTES) && !is(BLANK) && floor.equals(LogPosition.START);
   }

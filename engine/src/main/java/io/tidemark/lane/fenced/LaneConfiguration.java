@@ -128,7 +128,11 @@ record LaneConfiguration(
         generation, term, version + 1, holders, next, sinceMicros, LaneDoubt.NONE);
   }
 
+  /** With fewer than three voters, one lost disk could split the lane. */
   LaneConfiguration changingTo(List<Integer> nextHolders) {
+    if (isJoint() || nextHolders.size() < Math.min(3, holders.size())) {
+      throw new IllegalStateException(this + " can't change to " + nextHolders);
+    }
     return new LaneConfiguration(
         generation, term, version + 1, holders, nextHolders, sinceMicros, doubt);
   }
@@ -152,6 +156,19 @@ record LaneConfiguration(
   }
 
   /**
+   * Whether, of the holders and of the next ones, all are accounted for or enough are witnesses.
+   * Enough are so many that every majority has one of them even if one more disk is old: four of
+   * five, or all of three.
+   */
+  boolean hasWitnesses(IntPredicate accountedFor, IntPredicate isWitness) {
+    return Stream.of(holders, next)
+        .allMatch(
+            nodes ->
+                count(nodes, accountedFor) == nodes.size()
+                    || count(nodes, isWitness) >= nodes.size() / 2 + 2);
+  }
+
+  /**
    * Whether an entry could have been committed with its only copies on those nodes. The next
    * holders are a quorum by themselves only once the change is finished, and the leader that
    * stamped this configuration would know of that, unless its own disk is among the lost.
@@ -169,11 +186,15 @@ record LaneConfiguration(
   }
 
   static boolean isMajority(List<Integer> nodes, IntPredicate test) {
+    return 2 * count(nodes, test) > nodes.size();
+  }
+
+  private static int count(List<Integer> nodes, IntPredicate test) {
     int count = 0;
     for (int node : nodes) {
       count += test.test(node) ? 1 : 0;
     }
-    return 2 * count > nodes.size();
+    return count;
   }
 
   static List<Integer> listOf(int[] nodes) {

@@ -156,7 +156,7 @@ final class LaneDirectory {
     IntPredicate told =
         node -> poll.hasAnswer(node) && counts(lane, node, poll.answer(node).membership());
     LaneConfiguration configuration = now.configuration().orFounding(host.layout().holders(lane));
-    // To catch up as a voter, this process has heard from all the others.
+    // To catch up as a voter, this process has heard from more than a quorum.
     if (configuration.isQuorum(told) || lanes.find(lane).filter(FencedLane::caughtUp).isPresent()) {
       pollsByLane.remove(lane).close();
       learnt.set(lane);

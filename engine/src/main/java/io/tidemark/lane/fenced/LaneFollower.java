@@ -13,6 +13,7 @@ final class LaneFollower extends LaneRole {
   /** It reports that it is leaderless up to this early, so that the report arrives in time. */
   private static final long MAX_NOTICE_MICROS = 4 * Timing.BATCH_MICROS;
 
+  private final SyncNotices notices;
   private final long spentTerm;
   private final long abstainUntilMicros;
 
@@ -29,6 +30,7 @@ final class LaneFollower extends LaneRole {
    */
   LaneFollower(FencedLane lane, long spentTerm, long abstainMicros) {
     super(lane);
+    notices = new SyncNotices(host, clock, holders);
     this.spentTerm = spentTerm;
     leaderlessAtMicros = clock.nowMicros();
     abstainUntilMicros = leaderlessAtMicros + abstainMicros;
@@ -41,8 +43,9 @@ final class LaneFollower extends LaneRole {
       awaitLeader();
       return;
     }
-    replica.commitWithLeader();
+    commitByNotices();
     HolderReport own = report();
+    notices.takeReceivers(replica.synced()).forEach(peer -> lane.reporter.send(peer, own));
     if (holders.ownsTerm() && term > spentTerm && holders.elect(own)) {
       boolean awaitsEvidence = lane.rollbackCheck.awaitsEvidence();
       if (lane.rollbackCheck.lacksSomething()) {
@@ -68,6 +71,7 @@ final class LaneFollower extends LaneRole {
 
   @Override
   void onNewTerm() {
+    notices.clear();
     takeOverAtMicros = Micros.BEGINNING;
     awaitLeader();
   }
@@ -90,8 +94,12 @@ final class LaneFollower extends LaneRole {
     }
     lane.rollbackCheck.endPoll();
     long before = replica.frontier();
+    leader.take(append.notice());
     replica.accept(append);
     long after = replica.frontier();
+    if (!append.entries().isEmpty() && !replica.hasGap()) {
+      notices.noteEntries(replica.state().matched(), before, after);
+    }
     if (after > before && after < Micros.NEVER) {
       // A frontier that moves keeps pace with real time, and the leader appends as it ends a
       // window.
@@ -101,12 +109,38 @@ final class LaneFollower extends LaneRole {
     timeouts.heardLeader(leader.node);
     takeOverAtMicros = timeouts.leaderDeadlineMicros();
     leaderlessAtMicros =
-        takeOverAtMicros - Math.min(MAX_NOTICE_MICROS, holders.oneWayToFollowerMicros(leader));
-    replica.commitWithLeader();
+        takeOverAtMicros - Math.min(MAX_NOTICE_MICROS, holders.oneWayToQuorumMicros(leader));
+    commitByNotices();
     lane.recovery.review();
     if (replica.hasGap()) {
       lane.reporter.send(leader, report());
     }
+  }
+
+  /**
+   * Commits what a quorum has synced, without waiting for the leader to count it. The leader must
+   * be one of them: its entries may overtake the configuration under which it appended them, but
+   * its notice of them can't.
+   */
+  private void commitByNotices() {
+    LaneConfiguration configuration = holders.configuration();
+    long term = replica.log.term();
+    long byLeader =
+        holders
+            .owner(term)
+            .map(LanePeer::notice)
+            .orElse(SyncNotice.NONE)
+            .syncedUnder(configuration);
+    if (configuration.term() == term && byLeader > replica.log.committed()) {
+      long byQuorum = configuration.reachedByQuorum(this::syncedOn);
+      replica.commitSynced(Math.min(byLeader, byQuorum));
+    }
+  }
+
+  private long syncedOn(int node) {
+    return node == holders.self
+        ? replica.synced()
+        : holders.peer(node).notice().syncedUnder(holders.configuration());
   }
 
   /**

@@ -6,7 +6,6 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Timing;
-import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.time.Micros;
 import java.util.Comparator;
@@ -23,24 +22,17 @@ import org.slf4j.LoggerFactory;
 final class LaneLeader extends LaneRole {
   private static final Logger LOG = LoggerFactory.getLogger(LaneLeader.class);
 
-  /** An entry that came this long after the last is likely to be left alone for as long. */
-  private static final long IDLE_GAP_MICROS = Timing.HEARTBEAT_MICROS / 2;
-
   /** Changes that can wait do not begin while the frontier is this close to a window's end. */
   private static final long BEFORE_WINDOW_END_MICROS =
       Timing.ROUND_TRIP_MICROS + Timing.HEARTBEAT_MICROS;
 
   private static final long AFTER_WINDOW_END_MICROS = Timing.ROUND_TRIP_MICROS - Timing.TICK_MICROS;
 
-  /**
-   * An entry whose sync the followers should hear of at once, and not with the next.
-   *
-   * @param frontierBefore the frontier before the first such entry that is not yet announced
-   */
-  private record UrgentEntry(long number, long frontierBefore, long frontier) {}
+  private record WindowEnd(long number, long windowMicros) {}
 
   private final long term;
   private final HolderPlacement placement;
+  private final SyncNotices notices;
   private final Map<Integer, FollowerReplicator> replicators = new TreeMap<>();
   private final long inherited;
   private final long sinceMicros;
@@ -50,14 +42,15 @@ final class LaneLeader extends LaneRole {
   private long barrier;
 
   private long preferredWellSinceMicros;
-  private long appendedAtMicros;
 
-  private @Nullable UrgentEntry urgent;
+  /** The last entry that ended a window, until it is synced here. */
+  private @Nullable WindowEnd windowEnd;
 
   LaneLeader(FencedLane lane) {
     super(lane);
     term = replica.log.term();
     placement = new HolderPlacement(host, holders, timeouts, lane.shared.available());
+    notices = new SyncNotices(host, clock, holders);
     inherited = replica.log.last();
     sinceMicros = clock.nowMicros();
     preferredWellSinceMicros = sinceMicros;
@@ -86,14 +79,10 @@ final class LaneLeader extends LaneRole {
     replica.append(entry);
     replicators.values().forEach(FollowerReplicator::pump);
     if (settings.endsWindow(before, entry.frontier())) {
-      host.reached(Milestone.PROMISED, settings.windowOf(entry.frontier()));
+      windowEnd = new WindowEnd(replica.log.last(), settings.windowOf(entry.frontier()));
+      host.reached(Milestone.PROMISED, windowEnd.windowMicros());
     }
-    if (FrontierSteps.passes(host.layout(), before, entry.frontier())
-        || clock.nowMicros() - appendedAtMicros > IDLE_GAP_MICROS) {
-      long first = urgent == null ? before : urgent.frontierBefore();
-      urgent = new UrgentEntry(replica.log.last(), first, entry.frontier());
-    }
-    appendedAtMicros = clock.nowMicros();
+    notices.noteEntries(replica.log.last(), before, entry.frontier());
   }
 
   /** Nobody appends to a closed lane, but each of its leaders needs one entry of its own. */
@@ -105,24 +94,15 @@ final class LaneLeader extends LaneRole {
     }
   }
 
-  /**
-   * Tells the follower that feeds the relays. If finals wait for the entry it tells all followers,
-   * since the relays' stand-ins read from the others.
-   */
-  private void announceSync(UrgentEntry synced) {
-    urgent = null;
-    Settings settings = host.layout().settings();
-    if (settings.endsWindow(synced.frontierBefore(), synced.frontier())) {
-      host.reached(Milestone.SYNCED, settings.windowOf(synced.frontier()));
+  /** If its own disk is slow, it may have a commit to announce before it has a sync. */
+  private void announceSync() {
+    long synced = replica.synced();
+    if (windowEnd != null && synced >= windowEnd.number()) {
+      host.reached(Milestone.SYNCED, windowEnd.windowMicros());
+      windowEnd = null;
     }
-    boolean finalsWait =
-        FrontierSteps.nextAwaitedMicros(host.layout(), synced.frontierBefore())
-            <= synced.frontier();
-    int feeder = host.layout().feeder(holders.lane, holders.configuration().holders());
-    for (FollowerReplicator replicator : replicators.values()) {
-      if (finalsWait || replicator.peer.node == feeder || feeder == holders.self) {
-        replicator.announceSync();
-      }
+    for (LanePeer peer : notices.takeReceivers(Math.max(synced, replica.log.committed()))) {
+      requireNonNull(replicators.get(peer.node)).announceSync();
     }
   }
 
@@ -196,9 +176,7 @@ final class LaneLeader extends LaneRole {
         return;
       }
     }
-    if (urgent != null && replica.saved().matched() >= urgent.number()) {
-      announceSync(urgent);
-    }
+
     long number = holders.configuration().reachedByQuorum(this::syncedOn);
     // An inherited entry could still lose to a later term's, until one of this term seals it.
     // Only what is saved is passed on, and whoever learns of a commit must learn of the doubt too.
@@ -206,6 +184,7 @@ final class LaneLeader extends LaneRole {
         && (!holders.configuration().doubt().exists() || installedOn(holders.self) > 0)) {
       replica.commit(number);
     }
+    announceSync();
     if (holders.configuration().isJoint() && isSettled()) {
       install(holders.configuration().changed());
     }
@@ -349,7 +328,7 @@ final class LaneLeader extends LaneRole {
 
   private void openReplicator(LanePeer peer) {
     replicators.computeIfAbsent(
-        peer.node, node -> new FollowerReplicator(peer, replica, holders, clock, host.tuning()));
+        peer.node, node -> new FollowerReplicator(peer, replica, clock, host.tuning()));
   }
 
   private long syncedOn(int node) {

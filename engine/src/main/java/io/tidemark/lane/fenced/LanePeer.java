@@ -30,6 +30,7 @@ final class LanePeer {
   private @Nullable LaneHello helloReply;
   private HolderReport current = HolderReport.NONE;
   private HolderReport lastKnown = HolderReport.NONE;
+  private SyncNotice notice = SyncNotice.NONE;
   private LogPosition firstEnd = LogPosition.START;
   private long reportedAtMicros = Micros.BEGINNING;
   private long helloAtMicros = Micros.BEGINNING;
@@ -89,6 +90,7 @@ final class LanePeer {
   void endSession() {
     echoedMicros = Micros.BEGINNING;
     current = HolderReport.NONE;
+    notice = SyncNotice.NONE;
   }
 
   /**
@@ -114,14 +116,27 @@ final class LanePeer {
   boolean take(HolderReport received) {
     if (newest) {
       firstEnd = hasReported() ? firstEnd : received.end();
-      if (current.is(HolderReport.SET_ASIDE)) {
+      if (current.is(HolderReport.SET_ASIDE | HolderReport.BLANK)) {
         firstEnd = firstEnd.max(received.end());
       }
       current = received;
       echoedInReportMicros = echoedMicros;
       lastKnown = received;
+      notice = received.notice();
     }
     return newest;
+  }
+
+  /** Takes the notice in the append just opened, unless a later message has overtaken it. */
+  void take(SyncNotice received) {
+    if (newest) {
+      notice = received;
+    }
+  }
+
+  /** Its latest notice in this session, or {@code NONE}. */
+  SyncNotice notice() {
+    return notice;
   }
 
   void noteHelloReply(LaneHello reply) {
@@ -169,7 +184,7 @@ final class LanePeer {
 
   /**
    * Where its log ended when it first reported in that session, with what it has since taken back
-   * of the entries that it had set aside.
+   * of the entries that it had set aside, or fetched while it was blank.
    */
   LogPosition firstEnd() {
     return firstEnd;

@@ -37,7 +37,7 @@ final class LaneReplica {
   private long membershipSavedAtMicros;
   private State saved;
   private long matched;
-  private long leaderSynced;
+
   private boolean behind;
   private boolean caughtUp;
   private boolean gap;
@@ -108,7 +108,7 @@ final class LaneReplica {
   void fence(long term) {
     log.vote(term, log.votedFor());
     matched = log.committed();
-    leaderSynced = 0;
+
     caughtUp = false;
     gap = false;
     save();
@@ -154,7 +154,7 @@ final class LaneReplica {
     }
     matched = Math.max(matched, number);
     behind = matched < append.committed();
-    leaderSynced = Math.max(leaderSynced, append.synced());
+
     commit(append.committed());
     save();
   }
@@ -169,15 +169,18 @@ final class LaneReplica {
     }
   }
 
+  /** How much of the present term's leader's log is on this disk. */
+  long synced() {
+    return saved.term() == log.term() ? Math.min(matched, saved.matched()) : 0;
+  }
+
   /**
-   * For a follower whose disk and the leader's are a quorum. It need not wait for its own
-   * acknowledgement to go there and back. As for the leader, only an entry of this term counts.
+   * For a follower that knows a quorum to have synced so much of the leader's log. As for the
+   * leader, only an entry of this term counts.
    */
-  void commitWithLeader() {
-    long number = Math.min(leaderSynced, Math.min(matched, saved.matched()));
-    if (saved.term() == log.term()
-        && number > log.committed()
-        && log.termAt(number) == log.term()) {
+  void commitSynced(long byQuorum) {
+    long number = Math.min(byQuorum, Math.min(matched, log.last()));
+    if (number > log.committed() && log.termAt(number) == log.term()) {
       commitUpTo(number);
     }
   }

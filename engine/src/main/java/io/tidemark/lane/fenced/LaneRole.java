@@ -54,8 +54,6 @@ abstract sealed class LaneRole permits LaneRole.Starting, LaneFollower, LaneLead
         LaneFollower follower = lane.become(new LaneFollower(lane, replica.log.term(), 0));
         follower.awaitLeader();
         follower.step();
-      } else {
-        replica.commitWithLeader();
       }
     }
 

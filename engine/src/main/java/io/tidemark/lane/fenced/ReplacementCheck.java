@@ -64,7 +64,7 @@ final class ReplacementCheck {
     IntPredicate answered =
         atHome.admitted() ? asked::hasAnswer : node -> hasSavedClaim(asked, node);
     if ((atHome.admitted() && home.configuration().isQuorum(knows.or(node -> node == home.self)))
-        || (home.maySendReports() && home.hasHeardAll(answered))) {
+        || (home.maySendReports() && home.hasHeardEnough(answered))) {
       closePoll();
       return true;
     }

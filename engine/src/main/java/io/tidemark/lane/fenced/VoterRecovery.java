@@ -9,8 +9,9 @@ import java.util.function.Predicate;
 /**
  * The rule for a disk that may be old or empty, which is every disk at every start. A voter takes
  * no part until every other voter, in the newest configuration that any of them knows, has saved
- * its incarnation and reported. A node that is no voter needs that of a quorum. Their best log is
- * its floor: until it has caught up, it backs no log below that.
+ * its incarnation and reported. Of five, four will do if none of those is blank. A node that is no
+ * voter needs that of a quorum. Their best log is its floor: until it has caught up, it backs no
+ * log below that.
  *
  * <p>The rule covers one lost disk. If a majority is blank while the lane has a history, entries
  * that only they held are gone, so the blank ones stay out until an operator accepts the loss.
@@ -157,7 +158,7 @@ final class VoterRecovery {
     LogPosition committed = isGivenUp(setAside) ? LogPosition.START : setAside;
     return replica
         .log
-        .endBeforeDamage(holders::isGone)
+        .endBeforeDamage(holders::needsNoOtherWord)
         .map(end -> new LogPosition(end.term(), end.number()))
         .filter(end -> !isGivenUp(end))
         .map(committed::max)
@@ -190,10 +191,12 @@ final class VoterRecovery {
     holders.otherVoters().stream().filter(LanePeer::hasReported).forEach(witnesses::add);
   }
 
-  /** A voter hears from all the others, since its own lost vote could have made any quorum. */
+  /** A voter needs more than a quorum, since its own lost vote could have made any. */
   private boolean hasHeard(Predicate<LanePeer> heard) {
     IntPredicate test = node -> heard.test(holders.peer(node));
-    return holders.isVoter() ? holders.hasHeardAll(test) : holders.configuration().isQuorum(test);
+    return holders.isVoter()
+        ? holders.hasHeardEnough(test)
+        : holders.configuration().isQuorum(test);
   }
 
   private boolean isStranded() {

@@ -418,7 +418,8 @@ class JournalTest {
     world.machine(0).start();
 
     assertThat(readAll()).containsExactly(1L, 2L);
-    assertThat(log().endBeforeDamage(node -> false)).contains(new TermEnd(3, 3));
+    assertThat(log().endBeforeDamage(heard -> heard.test(1) && heard.test(2)))
+        .contains(new TermEnd(3, 3));
   }
 
   /** The kill comes between a write and its mark, and that write has only another lane. */
@@ -439,7 +440,7 @@ class JournalTest {
     world.machine(0).start();
 
     assertThat(log().last()).isEqualTo(2);
-    assertThat(log().endBeforeDamage(node -> true)).contains(new TermEnd(3, 1));
+    assertThat(log().endBeforeDamage(heard -> true)).contains(new TermEnd(3, 1));
     assertThat(QuarantinedSegments.lastSyncedEntries(disk()))
         .containsExactly(
             new QuarantinedSegments.SyncedEntry(FIRST_SEGMENT + ".damaged", 0, new TermEnd(3, 1)));
@@ -462,8 +463,9 @@ class JournalTest {
     world.machine(0).start();
     world.machine(1).start();
     world.runFor(2 * SECOND);
-    assertThat(log().endBeforeDamage(node -> false)).contains(new TermEnd(3, 1));
-    assertThat(log().endBeforeDamage(node -> node == 2)).isEmpty();
+    assertThat(log().endBeforeDamage(heard -> heard.test(1) && heard.test(2)))
+        .contains(new TermEnd(3, 1));
+    assertThat(log().endBeforeDamage(heard -> heard.test(1))).isEmpty();
 
     world.machine(2).start();
     world.runFor(3 * SECOND);
@@ -502,7 +504,8 @@ class JournalTest {
     disk().corrupt(FIRST_SEGMENT, RecordHeader.BYTES - 1);
     disk().lose(SyncedMark.PATH);
     restart();
-    assertThat(log().endBeforeDamage(node -> false)).contains(new TermEnd(3, 1));
+    assertThat(log().endBeforeDamage(heard -> heard.test(1) && heard.test(2)))
+        .contains(new TermEnd(3, 1));
   }
 
   /** The second entry has the header of a skip in it. Ids in hexadecimal can spell any bytes. */
