@@ -65,6 +65,28 @@ and an audit of the folder had no mark. Two more faults were found by reasoning,
 
 `mark_dir` is off by default, since only the operator knows a second device. So [the rollback check](../docs/lane-protocol.md#noticing-a-rollback) stays.
 
+## A note outside the folder
+
+Three real nodes were copied, adopted, and later started on their untouched originals. A final of 1,200 cents became 0, with default settings. A volume that fails to mount over the old data does the same.
+The proof that nobody can notice holds two things fixed: that a node remembers only in its data folder, and that anything outside must be as exact as `mark_dir`.
+The second is what kept `mark_dir` off. Receipts wait for it, and a missing mark must count as a loss, so it needs a fast device that lasts. Evidence that may lag or vanish needs neither.
+
+| Option | Notices | Why not, or why |
+|---|---|---|
+| Every restart of a quorum waits for an operator | Everything | Each power cut becomes an outage, and the operator's word becomes a line in a script |
+| A long gap since the last entry counts as a copy | Old snapshots | A cluster that was off for a night looks the same |
+| Clients show the newest final that they have seen | What some client remembers | Only after the lane has gone on, and a client's word could then stop the cluster |
+| `mark_dir` on by default | All but a revert of both devices | Receipts would wait for the root disk, and each new container would be a lost disk |
+| A note in the user's home | Also a copy of a whole local cluster | A restore drill beside a cluster would condemn it, and every demo would leave litter |
+| **The seal's serial, noted beside the cluster file** | Originals, and snapshots from before the last seal | One rename every 10 s, on no receipt's path. A missing note says nothing |
+| **`adopt` breaks the seal of an original that it can see** | A copy of the cluster file with its data | The original stays adoptable, so a wrong guess loses nothing |
+
+The note is a counter and no time, so clocks have no say. Each seal takes a number beyond the note's, which covers a folder that was emptied in between.
+It is written after the seal is durable, so no power cut puts it ahead. Only a current holder writes it: otherwise one start on a copy, or on an unmounted volume, would condemn the real folder.
+A quarter of the simulation's seeds have notes, and the others keep the harder case.
+
+One false alarm is known. A volume that leaves a machine, is emptied elsewhere and comes back may have a lower number than that machine's note. Its node then catches up by itself.
+
 ## Two more ways to lose without a word
 
 - Without `lanes/synced`, damage to the last write passed for a tear. A missing mark now counts as a lost disk. A merely garbled one can't, since one power cut may tear the marks of all holders.
@@ -84,4 +106,4 @@ With the start's check taken out, 16 of the 18 simulated stories about copies, m
 
 ## What remains impossible
 
-To notice that everything which knew of an event has gone back exactly: most holders' disks with their marks, while no other node that heard of it answers.
+To notice that everything which knew of an event has gone back exactly: most holders' disks with their marks and notes, while no other node that heard of it answers.

@@ -9,7 +9,12 @@ the first cluster. All lanes stopped as "gone back", and `audit` failed. For a w
 
 **Fix.** [Only `found` draws an identity](../founding.md). A node answers no query until a peer has confirmed its own, and the greeting carries it before any change to the members.
 The tests are `EmptiedClusterTest` on real processes, `LostEntriesTest.aBackupOfAnEarlierClusterGivesNoFinalWhileItHearsNobody` and
-`PeerNetworkTest.noChangeOfMembersPassesToANodeWithoutTheSameIdentity`. Two nodes that are both restored from the earlier cluster still confirm each other.
+`PeerNetworkTest.noChangeOfMembersPassesToANodeWithoutTheSameIdentity`.
+
+Two nodes that were both restored from the earlier cluster still confirmed each other, since each had the identity from its own disk. Now a copy confirms nobody until it has caught up or been adopted.
+If all folders are copies, every member must show the same identity, which `restore` waits for anyway. The procedure moves the old folders away, and renaming them back makes no copies:
+[the note](../copied-folders.md#a-note-outside-the-folder) shows those. The test is `FoundingTest.twoFoldersOfAnEarlierClusterDoNotConfirmEachOther`.
+
 The rest of this file describes the first fix, as it stood at 926ea8bf.
 
 **First fix.** The members agree on a random number (`node.Founding`), and every message ends with its sender's. A node drops a message that has another number, before any part of it sees that.

@@ -2,13 +2,15 @@
 
 **How it shows.** Two of a lane's three holders save an event of 1,200 cents while the third is cut off. Both disks are then reverted to earlier block snapshots, and `mark_dir` is unset.
 If no other running node has heard of the event, its window is final with 0. The same happens if one disk is reverted, and the event's bytes are damaged on the other.
-It was also seen on three real nodes whose folders were copied and adopted, and which later started on the untouched originals. That case has no test.
+It was also seen on three real nodes whose folders were copied and adopted, and which later started on the untouched originals.
 
 **Found by.** It is what [the seal](../copied-folders.md) has left of [two-rolled-back-drops-new-events](two-rolled-back-drops-new-events.md),
 [only-witness-of-rollback-is-away](only-witness-of-rollback-is-away.md) and [rot-and-backup-lose-event](rot-and-backup-lose-event.md). All are beyond assumption 1 of the guarantees.
 
 **Cause.** A block snapshot brings back the files' change times too. So every node that can be heard has the very disk that it would have if the event had never been sent, and then finals must go on.
 
-**Not fixed.** Only something that was not reverted can tell the two cases apart. `mark_dir` is that, but it needs a second device, so it can't be the default.
+**Fix.** Only something that was not reverted can tell the two cases apart. By default that is [a note outside the folder](../copied-folders.md#a-note-outside-the-folder), and `adopt` marks an original that it can see.
+If the note goes back too, or is not later than the snapshot, only `mark_dir` helps. [The guarantees](../../docs/guarantees.md#what-no-design-can-do) say so.
 
-**Tests.** These are expected to fail: the two `BARE_SNAPSHOT` cases in `CopiedFoldersTest`, and `JournalDamageTest.norToSuchASnapshotWithoutMarkDir`.
+**Tests.** `CopiedFoldersTest.adoptedNodesThatStartOnTheirOriginalsGiveNoFinalZeros`, `FolderGuardTest`, and `BackupsTest` on real processes.
+These revert whole machines, and are expected to fail: the two `BARE_SNAPSHOT` cases in `CopiedFoldersTest`, and `JournalDamageTest.norToSuchASnapshotWithoutMarkDir`.

@@ -10,4 +10,8 @@
 
 **The first fix halted too often.** It also stopped a healthy node over whose files its own older backup was copied, which had always mended itself, and
 `ReturningDisksTest` failed. Such a node's next seal names a place beyond that backup's end, so it hides nothing, and the node goes on.
-A doubt remains for a backup that looks damaged, since a start then ignores that place. One simulated story of it gave no wrong final.
+That was not enough for a backup that looks damaged, since a start then ignores that place, and the backup's own mark says that little is missing.
+
+**Second fix.** Such a node takes a checkpoint before it renews the seal. Until then any start finds a copy. Afterwards the journal is in a segment that the backup does not have.
+Calling every damaged journal that ends before the seal's place a copy was rejected: plain damage on two holders would then need an operator.
+The test is `FolderGuardTest.aBackupThatIsCopiedOverARunningNodeTakesNoEntryFromItsNextStart`.

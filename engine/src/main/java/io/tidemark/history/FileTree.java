@@ -26,6 +26,8 @@ final class FileTree {
   /** An outer folder has up to 256 inner ones. */
   private static final int OUTER_BITS = 8;
 
+  private static final int COPY_BYTES = 64 << 10;
+
   record ClosedFile(String path, Range range) {}
 
   private final Disk disk;
@@ -85,6 +87,26 @@ final class FileTree {
       next = files.isEmpty() ? range.until() : files.get(files.size() - 1).range().until();
     }
     return found;
+  }
+
+  /** Moves or copies a file to the same path below another folder. */
+  void save(ClosedFile file, String folder, boolean isStillNeeded) throws IOException {
+    String target = folder + "/" + file.path();
+    if (!isStillNeeded) {
+      disk.rename(file.path(), target);
+      return;
+    }
+    try (Disk.File from = disk.open(file.path());
+        Disk.File to = disk.open(target + ".new")) {
+      byte[] bytes = new byte[COPY_BYTES];
+      for (long at = 0, size = from.sizeBytes(); at < size; at += bytes.length) {
+        int length = (int) Math.min(bytes.length, size - at);
+        from.read(at, bytes, 0, length);
+        to.write(at, bytes, 0, length);
+      }
+      to.sync();
+    }
+    disk.rename(target + ".new", target);
   }
 
   private List<String> foldersIn(String parent, long first) throws IOException {

@@ -10,6 +10,7 @@ import io.tidemark.host.StateSaver;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.fenced.LaneEnding;
+import io.tidemark.lane.store.GivenUpEntries;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LogCut;
 import io.tidemark.time.Micros;
@@ -79,7 +80,11 @@ public final class LossStore {
               (lane, kept) -> {
                 LaneEnding ending = records.lastEnding(lane).orElseThrow();
                 cuts.add(
-                    ending.cut(kept, isSeated(ending, installing), LossState.stagedPath(id, lane)));
+                    ending.cut(
+                        kept,
+                        isSeated(ending, installing),
+                        LossState.stagedPath(id, lane),
+                        installing.tookPart() ? Optional.empty() : Optional.of(givenUpFolder())));
               });
     }
     return cuts;
@@ -104,9 +109,15 @@ public final class LossStore {
       Catalog archive = history.catalog(SeriesId.archive(partition));
       if (installing.archivesUntilMicros() < Micros.NEVER) {
         archive.requireLoaded();
+        archive.saveFrom(installing.archivesUntilMicros(), givenUpFolder());
         archive.truncate(Boundary.ofTime(installing.archivesUntilMicros()));
         archive.noteEnd();
       }
+    }
+    if (!host.disk().list(givenUpFolder()).isEmpty()) {
+      LOG.warn(
+          "This disk had entries or windows that the cluster has gone on without. They are kept in {} until you delete it, and 'tidemark audit --given-up FILE' exports their events.",
+          givenUpFolder());
     }
     journal.sync(() -> change(new LossState(records, new LossState.Running())));
   }
@@ -123,6 +134,10 @@ public final class LossStore {
     state = new LossState(records, stage);
     LossState.FILE.write(host.disk(), state);
     saved = state;
+  }
+
+  private String givenUpFolder() {
+    return GivenUpEntries.FOLDER + "/" + records.list().size();
   }
 
   private boolean isSeated(LaneEnding ending, LossState.Installing installing) {

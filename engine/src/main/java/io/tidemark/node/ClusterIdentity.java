@@ -30,11 +30,13 @@ import org.slf4j.LoggerFactory;
  * WAITING  -> CONFIRMED  by {@link FoundingPoll}, or by a member that is CONFIRMED
  * WAITING  -> BORROWED   no such member answers for a while, and all peers show the same identity
  * BORROWED -> CONFIRMED  by a member that is CONFIRMED, or once every member shows that identity
- * SAVED    -> CONFIRMED  likewise, or by a member that is SAVED too
+ * COPIED   -> CONFIRMED  likewise
+ * COPIED   -> SAVED      its folder has caught up, or has been adopted
+ * SAVED    -> CONFIRMED  as BORROWED, or by a member that is SAVED too
  * </pre>
  *
- * A restart makes CONFIRMED into SAVED. An empty node can't confirm the node that it has borrowed
- * from, since that one's folder may be a backup of an earlier cluster.
+ * A restart makes CONFIRMED into SAVED, or into COPIED if the folder is a copy. A copy may be a
+ * backup of an earlier cluster, so it confirms nobody. Nor does a node that has borrowed from it.
  */
 final class ClusterIdentity {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterIdentity.class);
@@ -45,6 +47,7 @@ final class ClusterIdentity {
   private enum State {
     WAITING,
     BORROWED,
+    COPIED,
     SAVED,
     CONFIRMED
   }
@@ -91,10 +94,16 @@ final class ClusterIdentity {
   /**
    * @param isGone whether an operator has declared a node gone, so that it need not be heard
    * @param lanesHaveBegun whether every founder's lane is known to have begun
+   * @param isCopy whether the data folder may be another than the one that this node last wrote
    */
-  void start(IntPredicate isGone, BooleanSupplier lanesHaveBegun) {
+  void start(IntPredicate isGone, BooleanSupplier lanesHaveBegun, BooleanSupplier isCopy) {
+    if (isCopy.getAsBoolean()) {
+      state = state == State.SAVED ? State.COPIED : state;
+      // A backup from a cluster's first moments must not begin its lanes a second time.
+      endFounding();
+    }
     IntStream.of(host.layout().holders(host.self())).forEach(this::ask);
-    Runnable review = () -> review(isGone, lanesHaveBegun);
+    Runnable review = () -> review(isGone, lanesHaveBegun, isCopy);
     review.run();
     host.loop().every(host.layout().settings().paced(Timing.RETRY_MICROS), review);
   }
@@ -222,7 +231,10 @@ final class ClusterIdentity {
     }
   }
 
-  private void review(IntPredicate isGone, BooleanSupplier lanesHaveBegun) {
+  private void review(IntPredicate isGone, BooleanSupplier lanesHaveBegun, BooleanSupplier isCopy) {
+    if (state == State.COPIED && !isCopy.getAsBoolean()) {
+      state = State.SAVED;
+    }
     if (state == State.WAITING) {
       borrowIfUndisputed();
     } else if (!isConfirmed()
@@ -237,6 +249,13 @@ final class ClusterIdentity {
       int[] members = host.layout().members();
       lastAsked = (lastAsked + 1) % members.length;
       ask(members[lastAsked]);
+    }
+    if (state == State.COPIED) {
+      // If all folders are copies, each member must be heard.
+      IntStream.of(host.layout().members())
+          .filter(isGone.or(agreeing::get).negate())
+          .limit(ASKS_PER_PERIOD / 2)
+          .forEach(this::ask);
     }
   }
 
@@ -289,7 +308,7 @@ final class ClusterIdentity {
   }
 
   /** Gives up the mark of the founding, if this node has it. */
-  void endFounding() {
+  private void endFounding() {
     permit = Permit.NOT_ASKED;
     saved = new SavedIdentity(number(), saved.borrowed(), false);
     worker.submit(

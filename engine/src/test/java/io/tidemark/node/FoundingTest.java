@@ -174,6 +174,40 @@ class FoundingTest {
     assertThat(nodes).allMatch(FoundingTest::isUnconfirmed);
   }
 
+  /** The folders are backups, or the originals on machines that have noted a later seal. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoFoldersOfAnEarlierClusterDoNotConfirmEachOther(boolean areOriginals) {
+    bootEmpty(1, 3);
+    if (areOriginals) {
+      world.machines().forEach(machine -> machine.disk().addNoteDevice());
+    }
+    found(0, codeOf(0));
+    awaitFinals();
+    var earlier = world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
+    restartAllAndEmpty(0, 1, 2);
+    found(0, codeOf(0));
+    awaitFinals();
+    world.runFor(SECOND);
+    var cut = world.network().isolate(2);
+    for (int node = 0; node < 2; node++) {
+      world.machine(node).crash();
+      if (areOriginals) {
+        world.machine(node).disk().rollBackTo(earlier.get(node));
+      } else {
+        world.machine(node).disk().restoreFiles(earlier.get(node));
+      }
+    }
+
+    restartAllAndEmpty();
+    world.runFor(10 * SECOND);
+    assertThat(nodes).allMatch(FoundingTest::isUnconfirmed);
+
+    cut.cancel();
+    world.runFor(10 * SECOND);
+    assertThat(nodes).allMatch(node -> node.status().notReady().get(0).contains("two clusters"));
+  }
+
   /** Format 8 let a cluster run before, or without, an agreement on its identity. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
@@ -329,7 +363,7 @@ class FoundingTest {
           var identity = new ClusterIdentity(host, 0);
           var poll =
               new FoundingPoll(new HostWithNetwork(host, identity.network()), identity, false);
-          identity.start(node -> false, () -> false);
+          identity.start(node -> false, () -> false, () -> false);
           return (bare[host.self()] = new Bare(host, identity, poll))::receive;
         });
     return bare;

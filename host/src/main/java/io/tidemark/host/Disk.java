@@ -41,6 +41,12 @@ public interface Disk {
   /** This node's folder below the setting {@code mark_dir}, on another device, if that is set. */
   Optional<Disk> markFolder();
 
+  /**
+   * A folder of this node that stays on its machine when the data folder is moved or replaced. It
+   * may be read-only, or empty at any start.
+   */
+  Optional<Disk> noteFolder();
+
   /** Folders that this leaves empty go too. */
   void delete(String path) throws IOException;
 

@@ -111,6 +111,10 @@ final class SeedRun {
     World world = new World(draws.random().nextLong(), scenario.cluster());
     SimulatedLog.follow(world);
     RandomDraws overloadDraws = new RandomDraws(new SplittableRandom(~seed));
+    // The other seeds have the harder case, in which a snapshot takes the whole machine back.
+    if (seed % 4 == 1) {
+      world.machines().forEach(machine -> machine.disk().addNoteDevice());
+    }
     return SeedResult.of(seed, world, new SeedRun(scenario, world, draws, overloadDraws)::play);
   }
 

@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -97,6 +98,35 @@ class CopiedFoldersTest {
 
     assertThat(adopt(0, requireNonNull(status(0).adoptCode()))).isEmpty();
 
+    assertFinalsFlow();
+    assertThat(finals("paid", window)).containsExactly(1_200L, 1_200L, 1_200L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "3, 2", "6, 6"})
+  void adoptedNodesThatStartOnTheirOriginalsGiveNoFinalZeros(int size, int moved) {
+    boot(size, Restore.FILE_COPY);
+    world.machines().forEach(machine -> machine.disk().addNoteDevice());
+    int[] nodes = IntStream.range(0, moved).toArray();
+    IntStream.of(nodes).forEach(node -> world.machine(node).crash());
+    Map<Integer, SimulatedDisk> originals = backUp(nodes);
+    restore(originals);
+    world.runFor(3 * SECOND);
+    for (int node : nodes) {
+      Optional.ofNullable(status(node).adoptCode()).ifPresent(code -> adopt(node, code));
+    }
+    assertFinalsFlow();
+    long window = save(0, "paid");
+    assertThat(finals("paid", window)).containsExactly(1_200L, 1_200L, 1_200L);
+    world.machines().forEach(SimulatedMachine::crash);
+    Map<Integer, SimulatedDisk> adopted = backUp(nodes);
+
+    way = Restore.BARE_SNAPSHOT;
+    restore(originals);
+    assertWaitsAcrossRestarts(0, "put it back");
+    assertThat(finals("paid", window)).isSubsetOf(1_200L);
+
+    restore(adopted);
     assertFinalsFlow();
     assertThat(finals("paid", window)).containsExactly(1_200L, 1_200L, 1_200L);
   }

@@ -1,6 +1,9 @@
 package io.tidemark.testkit;
 
-/** Marks an assertion as expected to fail, for a bug under "Known issues" in the README. */
+/**
+ * Marks an assertion as expected to fail, for a bug under "Known issues" in the README, or a case
+ * that the guarantees call impossible.
+ */
 public final class KnownBug {
   private KnownBug() {}
 

@@ -99,6 +99,13 @@ public final class AuditCommand implements Callable<Integer> {
   private @Nullable Path conflicts;
 
   @Option(
+      names = "--given-up",
+      paramLabel = "FILE",
+      description =
+          "Exports the events that disks brought back after their loss was accepted, as NDJSON.")
+  private @Nullable Path givenUp;
+
+  @Option(
       names = "--scratch",
       paramLabel = "DIR",
       defaultValue = "${sys:java.io.tmpdir}",
@@ -181,7 +188,11 @@ public final class AuditCommand implements Callable<Integer> {
             timeMicros(from, WindowSpan.ALL.fromMicros()),
             timeMicros(to, WindowSpan.ALL.toMicros()));
     require(span.fromMicros() < span.toMicros(), "--from must be before --to.");
-    return new Audit(DataFolders.find(roots))
+    DataFolders folders = DataFolders.find(roots);
+    if (givenUp != null) {
+      GivenUpEvents.export(folders, givenUp);
+    }
+    return new Audit(folders)
         .span(span)
         .records(records)
         .results(results)

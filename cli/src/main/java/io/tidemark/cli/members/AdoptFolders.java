@@ -1,7 +1,9 @@
 package io.tidemark.cli.members;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.OriginalFolder;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.StoppedFolder;
 import java.util.Collection;
@@ -86,11 +88,31 @@ public final class AdoptFolders {
     }
   }
 
+  /** The originals stop being current first, so that there is never a second current folder. */
+  private record BesideOriginals(Target copy, List<OriginalFolder> originals) implements Target {
+    @Override
+    public String name() {
+      return copy.name();
+    }
+
+    @Override
+    public Optional<String> refusal() {
+      return copy.refusal()
+          .or(() -> originals.stream().flatMap(one -> one.objection().stream()).findFirst());
+    }
+
+    @Override
+    public void adopt() {
+      originals.forEach(OriginalFolder::retire);
+      copy.adopt();
+    }
+  }
+
   private AdoptFolders() {}
 
   /** For one who has the folders at hand. Each node may be running or stopped. */
-  public static void inFile(MembersClient client, ClusterFile file, Collection<String> names) {
-    List<Target> targets = names.stream().map(name -> find(client, file, name)).toList();
+  public static void inFile(MembersClient client, LocalCluster local, Collection<String> names) {
+    List<Target> targets = names.stream().map(name -> find(client, local, name)).toList();
     requireAdoptable(targets);
     targets.forEach(Target::adopt);
   }
@@ -107,11 +129,14 @@ public final class AdoptFolders {
     targets.forEach(Target::adopt);
   }
 
-  private static Target find(MembersClient client, ClusterFile file, String name) {
+  private static Target find(MembersClient client, LocalCluster local, String name) {
+    ClusterFile file = local.file();
     String url = file.clientUrl(file.numberOf(name));
-    return StoppedFolder.of(file, name)
-        .<Target>map(folder -> new Stopped(name, folder))
-        .orElseGet(() -> Running.at(name, client.only(url)));
+    Target copy =
+        StoppedFolder.of(file, local.dir().resolve(ClusterFile.NAME), name)
+            .<Target>map(folder -> new Stopped(name, folder))
+            .orElseGet(() -> Running.at(name, client.only(url)));
+    return new BesideOriginals(copy, OriginalFolder.of(file.dataFolderFor(name)));
   }
 
   private static Running find(MembersClient client, MembersResponse members, String name) {

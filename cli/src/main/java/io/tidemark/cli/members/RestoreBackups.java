@@ -3,6 +3,7 @@ package io.tidemark.cli.members;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.StoppedFolder;
 import java.io.PrintWriter;
@@ -31,7 +32,8 @@ public final class RestoreBackups {
     }
     if (local.pids().isEmpty()) {
       for (int node : local.nodes()) {
-        StoppedFolder.of(local.file(), local.cluster().name(node))
+        StoppedFolder.of(
+                local.file(), local.dir().resolve(ClusterFile.NAME), local.cluster().name(node))
             .ifPresent(StoppedFolder::declareBackup);
       }
       LocalCluster.start(new LocalSpec(local.dir()).detached(true));

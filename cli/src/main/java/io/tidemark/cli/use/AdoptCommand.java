@@ -48,7 +48,7 @@ public final class AdoptCommand implements Runnable {
     if (code != null) {
       AdoptFolders.withCode(client, names, code);
     } else if (options.dir().isPresent()) {
-      AdoptFolders.inFile(client, LocalCluster.open(options.dir().get()).file(), names);
+      AdoptFolders.inFile(client, LocalCluster.open(options.dir().get()), names);
     } else {
       throw options.misspelt(
           "With --url, give the --code that `tidemark status` shows for one of those nodes.");

@@ -7,6 +7,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.node.DiskLoss.Declaration;
 import io.tidemark.node.Node;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.testkit.world.SimulatedDisk;
@@ -19,10 +20,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An audit does not pass on folders that lack what it should have checked. */
 @Tag("slow")
@@ -188,6 +192,41 @@ class IncompleteFoldersTest {
 
     assertThat(new Audit(DataFolders.find(List.of(folder))).run().findings())
         .anyMatch(finding -> finding.detail().contains("has gone back"));
+  }
+
+  /** A late disk has the event in its journal alone, or also in a chunk and a stored window. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 12})
+  void theEventsThatADiskBringsBackAfterItsLossCanBeExported(long seconds) throws IOException {
+    var cut = world.network().isolate(2);
+    world.runFor(2 * Micros.SECOND);
+    EventWriter events = new EventWriter(64);
+    events.add(Event.authorization("the-last", "shop", 1_200).withSent(world.nowMicros()));
+    boolean[] answered = {false};
+    nodes[0].submit(events.batch(), all -> answered[0] = true);
+    assertThat(world.runUntil(() -> answered[0], Micros.SECOND)).isTrue();
+    world.runFor(seconds * Micros.SECOND);
+    SimulatedDisk late = world.machine(0).disk().snapshot();
+    restore(world.machine(0), new SimulatedDisk(0));
+    restore(world.machine(1), new SimulatedDisk(0));
+    world.runFor(3 * Micros.SECOND);
+    cut.cancel();
+    for (int turn = 0; turn < 15; turn++) {
+      nodes[2].considerGone(Set.of(0, 1), Declaration.ACCEPT_LOSS, turn > 0, loss -> {});
+      world.runFor(Micros.SECOND);
+    }
+    assertThat(nodes[2].lossRecords().list()).hasSize(1);
+
+    restore(world.machine(0), late);
+    world.runFor(15 * Micros.SECOND);
+
+    assertThat(nodes[0].status().whole()).isTrue();
+    assertThat(audit().findings()).isEmpty();
+    Path exported = newer.resolve("given-up.ndjson");
+    GivenUpEvents.export(DataFolders.find(List.of(folder)), exported);
+    assertThat(Files.readAllLines(exported))
+        .filteredOn(line -> line.contains("the-last"))
+        .hasSizeGreaterThanOrEqualTo(seconds == 0 ? 1 : 3);
   }
 
   private static void restore(SimulatedMachine machine, SimulatedDisk backup) {

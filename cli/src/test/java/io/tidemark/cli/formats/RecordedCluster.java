@@ -72,7 +72,9 @@ public record RecordedCluster(String name) {
     unpack(dir);
     ClusterFile file = ClusterFile.read(dir.resolve(ClusterFile.NAME));
     for (int node : file.present()) {
-      StoppedFolder folder = StoppedFolder.of(file, file.listed().name(node)).orElseThrow();
+      StoppedFolder folder =
+          StoppedFolder.of(file, dir.resolve(ClusterFile.NAME), file.listed().name(node))
+              .orElseThrow();
       assertThat(folder.adopt(false)).isEmpty();
     }
   }

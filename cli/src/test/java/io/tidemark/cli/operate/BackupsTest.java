@@ -128,6 +128,37 @@ class BackupsTest {
     succeed("audit", "--dir", cluster.dir());
   }
 
+  @Test
+  void nodesThatAreStartedOnTheOriginalsOfAdoptedFoldersWaitForTheLaterOnes() throws Exception {
+    startAndSave(3);
+    run(stepsUnder(MOVE).replace("rm -r \"$D/data\"", "mv $D/data $D/original"));
+    String paid = saveUntilFinal("paid", 1_200);
+    run("./tidemark down --dir $D; mv $D/data $D/adopted; mv $D/original $D/data");
+
+    assertThat(tidemark("up", "--dir", cluster.dir(), "--detach").exit()).isEqualTo(1);
+
+    assertThat(status(0).get("not_ready").toString()).contains("put it back");
+    assertThat(totalsStatus(0, paid)).isNotEqualTo("final");
+    run("./tidemark down --dir $D; rm -r $D/data; mv $D/adopted $D/data");
+    succeed("up", "--dir", cluster.dir(), "--detach");
+    calls.awaitFinalSum(cluster.address(0), paid, 1_200);
+  }
+
+  @Test
+  void adoptingACopyOfTheWholeFolderMakesTheOriginalACopyUnlessThatHasRunSince() throws Exception {
+    startAndSave(1);
+    run("./tidemark down --dir $D; cp -a $D $B; ./tidemark up --dir $D --detach");
+    run("./tidemark down --dir $D");
+    Path moved = top.resolve("backup");
+    assertThat(tidemark("adopt", "--dir", moved, "virginia-0").err()).contains("has run on");
+
+    run("rm -r $B; cp -a $D $B");
+    succeed("adopt", "--dir", moved, "virginia-0");
+
+    assertThat(tidemark("up", "--dir", cluster.dir(), "--detach").exit()).isEqualTo(1);
+    assertThat(status(0).get("folder").asText()).isEqualTo("copy");
+  }
+
   private String startAndSave(int nodes) throws Exception {
     var spec = new LocalSpec(top.resolve("cluster")).nodes(nodes).settings(Map.of("horizon", "3s"));
     cluster = LocalCluster.start(spec);

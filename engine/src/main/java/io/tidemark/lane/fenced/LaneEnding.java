@@ -60,9 +60,17 @@ public record LaneEnding(
    * @param keptHere {@link #kept}, or less if the copy has missed an earlier ending too
    * @param isSeated whether its disk is one of the first holders'
    */
-  public LogCut cut(long keptHere, boolean isSeated, String stagedPath) {
+  public LogCut cut(
+      long keptHere, boolean isSeated, String stagedPath, Optional<String> givenUpFolder) {
     Optional<SkipPoint> skipTo = isSeated ? Optional.of(start) : Optional.empty();
-    return new LogCut(lane, keptHere, start.terms(), Terms.baseAt(sinceMicros), skipTo, stagedPath);
+    return new LogCut(
+        lane,
+        keptHere,
+        start.terms(),
+        Terms.baseAt(sinceMicros),
+        skipTo,
+        stagedPath,
+        givenUpFolder);
   }
 
   /**

@@ -5,6 +5,7 @@ import io.tidemark.host.Disk;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,8 +16,10 @@ import java.util.concurrent.TimeUnit;
  * what it sees                                                     finding
  * a *.damaged file that the seal names is gone                     SET_ASIDE_REMOVED
  * a sound journal ends before the seal's mark, or mark_dir's       OLD_COPY
+ * the machine has noted a later seal                               SUPERSEDED
  * the seal is broken, or a program has set the mark's mtime back   COPY
  * a folder of format 8 was made after its newest entry             COPY
+ * a folder of format 8, where the machine has noted any seal       COPY
  * a damaged journal and its own mark end before mark_dir's         COPY
  * the mark is missing or overwritten, here or in mark_dir          NO_MARK
  * </pre>
@@ -69,6 +72,19 @@ public final class FolderCheck {
     }
   }
 
+  /** How often the folder has been sealed, if its seal does not show it to be a copy. */
+  public static OptionalLong serialIfOriginal(Disk disk) throws IOException {
+    Seal seal = Seal.read(disk).orElse(Seal.NONE);
+    return seal.serial() == 0 || seal.isBroken(disk) || seal.facts().finding().countsAsLost()
+        ? OptionalLong.empty()
+        : OptionalLong.of(seal.serial());
+  }
+
+  /** How often the folder has been sealed, here or before it was copied, if that is known. */
+  public static OptionalLong serial(Disk disk) throws IOException {
+    return Seal.read(disk).stream().mapToLong(Seal::serial).findFirst();
+  }
+
   /** Why no operator can vouch for a folder with that finding, if none can. */
   public static Optional<String> refusalToAdopt(FolderFinding finding) {
     if (finding.isAdoptable()) {
@@ -99,7 +115,14 @@ public final class FolderCheck {
       return FolderFinding.OLD_COPY;
     }
     boolean hasRecords = !replay.scan().records().isEmpty();
+    boolean isBehindNote =
+        hasRecords && seal.isPresent() && seal.get().serial() < SealNote.read(disk);
+    // Release 926ea8bf notes nothing, so its folder may be the later one all the same.
+    if (isBehindNote && seal.get().serial() > 0) {
+      return FolderFinding.SUPERSEDED;
+    }
     if (seal.isEmpty()
+        || isBehindNote
         || seal.get().isBroken(disk)
         || (hasRecords && wasBackdated(disk, SyncedMark.PATH))
         || (!facts.vouchesForJournal() && isNewerThanItsEntries(disk, settings, replay))

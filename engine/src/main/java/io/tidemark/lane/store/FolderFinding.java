@@ -10,7 +10,11 @@ public enum FolderFinding {
       Standing.UNPROVEN,
       "Its mark of what was synced is missing, so its data folder may be a copy"),
   OLD_COPY(Standing.OUTDATED, "Its data folder is an old copy, which lacks what it had synced"),
-  SET_ASIDE_REMOVED(Standing.OUTDATED, "A *.damaged file that it still needed has been removed");
+  SET_ASIDE_REMOVED(Standing.OUTDATED, "A *.damaged file that it still needed has been removed"),
+  /** See {@link SealNote}. */
+  SUPERSEDED(
+      Standing.OUTDATED,
+      "Its data folder is a copy or an original that is out of date, since the node has run on a later one. If that is left, put it back");
 
   /** What becomes of the folder's current logs. */
   final Standing standing;

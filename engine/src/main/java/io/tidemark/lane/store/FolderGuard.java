@@ -41,6 +41,11 @@ public final class FolderGuard {
   private long renewedAtMicros;
   private boolean renewing;
 
+  /** Whether the {@link SealNote} follows the seals. It does once the node is a current holder. */
+  private boolean isNoted;
+
+  private boolean hasWarnedOfNote;
+
   /** For a start, before it changes the journal. It blocks, and needs room only if it has news. */
   static Seal judge(Host host, JournalReplay replay) throws IOException {
     Disk disk = host.disk();
@@ -132,6 +137,10 @@ public final class FolderGuard {
         change(Standing.CURRENT, finding.standing);
       }
     }
+    isNoted = holdsEntries();
+    if (isNoted) {
+      SealNote.write(host.disk(), this.seal).ifPresent(this::warnOfNote);
+    }
   }
 
   /** Whether it is this start that has found the folder to count as an emptied disk. */
@@ -184,6 +193,7 @@ public final class FolderGuard {
     boolean isTrue =
         saved.finding() == finding
             && saved.isInJournal()
+            && (isNoted || !holdsEntries())
             && saved.neededFiles().equals(neededFiles());
     if (isTrue) {
       List<Runnable> waiting = List.copyOf(awaitingSeal);
@@ -194,37 +204,64 @@ public final class FolderGuard {
       renewing = true;
       FolderFinding now = finding;
       List<String> needed = neededFiles();
-      appender.sync(() -> renew(now, needed));
+      appender.sync(() -> renew(now, needed, false));
     }
   }
 
-  /** The journal has synced all from which those two follow. */
-  private void renew(FolderFinding now, List<String> needed) {
+  /**
+   * The journal has synced all from which the first two follow.
+   *
+   * @param isMended whether a checkpoint has replaced the segment since the seal was overwritten
+   */
+  private void renew(FolderFinding now, List<String> needed, boolean isMended) {
     Seal last = seal;
     Seal.Facts old = last.facts();
     var facts =
         new Seal.Facts(now, true, appender.syncedUpTo(), needed, old.markId(), old.hasOuterMark());
-    boolean holdsEntries =
-        now == FolderFinding.NONE
-            && logs.values().stream()
-                .anyMatch(log -> log.standing() == Standing.CURRENT && log.last() > 0);
-    SyncedMark proven = holdsEntries ? facts.synced() : SyncedMark.START;
+    boolean isHolder = holdsEntries();
+    SyncedMark proven = isHolder && now == FolderFinding.NONE ? facts.synced() : SyncedMark.START;
     worker.attempt(
         () -> {
           clusterFile.requireFolder();
-          last.requireNotOverwritten(host.disk(), proven);
-          return last.renew(host.disk(), facts);
+          if (last.isOverwritten(host.disk(), proven) && !isMended) {
+            return (Runnable)
+                () ->
+                    appender.replace(
+                        "may have been overwritten with a backup", () -> renew(now, needed, true));
+          }
+          Seal renewed = last.renew(host.disk(), facts);
+          Optional<String> unnoted =
+              isHolder ? SealNote.write(host.disk(), renewed) : Optional.empty();
+          return () -> {
+            unnoted.ifPresent(this::warnOfNote);
+            isNoted |= isHolder;
+            seal = renewed;
+            endRenewal();
+            review();
+          };
         },
-        renewed -> {
-          seal = renewed;
-          renewedAtMicros = host.loop().nowMicros();
-          renewing = false;
-          review();
-        },
-        error -> {
-          renewedAtMicros = host.loop().nowMicros();
-          renewing = false;
-        });
+        Runnable::run,
+        error -> endRenewal());
+  }
+
+  private void endRenewal() {
+    renewedAtMicros = host.loop().nowMicros();
+    renewing = false;
+  }
+
+  private boolean holdsEntries() {
+    return logs.values().stream()
+        .anyMatch(log -> log.standing() == Standing.CURRENT && log.last() > 0);
+  }
+
+  private void warnOfNote(String why) {
+    if (!hasWarnedOfNote) {
+      hasWarnedOfNote = true;
+      LOG.warn(
+          "{}: Can't note its seal outside its data folder, so an older folder in that place may pass for current. See TIDEMARK_NOTE_DIR in docs/backups.md. {}",
+          host.layout().cluster().name(host.self()),
+          why);
+    }
   }
 
   private List<String> neededFiles() {

@@ -156,6 +156,21 @@ final class JournalAppender {
     }
   }
 
+  /** As {@link #distrust} of the present segment. Calls back once its successor is synced. */
+  void replace(String what, Runnable done) {
+    long number = segment;
+    distrust(number, what);
+    whenSyncedBeyond(number, done);
+  }
+
+  private void whenSyncedBeyond(long number, Runnable done) {
+    if (syncedUpTo.segment() > number) {
+      done.run();
+    } else {
+      host.loop().schedule(Worker.RETRY_MICROS, () -> whenSyncedBeyond(number, done));
+    }
+  }
+
   boolean needsCheckpoint() {
     return unsoundSegment == segment;
   }

@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param givenUpBelowTerm nothing more is taken back from logs that were set aside, and end earlier
  * @param skipTo where a holder of the lane goes on from. What it lacks up to there is a gap
  * @param stagedPath the {@link StagedEntries} that follow the kept ones, if this disk has them
+ * @param givenUpFolder where the dropped entries are saved, unless they have been salvaged
  */
 public record LogCut(
     int lane,
@@ -24,7 +25,8 @@ public record LogCut(
     List<TermEnd> terms,
     long givenUpBelowTerm,
     Optional<SkipPoint> skipTo,
-    String stagedPath) {
+    String stagedPath,
+    Optional<String> givenUpFolder) {
 
   /**
    * Brings the chunks to their new end, durably, and returns where the log goes on. It blocks.
@@ -35,6 +37,9 @@ public record LogCut(
       throws IOException {
     state.commit(Math.min(kept, state.lastCommittedBy(terms)));
     List<LaneState.Run> inJournal = new ArrayList<>(state.takeRunsBeforeSkips());
+    if (givenUpFolder.isPresent()) {
+      GivenUpEntries.save(disk, givenUpFolder.get(), catalog, kept, inJournal, state, chunkBytes);
+    }
     inJournal.add(state.committedAfter(state.start().position()));
     inJournal.removeIf(run -> run.start().position() >= kept);
     inJournal.replaceAll(

@@ -79,33 +79,43 @@ record Seal(long serial, long changedNanos, Seal.Facts facts) {
    * For a running node, before it renews this seal. A backup that was copied over its files has
    * brought a broken seal, and a new one would hide that. In a job, the exception halts the node.
    *
-   * @param proven how far this node has synced entries as a current holder. An earlier backup of
-   *     this same folder does no harm: the node mends its journal, and until then the new seal
-   *     shows that the journal ends too soon
+   * @param proven how far this node has synced entries as a current holder
+   * @return whether that is an earlier backup of this same folder, which the node can mend
    */
-  void requireNotOverwritten(Disk disk, SyncedMark proven) throws IOException {
+  boolean isOverwritten(Disk disk, SyncedMark proven) throws IOException {
     try {
       // A renewal that failed at its end has left another seal too, but not a broken one.
       Seal found = FILE.read(disk).orElse(this);
       boolean isOutdated = found.serial < serial && proven.isBeyond(found.facts.synced);
-      if (!found.equals(this) && !isOutdated && found.isBroken(disk)) {
+      boolean isOverwritten = !found.equals(this) && found.isBroken(disk);
+      if (isOverwritten && !isOutdated) {
         throw new IOException(
             "%s was overwritten while the node ran, so its folder counts as a copy. Start the node again once all files are in place."
                 .formatted(FILE.path()));
       }
+      return isOverwritten;
     } catch (DiskUnavailableException e) {
       // That shows no copy, and only a renewal gets rid of a bad sector.
+      return false;
     }
   }
 
   /**
    * Writes the seal that follows this one. A crash leaves one of the two, and it may be repeated.
+   * Its serial is beyond the {@link SealNote}, so a folder must be judged before this.
    */
   Seal renew(Disk disk, Facts newer) throws IOException {
-    String stamp = stampPath(serial + 1);
+    long noted = SealNote.read(disk);
+    // The first serial is always 1, by which a folder that has never been sealed is known.
+    Seal last = serial == 0 && noted > 0 ? write(disk, 1, newer) : this;
+    return write(disk, Math.max(last.serial, noted) + 1, newer);
+  }
+
+  private static Seal write(Disk disk, long serial, Facts facts) throws IOException {
+    String stamp = stampPath(serial);
     disk.open(stamp).close();
     long changed = disk.times(stamp).map(Disk.FileTimes::changedNanos).orElse(0L);
-    Seal next = new Seal(serial + 1, changed, newer);
+    Seal next = new Seal(serial, changed, facts);
     FILE.write(disk, next);
     for (String other : stamps(disk)) {
       if (!other.equals(stamp)) {

@@ -131,10 +131,7 @@ final class UnconfirmedEntries {
 
   /** The term of each of a file's entries; none if it is damaged. It blocks. */
   static List<Long> terms(Disk disk, Piece piece) throws IOException {
-    return file(piece).read(disk).stream()
-        .flatMap(content -> content.records().stream())
-        .map(record -> StoredEntry.of(record).term())
-        .toList();
+    return entries(disk, piece).stream().map(StoredEntry::term).toList();
   }
 
   void add(Piece piece) {
@@ -149,10 +146,24 @@ final class UnconfirmedEntries {
 
   /** They are durable before any record that the journal is given after this call. */
   void keep(LaneState.Run run) {
-    shared.appender().beforeNextWrite(() -> write(run), written -> written.forEach(this::add));
+    shared
+        .appender()
+        .beforeNextWrite(
+            () -> write(disk, JournalSegment.FOLDER, lane, run, shared.chunkBytes()),
+            written -> written.forEach(this::add));
   }
 
-  private List<Piece> write(LaneState.Run run) throws IOException {
+  /** A file's entries; none if it is damaged. It blocks. */
+  static List<StoredEntry> entries(Disk disk, Piece piece) throws IOException {
+    return file(piece).read(disk).stream()
+        .flatMap(content -> content.records().stream())
+        .map(StoredEntry::of)
+        .toList();
+  }
+
+  /** Writes files of about that size. It blocks. */
+  static List<Piece> write(Disk disk, String folder, int lane, LaneState.Run run, long fileBytes)
+      throws IOException {
     List<Piece> written = new ArrayList<>();
     Content content = new Content(run.start(), new ArrayList<>());
     long last = run.start().position() + run.entries().size();
@@ -160,13 +171,13 @@ final class UnconfirmedEntries {
     for (StoredEntry entry : run.entries()) {
       content.records().add(entry.toRecord());
       bytes += entry.sizeBytes();
-      if (bytes >= shared.chunkBytes() || entry.number() == last) {
+      if (bytes >= fileBytes || entry.number() == last) {
         long after = content.start().position();
         String name =
             String.format(
                 Locale.ROOT, "%d_%d_%d_%d.unconfirmed", lane, after, entry.number(), entry.term());
         var range = new Range(after, entry.number());
-        var piece = new Piece(lane, range, JournalSegment.FOLDER + "/" + name);
+        var piece = new Piece(lane, range, folder + "/" + name);
         file(piece).write(disk, content);
         written.add(piece);
         content = new Content(content.boundaryAt(entry.number()), new ArrayList<>());

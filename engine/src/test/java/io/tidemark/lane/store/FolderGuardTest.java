@@ -58,6 +58,8 @@ class FolderGuardTest {
       disk.wipe();
       if (withMarkDir) {
         disk.addMarkDevice().wipe();
+      } else {
+        disk.addNoteDevice();
       }
       begin();
       cutPowerAt(change);
@@ -81,6 +83,103 @@ class FolderGuardTest {
     assertThat(FolderCheck.adopt(disk, false)).get().asString().contains("not only moved");
     assertStartFinds(FolderFinding.OLD_COPY);
     assertStartFinds(FolderFinding.OLD_COPY);
+  }
+
+  @Test
+  void theOriginalOfAnAdoptedFolderIsOutOfDateOnceTheCopyHasStarted() throws IOException {
+    disk.addNoteDevice();
+    begin();
+    machine.crash();
+    SimulatedDisk original = disk.snapshot();
+    move();
+    assertThat(FolderCheck.adopt(disk, false)).isEmpty();
+    machine.start();
+    machine.crash();
+    SimulatedDisk adopted = disk.snapshot();
+
+    disk.rollBackTo(original);
+    assertThat(FolderCheck.adopt(disk, false)).get().asString().contains("not only moved");
+    assertStartFinds(FolderFinding.SUPERSEDED);
+    world.runFor(30 * SECOND);
+    assertStartFinds(FolderFinding.SUPERSEDED);
+
+    machine.crash();
+    disk.rollBackTo(adopted);
+    assertStartFinds(FolderFinding.ADOPTED);
+  }
+
+  @Test
+  void anOriginalStaysCurrentWhileItsCopyOrAnEmptyFolderHasOnlyWaited() {
+    disk.addNoteDevice();
+    begin();
+    machine.crash();
+    SimulatedDisk original = disk.snapshot();
+    move();
+    assertStartFinds(FolderFinding.COPY);
+    world.runFor(30 * SECOND);
+
+    startEmptyAndThenMount(original);
+
+    assertStartFinds(FolderFinding.NONE);
+  }
+
+  @Test
+  void theNoteShowsASnapshotFromBeforeARenewalOrAnEmptying() {
+    disk.addNoteDevice();
+    for (boolean isEmptied : new boolean[] {false, true}) {
+      begin();
+      SimulatedDisk snapshot = disk.snapshot();
+      if (isEmptied) {
+        machine.crash();
+        disk.wipe();
+        begin();
+      } else {
+        world.runFor(11 * SECOND);
+      }
+      machine.crash();
+      disk.rollBackTo(snapshot);
+      assertStartFinds(FolderFinding.SUPERSEDED);
+      machine.crash();
+    }
+  }
+
+  @Test
+  void aNoteThatIsLostOrFailsRaisesNoAlarm() {
+    SimulatedDisk notes = disk.addNoteDevice();
+    begin();
+    notes.wipe();
+    assertStartFinds(FolderFinding.NONE);
+    notes.failReads(1);
+    world.runFor(30 * SECOND);
+    assertStartFinds(FolderFinding.NONE);
+    notes.failReads(0);
+    assertStartFinds(FolderFinding.NONE);
+  }
+
+  /** The seal is copied first. The journal follows after the renewal, and looks damaged. */
+  @Test
+  void aBackupThatIsCopiedOverARunningNodeTakesNoEntryFromItsNextStart() throws IOException {
+    begin();
+    SimulatedDisk backup = disk.snapshot();
+    saveAnEntry();
+    world.runFor(11 * SECOND);
+    overwrite(backup, "lanes/seal");
+    world.runFor(12 * SECOND);
+    machine.kill();
+    overwrite(backup, JournalSegment.path(1));
+    overwrite(backup, SyncedMark.PATH);
+    disk.corrupt(JournalSegment.path(1), 70);
+
+    assertStartFinds(FolderFinding.NONE);
+    assertThat(log().last()).isEqualTo(2);
+  }
+
+  private void overwrite(SimulatedDisk backup, String path) throws IOException {
+    byte[] bytes = new byte[(int) backup.size(path)];
+    backup.open(path).read(0, bytes, 0, bytes.length);
+    disk.open(path).truncate(0);
+    disk.open(path).write(0, bytes, 0, bytes.length);
+    disk.open(path).sync();
   }
 
   @Test

@@ -929,7 +929,9 @@ class JournalTest {
       world = boot(change, Settings.DEFAULTS, 3);
       fill(100, 0);
       world.machine(0).kill();
-      cuts = List.of(new LogCut(0, 42, log().termEnds(), 0, Optional.empty(), "none"));
+      cuts =
+          List.of(
+              new LogCut(0, 42, log().termEnds(), 0, Optional.empty(), "none", Optional.empty()));
       disk().cutPowerAtChange(change);
       boolean[] synced = {false};
       // The cut is made at every start, until one has synced the journal after it.
@@ -1217,7 +1219,15 @@ class JournalTest {
   /** Restarts that node, as for a loss after which the lane keeps so many entries. */
   private void cutAfter(int node, long kept) {
     cuts =
-        List.of(new LogCut(0, kept, journals[node].log(0).termEnds(), 0, Optional.empty(), "none"));
+        List.of(
+            new LogCut(
+                0,
+                kept,
+                journals[node].log(0).termEnds(),
+                0,
+                Optional.empty(),
+                "none",
+                Optional.empty()));
     world.machine(node).kill();
     world.machine(node).start();
     cuts = List.of();

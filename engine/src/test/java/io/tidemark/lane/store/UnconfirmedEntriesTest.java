@@ -306,7 +306,15 @@ class UnconfirmedEntriesTest {
   /** Restarts that node, as for a loss after which the lane keeps so many entries. */
   private void cutAfter(int node, long kept) {
     cuts =
-        List.of(new LogCut(0, kept, journals[node].log(0).termEnds(), 0, Optional.empty(), "none"));
+        List.of(
+            new LogCut(
+                0,
+                kept,
+                journals[node].log(0).termEnds(),
+                0,
+                Optional.empty(),
+                "none",
+                Optional.empty()));
     world.machine(node).kill();
     world.machine(node).start();
     cuts = List.of();

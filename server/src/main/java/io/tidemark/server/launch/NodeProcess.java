@@ -88,7 +88,8 @@ public final class NodeProcess {
     var limits =
         new ClientLimits(ClientCapacity.ofThisProcess(founding.partitions()))
             .tickOn(threads.nextHttpLoop());
-    var shared = new ProcessContext(file, founding, threads, limits, names.size(), insecure);
+    var shared =
+        new ProcessContext(file, config, founding, threads, limits, names.size(), insecure);
     notRemoved.set(names.size());
     for (String name : names) {
       // Side by side, since a node may have to wait for another of this process to tell it its

@@ -26,6 +26,7 @@ import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.CurrentLayout;
 import io.tidemark.server.runtime.FaultControls;
 import io.tidemark.server.runtime.FolderDisk;
+import io.tidemark.server.runtime.FolderPlaces;
 import io.tidemark.server.runtime.HaltHandler;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NettyLoop;
@@ -108,7 +109,7 @@ final class RunningNode implements NodeContext {
     var counters = new Counters();
     var disk =
         new FolderDisk(entry.data(), new DiskErrorLog(name, counters))
-            .withMarkFolder(file.markFolderFor(name));
+            .ofNode(file, shared.config(), name);
     folderLock = lock(disk, entry.data());
     borrowIdentity(disk, identity.cluster(), entry.data());
     SharedThreads threads = shared.threads();
@@ -317,6 +318,7 @@ final class RunningNode implements NodeContext {
       network.showLayoutsTo(node::learn);
       network.tellDuplicates(node::incarnationNotices);
       engine = node;
+      FolderPlaces.add(entry.data());
     } catch (IOException | DiskUnavailableException | UnusableFolderException e) {
       throw NodeIdentity.failedStart(entry.data(), e);
     }

@@ -152,11 +152,20 @@ public record ClusterFile(
 
   /** A node's own folder below {@code mark_dir}, which other nodes and clusters may share. */
   public Optional<Path> markFolderFor(String name) {
-    byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);
-    String folder =
-        name + "-" + HexFormat.of().toHexDigits(Checksums.of(idBytes, 0, idBytes.length));
     String markDir = cluster.settings().markDir();
-    return markDir.isEmpty() ? Optional.empty() : Optional.of(Path.of(markDir, folder));
+    return markDir.isEmpty() ? Optional.empty() : Optional.of(Path.of(markDir, folderName(name)));
+  }
+
+  /** A node's own folder below {@code TIDEMARK_NOTE_DIR}, or else beside this file. */
+  Path noteFolderFor(Path pathOfFile, String name) {
+    String chosen = System.getenv().getOrDefault("TIDEMARK_NOTE_DIR", "");
+    Path notes = chosen.isEmpty() ? pathOfFile.resolveSibling("notes") : Path.of(chosen);
+    return notes.resolve(folderName(name));
+  }
+
+  private String folderName(String name) {
+    byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);
+    return name + "-" + HexFormat.of().toHexDigits(Checksums.of(idBytes, 0, idBytes.length));
   }
 
   public NodeEntry node(int node) {

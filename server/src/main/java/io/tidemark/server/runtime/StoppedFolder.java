@@ -23,12 +23,20 @@ public final class StoppedFolder {
   }
 
   /** Empty if this machine has no such folder, or a node runs on it. */
-  public static Optional<StoppedFolder> of(ClusterFile file, String name) {
+  public static Optional<StoppedFolder> of(ClusterFile file, Path config, String name) {
     Path path = file.dataFolderFor(name);
+    return at(path, new FolderDisk(path).ofNode(file, config, name));
+  }
+
+  /** The same for a folder whose cluster file is not at hand. */
+  static Optional<StoppedFolder> at(Path path) {
+    return at(path, new FolderDisk(path));
+  }
+
+  private static Optional<StoppedFolder> at(Path path, FolderDisk disk) {
     if (!Files.isDirectory(path)) {
       return Optional.empty();
     }
-    var disk = new FolderDisk(path).withMarkFolder(file.markFolderFor(name));
     try (Closeable lock = disk.lock()) {
       return lock == null ? Optional.empty() : Optional.of(new StoppedFolder(path, disk));
     } catch (IOException e) {

@@ -71,7 +71,7 @@ final class DiskDamage {
           } else {
             disk.rollBackTo(backup);
           }
-          if (byFiles || disk.markFolder().isPresent()) {
+          if (byFiles || disk.markFolder().isPresent() || disk.noteFolder().isPresent()) {
             allowances.copied(node);
           }
         });

@@ -76,6 +76,7 @@ public final class SimulatedDisk implements Disk {
   private final List<Trigger> triggers = new ArrayList<>();
   private Predicate<String> unreadable = path -> false;
   private @Nullable SimulatedDisk markDevice;
+  private @Nullable SimulatedDisk noteDevice;
 
   /** The file system's clock. It moves a second with each change, and never goes back. */
   private long fileTimeNanos;
@@ -159,6 +160,23 @@ public final class SimulatedDisk implements Disk {
       markDevice = new SimulatedDisk(random.split(), trace);
     }
     return markDevice;
+  }
+
+  @Override
+  public Optional<Disk> noteFolder() {
+    return Optional.ofNullable(noteDevice);
+  }
+
+  /**
+   * Gives the machine a place for notes, and returns it. It is not wiped, restored or rolled back
+   * with this disk. Without it, {@link #rollBackTo} is the hardest case: the whole machine goes
+   * back.
+   */
+  public SimulatedDisk addNoteDevice() {
+    if (noteDevice == null) {
+      noteDevice = new SimulatedDisk(0);
+    }
+    return noteDevice;
   }
 
   @Override

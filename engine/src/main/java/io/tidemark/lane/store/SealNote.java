@@ -1,0 +1,52 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The serial of the last {@link Seal} under which the node was a current holder on this machine. It
+ * is the name of an empty file outside the data folder. A folder with an earlier seal is out of
+ * date even if nothing in it shows that: it is the original of a moved folder, or a block snapshot.
+ *
+ * <p>No receipt waits for the note, and one that is missing or old only says less. So it needs no
+ * setting, unlike the {@link OuterMark}. Its calls block.
+ */
+final class SealNote {
+  private static final String PREFIX = "seal-";
+
+  private SealNote() {}
+
+  /** 0 if there is none, or it can't be read. */
+  static long read(Disk data) {
+    try {
+      Optional<Disk> folder = data.noteFolder();
+      List<String> names = folder.isPresent() ? folder.get().list("") : List.of();
+      return names.stream()
+          .filter(name -> name.matches(PREFIX + "\\d{1,18}"))
+          .mapToLong(name -> Long.parseLong(name.substring(PREFIX.length())))
+          .max()
+          .orElse(0);
+    } catch (IOException | DiskUnavailableException e) {
+      return 0;
+    }
+  }
+
+  /** For a seal that is durable. Returns why it could not be noted, if so. */
+  static Optional<String> write(Disk data, Seal seal) {
+    Optional<Disk> folder = data.noteFolder();
+    long noted = read(data);
+    try {
+      if (folder.isPresent() && noted == 0) {
+        folder.get().open(PREFIX + seal.serial()).close();
+      } else if (folder.isPresent() && noted < seal.serial()) {
+        folder.get().rename(PREFIX + noted, PREFIX + seal.serial());
+      }
+      return Optional.empty();
+    } catch (IOException | DiskUnavailableException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+}
