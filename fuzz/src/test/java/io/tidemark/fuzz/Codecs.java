@@ -1,17 +1,24 @@
 package io.tidemark.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparing;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.batch.EventColumns;
+import io.tidemark.batch.Identities;
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.bench.workload.WorkloadFile;
 import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.ReceiptCodec;
 import io.tidemark.cluster.Layout;
+import io.tidemark.event.Event;
 import io.tidemark.join.PairCursor;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.result.KeyFilter;
+import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -22,6 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The decoders that are pure functions, each with the one error that it may throw. */
@@ -66,6 +74,26 @@ final class Codecs {
 
   static FuzzTarget receipts() {
     return wire(ReceiptCodec::read, ReceiptCodec::write, List.of(SeedSamples.receipts()));
+  }
+
+  /** Whatever can be read must also be hashed, and be the same after it is written again. */
+  static FuzzTarget savedBatch() {
+    EventColumns sample = new EventColumns();
+    Stamp stamp = new Stamp(SeedSamples.WINDOW, SeedSamples.WINDOW + 9);
+    sample.add(Event.authorization("evt_1", "shop 1", -5).withStamp(stamp), List.of("EUR", 7L));
+    sample.add(Event.authorization("00ff", "shop 22", 900).withDevice("d").withStamp(stamp));
+    sample.add(Event.signal("s:1", "shop 1").withStamp(new Stamp(1, 2)));
+    return wire(
+        in -> {
+          SavedBatch batch = SavedBatch.read(in, in.remaining());
+          EventColumns read = batch.toColumns();
+          new Identities().fill(read, 0, read.count(), new long[read.count()]);
+          IntStream.range(0, read.count()).forEach(read::fieldsOf);
+          assertThat(SavedBatch.of(read).toEvents())
+              .isEqualTo(batch.toEvents().stream().sorted(comparing(Event::kind)).toList());
+        },
+        (out, batch) -> batch.writeTo(out),
+        List.of(SavedBatch.of(sample)));
   }
 
   /** A client lays out whatever cluster it is told of. */

@@ -37,6 +37,7 @@ public final class Fuzz {
           new Listed("directory", 100, Codecs::directory),
           new Listed("query", 200, Codecs::query),
           new Listed("answer", 200, Codecs::answer),
+          new Listed("saved-batch", 200, Codecs::savedBatch),
           new Listed("receipts", 100, Codecs::receipts),
           new Listed("pair-cursor", 100, Codecs::pairCursor));
 

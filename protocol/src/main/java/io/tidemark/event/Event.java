@@ -24,6 +24,9 @@ public record Event(
 
   public static final int MAX_NAME_LENGTH = 64;
 
+  /** The most UTF-8 that a key or a device may have. */
+  public static final int MAX_KEY_BYTES = 256;
+
   /** Amounts are below this in size. */
   public static final long AMOUNT_LIMIT = 100_000_000_000L;
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventWriter {
   private final WireWriter out;
+  private final byte[] packedId = new byte[IdCodec.ROOM_BYTES];
   private int count;
   private boolean stampWritten;
   private long lastEarliest;
@@ -35,7 +36,7 @@ public final class EventWriter {
   public void add(Event event) {
     requireNoAmountOfSignal(event.kind(), event.amount());
     byte[] id = WireWriter.utf8(event.id());
-    int form = IdCodec.formOf(id, 0, id.length);
+    int form = IdCodec.pack(id, 0, id.length, packedId, 0);
     int flags =
         form
             | (event.kind() == Kind.SIGNAL ? EventFlags.SIGNAL : 0)
@@ -48,7 +49,8 @@ public final class EventWriter {
         stamp == null ? 0 : stamp.earliest(),
         stamp == null ? 0 : stamp.latest(),
         event.sent() == null ? 0 : event.sent());
-    IdCodec.write(form, id, 0, id.length, out.string(event.key()));
+    out.string(event.key());
+    writeId(form, id, 0, id.length);
     if (event.device() != null) {
       out.string(event.device());
     }
@@ -61,7 +63,7 @@ public final class EventWriter {
   public void add(
       Kind kind, byte[] key, byte[] id, byte @Nullable [] device, long amount, long sent) {
     requireNoAmountOfSignal(kind, amount);
-    int form = IdCodec.formOf(id, 0, id.length);
+    int form = IdCodec.pack(id, 0, id.length, packedId, 0);
     head(
         form
             | (kind == Kind.SIGNAL ? EventFlags.SIGNAL : 0)
@@ -70,7 +72,8 @@ public final class EventWriter {
         0,
         0,
         sent);
-    IdCodec.write(form, id, 0, id.length, out.bytes(key));
+    out.bytes(key);
+    writeId(form, id, 0, id.length);
     if (device != null) {
       out.bytes(device);
     }
@@ -90,7 +93,7 @@ public final class EventWriter {
     int form =
         event.isIdPacked()
             ? IdCodec.TEXT
-            : IdCodec.formOf(bytes, event.idOffset(), event.idLength());
+            : IdCodec.pack(bytes, event.idOffset(), event.idLength(), packedId, 0);
     if (form == IdCodec.TEXT) {
       addStretch(event.flags(), earliest, latest, bytes, body, end);
       return;
@@ -98,7 +101,7 @@ public final class EventWriter {
     int idEnd = event.idOffset() + event.idLength();
     addStretch(
         event.flags() | form, earliest, latest, bytes, body, event.keyOffset() + event.keyLength());
-    IdCodec.write(form, bytes, event.idOffset(), event.idLength(), out);
+    writeId(form, bytes, event.idOffset(), event.idLength());
     out.raw(bytes, idEnd, end - idEnd);
   }
 
@@ -116,6 +119,12 @@ public final class EventWriter {
         event.latest(),
         event.sent());
     out.raw(event.array(), event.bodyOffset(), event.bodyLength());
+  }
+
+  private void writeId(int form, byte[] text, int offset, int textLength) {
+    int length = IdCodec.packedLength(form, textLength);
+    boolean packed = form != IdCodec.TEXT;
+    out.varint(length).raw(packed ? packedId : text, packed ? 0 : offset, length);
   }
 
   private static void requireNoAmountOfSignal(Kind kind, long amount) {

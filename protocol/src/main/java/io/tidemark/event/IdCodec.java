@@ -1,69 +1,85 @@
 package io.tidemark.event;
 
+import io.tidemark.wire.LittleEndian;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/**
- * Spells ids. Most are lower-case hexadecimal or UUIDs, and each is written to six disks, so those
- * are packed, two digits to a byte. A saved id is packed whenever it can be: with only one spelling
- * for each, equal ids have equal bytes.
- */
+/** Packs ids that are lower-case hexadecimal or UUIDs, two digits to a byte. */
 public final class IdCodec {
-  static final int TEXT = 0;
+  public static final int TEXT = 0;
   private static final int HEX = 64;
   private static final int UUID = 128;
   private static final int UUID_BYTES = 16;
   private static final int UUID_LENGTH = 36;
 
+  /** What {@link #pack} may overwrite. */
+  static final int ROOM_BYTES = Event.MAX_NAME_LENGTH / 2 + Long.BYTES;
+
   /** A bit for each byte of a UUID that follows a dash. */
   private static final long AFTER_DASH = 1 << 4 | 1 << 6 | 1 << 8 | 1 << 10;
 
   private static final byte[] DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
-  private static final byte[] VALUES = new byte[256];
-
-  static {
-    Arrays.fill(VALUES, (byte) -1);
-    for (byte value = 0; value < DIGITS.length; value++) {
-      VALUES[DIGITS[value]] = value;
-    }
-  }
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   private IdCodec() {}
 
-  /** The shortest form that this text has. */
-  static int formOf(byte[] text, int offset, int length) {
+  /**
+   * Packs a text to {@code out}, which must have 40 bytes of room, and returns its form. If that is
+   * {@link #TEXT}, what was written means nothing.
+   */
+  public static int pack(byte[] text, int offset, int length, byte[] out, int at) {
     if (length == 0 || length > Event.MAX_NAME_LENGTH || length % 2 != 0) {
       return TEXT;
     }
-    boolean dashed = length == UUID_LENGTH && text[offset + 8] == '-';
-    long dashes = dashed ? AFTER_DASH : 0;
-    for (int at = offset; at < offset + length; at += 2, dashes >>>= 1) {
-      if (((dashes & 1) != 0 && text[at++] != '-') || pair(text, at) < 0) {
+    if (length == UUID_LENGTH && text[offset + 8] == '-') {
+      return packUuid(text, offset, out, at) ? UUID : TEXT;
+    }
+    for (int i = 0; i < length; i += Long.BYTES) {
+      long packed =
+          packEight(LittleEndian.getPadded(text, offset + i, length - i, '0' * EACH_BYTE));
+      if (packed < 0) {
         return TEXT;
       }
+      LittleEndian.setLong(out, at + i / 2, packed);
     }
-    return dashed ? UUID : HEX;
+    return HEX;
   }
 
-  /** Writes the length and the bytes of a text in the form that {@link #formOf} gave. */
-  static void write(int form, byte[] text, int offset, int length, WireWriter out) {
-    if (form == TEXT) {
-      out.varint(length).raw(text, offset, length);
-      return;
-    }
-    out.varint(form == UUID ? UUID_BYTES : length / 2);
-    long dashes = form == UUID ? AFTER_DASH : 0;
-    for (int at = offset; at < offset + length; at += 2, dashes >>>= 1) {
-      at += (int) dashes & 1;
-      out.int8(pair(text, at));
-    }
+  private static boolean packUuid(byte[] text, int offset, byte[] out, int at) {
+    long first = packEight(LittleEndian.getLong(text, offset));
+    long second = packEight(aroundDash(text, offset + 9));
+    long third = packEight(aroundDash(text, offset + 19));
+    long fourth = packEight(LittleEndian.getLong(text, offset + 28));
+    LittleEndian.setLong(out, at, first | second << 32);
+    LittleEndian.setLong(out, at + Long.BYTES, third | fourth << 32);
+    return (first | second | third | fourth) >= 0
+        && text[offset + 13] == '-'
+        && text[offset + 18] == '-'
+        && text[offset + 23] == '-';
   }
 
-  /** The byte that two digits stand for, or a negative number. */
-  private static int pair(byte[] text, int at) {
-    return VALUES[text[at] & 0xFF] << 4 | VALUES[text[at + 1] & 0xFF];
+  /** Two groups of four characters, without the one between them. */
+  private static long aroundDash(byte[] text, int at) {
+    return (LittleEndian.getLong(text, at) & 0xFFFFFFFFL)
+        | LittleEndian.getLong(text, at + 5) << 32;
+  }
+
+  /** The four bytes that eight digits stand for, or -1 if spelling those gives another text. */
+  private static long packEight(long text) {
+    long values = ((text & 15 * EACH_BYTE) + 9 * (text >>> 6 & EACH_BYTE)) & 15 * EACH_BYTE;
+    long letters = (values + 6 * EACH_BYTE) >>> 4 & EACH_BYTE;
+    if (values + '0' * EACH_BYTE + letters * ('a' - '0' - 10) != text) {
+      return -1;
+    }
+    long pairs = (values << 4 | values >>> 8) & 0x00FF00FF00FF00FFL;
+    pairs = (pairs | pairs >>> 8) & 0x0000FFFF0000FFFFL;
+    return (pairs | pairs >>> 16) & 0xFFFFFFFFL;
+  }
+
+  /** How many bytes a text of this length takes in the form that {@link #pack} gave. */
+  public static int packedLength(int form, int textLength) {
+    return form == TEXT ? textLength : form == UUID ? UUID_BYTES : textLength / 2;
   }
 
   /** How long the text is, or -1 if no id is spelled with these flags and so many bytes. */

@@ -29,6 +29,8 @@ public enum Format {
 
   /** The hash chain covers an entry's bytes, so a saved entry is never encoded again. */
   LANE_ENTRY(Scope.REPLICATED, 1, 1),
+  /** Saved events in columns, within entries and feeds. */
+  BATCH(Scope.REPLICATED, 1, 1),
   HISTORY_FILE(Scope.REPLICATED, 1, 1),
   ARCHIVE_RECORD(Scope.REPLICATED, 1, 1),
 

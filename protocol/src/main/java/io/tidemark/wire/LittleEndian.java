@@ -17,6 +17,38 @@ public final class LittleEndian {
     return (long) LONG.get(bytes, offset);
   }
 
+  /** The same, also near the end of the array: bytes beyond it read as zeros. */
+  public static long getLongOrLess(byte[] bytes, int offset) {
+    return offset <= bytes.length - Long.BYTES ? getLong(bytes, offset) : getRest(bytes, offset);
+  }
+
+  private static long getRest(byte[] bytes, int offset) {
+    long rest = 0;
+    for (int at = bytes.length - 1; at >= offset; at--) {
+      rest = rest << Byte.SIZE | (bytes[at] & 0xFF);
+    }
+    return rest;
+  }
+
+  /** The first {@code count} bytes from the offset, at least one, and then those of the filling. */
+  public static long getPadded(byte[] bytes, int offset, int count, long filling) {
+    long taken = -1L >>> Math.max(0, Long.SIZE - Byte.SIZE * count);
+    return (getLongOrLess(bytes, offset) & taken) | (filling & ~taken);
+  }
+
+  /**
+   * Copies a few bytes faster than {@code System.arraycopy}. It may overwrite the 16 bytes from
+   * {@code to} even if the length is less, so the target must have them.
+   */
+  public static void copyShort(byte[] source, int from, byte[] target, int to, int length) {
+    if (length > 2 * Long.BYTES || from > source.length - 2 * Long.BYTES) {
+      System.arraycopy(source, from, target, to, length);
+    } else {
+      setLong(target, to, getLong(source, from));
+      setLong(target, to + Long.BYTES, getLong(source, from + Long.BYTES));
+    }
+  }
+
   public static void setLong(byte[] bytes, int offset, long value) {
     LONG.set(bytes, offset, value);
   }

@@ -79,6 +79,16 @@ public final class WireWriter {
     return raw(source, 0, source.length);
   }
 
+  /**
+   * Appends bytes that the caller fills in, and returns where in {@link #array} they start. The 16
+   * bytes behind them may be overwritten too.
+   */
+  public int claim(int length) {
+    reserve(length + 2 * Long.BYTES);
+    size += length;
+    return size - length;
+  }
+
   /** The length, then the bytes. */
   public WireWriter bytes(byte[] source) {
     return varint(source.length).raw(source);

@@ -1,5 +1,7 @@
 package io.tidemark.cli.formats;
 
+import io.tidemark.batch.EventColumns;
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
@@ -49,6 +51,7 @@ final class FormatSamples {
       case PEER_MESSAGES -> versionsOf(Scope.REPLICATED, Scope.EVERYWHERE);
       case CLIENT_PROTOCOL -> versionsOf(Scope.EVERYWHERE);
       case EVENTS -> hex(events().toBytes());
+      case BATCH -> hex(SavedBatch.of(columns()).writeTo(new WireWriter()).toBytes());
       case RESULTS -> hex(result());
       case LANE_ENTRY -> hex(entry());
       case KEY_HASH ->
@@ -106,6 +109,14 @@ final class FormatSamples {
       events.add(Event.signal(id, KEY).withStamp(stamp).withSent(WINDOW + 1));
     }
     return events;
+  }
+
+  private static EventColumns columns() {
+    var columns = new EventColumns();
+    columns.addRows(events().batch());
+    Event wide = Event.signal("a:b", "\u00e9".repeat(70)).withStamp(new Stamp(WINDOW, WINDOW));
+    columns.add(wide, Arrays.asList("EUR", null, -7L));
+    return columns;
   }
 
   private static byte[] result() {

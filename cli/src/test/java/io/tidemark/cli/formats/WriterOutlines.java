@@ -49,6 +49,7 @@ final class WriterOutlines {
       List.of(
           Map.entry("host/StateFile", Format.FOLDER),
           Map.entry("event/.*", Format.EVENTS),
+          Map.entry("batch/.*", Format.BATCH),
           Map.entry("ingest/EntryBuilder|lane/LaneEntry", Format.LANE_ENTRY),
           Map.entry("lane/fenced/(LaneReplica|LaneEnding)", Format.MEMBERSHIP_RECORD),
           Map.entry("lane/store/StagedEntries", Format.LOSSES_FILE),

@@ -1,0 +1,149 @@
+package io.tidemark.batch;
+
+import io.tidemark.cluster.PartitionRange;
+import io.tidemark.event.Event;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+
+/**
+ * Reads what {@link BlockWriter} wrote. It trusts no count, length, index or time, and fails by
+ * {@link MalformedException}, after which the columns are as they were. One thread at a time may
+ * use an instance.
+ */
+public final class BlockReader {
+  private static final PartitionRange ONLY = new PartitionRange(0, 1);
+
+  /** Of the block's rows and its authorizations: how many precede the wanted ones. */
+  private int rowsBefore;
+
+  private int authorizationsBefore;
+  private int wantedRows;
+
+  /** Adds the next block, which has one partition's events, to the columns. */
+  public void read(WireReader in, EventColumns into) {
+    read(in, ONLY, ONLY, into);
+  }
+
+  /** Adds the events of the wanted partitions, from the next block of a section. */
+  public void read(
+      WireReader in, PartitionRange section, PartitionRange wanted, EventColumns into) {
+    try {
+      readBlock(in, section, wanted, into);
+    } finally {
+      // Drops any names that were added without their rows.
+      into.truncate(into.count());
+    }
+  }
+
+  private void readBlock(
+      WireReader in, PartitionRange section, PartitionRange wanted, EventColumns into) {
+    int events = in.below(Math.min(BlockWriter.MAX_EVENTS, in.remaining()) + 1);
+    int runs = in.below(events + 1);
+    int stamps = in.below(runs + 1);
+    int has = in.below((BlockWriter.HAS_DEVICES | BlockWriter.HAS_FIELDS) + 1);
+    Runs table =
+        new Runs(
+            IntColumn.read(in, stamps),
+            IntColumn.read(in, stamps),
+            IntColumn.read(in, runs),
+            IntColumn.read(in, runs),
+            IntColumn.read(in, runs),
+            stamps,
+            runs);
+    into.reserve(events);
+    int authorizations = readRuns(table, events, section, wanted, into);
+    readAmounts(IntColumn.read(in, authorizations), into);
+
+    int from = rowsBefore;
+    int to = from + wantedRows;
+    into.keys().read(in, events, 1, Event.MAX_KEY_BYTES, from, to);
+    into.ids().read(in, events, 2, IdSpelling.MAX_BYTES, from, to);
+    if ((has & BlockWriter.HAS_DEVICES) != 0) {
+      into.devices().read(in, events, 0, Event.MAX_KEY_BYTES, from, to);
+    }
+    if ((has & BlockWriter.HAS_FIELDS) != 0) {
+      into.fields().read(in, events, 0, AddedFields.MAX_BYTES, from, to);
+    }
+    requireIdForms(into.ids(), into.count());
+    into.endRows(wantedRows);
+  }
+
+  /** The table of stamps, and the runs that point into it. */
+  private record Runs(
+      IntColumn earliest,
+      IntColumn widths,
+      IntColumn sides,
+      IntColumn stamps,
+      IntColumn events,
+      int stampCount,
+      int count) {}
+
+  /** Fills in the stamps and sides, and returns the number of the block's authorizations. */
+  private int readRuns(
+      Runs runs, int events, PartitionRange section, PartitionRange wanted, EventColumns into) {
+    int firstSide = 2 * section.first();
+    int lastSide = 2 * (section.end() - section.first()) - 1;
+    int left = events;
+    int authorizations = 0;
+    rowsBefore = 0;
+    authorizationsBefore = 0;
+    wantedRows = 0;
+    for (int run = 0, side = 0; run < runs.count(); run++) {
+      side = runs.sides().getWithin(run, side, lastSide);
+      int length = runs.events().getWithin(run, 1, left);
+      left -= length;
+      authorizations += length & ((side & 1) - 1);
+      int partition = (firstSide + side) >>> 1;
+      if (partition < wanted.first()) {
+        rowsBefore += length;
+        authorizationsBefore = authorizations;
+      } else if (partition < wanted.end()) {
+        addRun(runs, run, firstSide + side, length, into);
+      }
+    }
+    if (left > 0 || events == 0) {
+      throw new MalformedException("A block's runs do not add up to its events.");
+    }
+    return authorizations;
+  }
+
+  private void addRun(Runs runs, int run, int side, int length, EventColumns into) {
+    int stamp = runs.stamps().getWithin(run, 0, runs.stampCount() - 1);
+    long earliest = runs.earliest().get(stamp);
+    long latest = earliest + runs.widths().get(stamp);
+    if (latest < earliest || !Micros.isTime(earliest) || !Micros.isTime(latest)) {
+      throw new MalformedException("A saved event has a wrong stamp.");
+    }
+    int[] sides = into.sides();
+    long[] allEarliest = into.earliest();
+    long[] allLatest = into.latest();
+    int first = into.count() + wantedRows;
+    for (int row = first; row < first + length; row++) {
+      sides[row] = side;
+      allEarliest[row] = earliest;
+      allLatest[row] = latest;
+    }
+    wantedRows += length;
+  }
+
+  private void readAmounts(IntColumn column, EventColumns into) {
+    long[] amounts = into.amounts();
+    int next = authorizationsBefore;
+    for (int row = into.count(); row < into.count() + wantedRows; row++) {
+      amounts[row] = into.signal(row) == 0 ? column.get(next++) : 0;
+    }
+  }
+
+  private static void requireIdForms(ByteColumn ids, int from) {
+    int checked = -1;
+    for (int row = from; row < ids.count(); row++) {
+      byte form = ids.bytes()[ids.start(row)];
+      int shape = ids.length(row) << Byte.SIZE | (form & 0xFF);
+      if (shape != checked) {
+        IdSpelling.requireForm(form, ids.length(row));
+        checked = shape;
+      }
+    }
+  }
+}

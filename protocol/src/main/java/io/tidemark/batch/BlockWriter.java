@@ -1,0 +1,160 @@
+package io.tidemark.batch;
+
+import io.tidemark.wire.WireWriter;
+import java.util.Arrays;
+
+/**
+ * Writes events as blocks, each of up to {@link #MAX_EVENTS}. A block needs nothing outside itself,
+ * so blocks can be joined end to end without being read.
+ *
+ * <pre>
+ * events:varint  runs:varint  stamps:varint  has:byte
+ * earliest:ints  width:ints                 for each stamp
+ * side:ints  stamp:ints  events:ints        for each run
+ * amount:ints                               for each authorization
+ * key:bytes  id:bytes  [device:bytes]  [fields:bytes]
+ * </pre>
+ *
+ * The columns are {@link IntColumn}s and {@link ByteColumn}s. A <i>run</i> is a stretch of events
+ * with one stamp and one side. The side is twice the partition, counted from the section's first,
+ * plus 1 for signals. Sides never fall. One thread at a time may use an instance.
+ */
+public final class BlockWriter {
+  public static final int MAX_EVENTS = 1024;
+
+  static final int HAS_DEVICES = 1;
+  static final int HAS_FIELDS = 2;
+
+  private static final int STAMP_SLOT_BITS = 8;
+
+  /** By a stamp's hash, where it may be in the table. If it is not, it is listed once more. */
+  private final short[] stampSlots = new short[1 << STAMP_SLOT_BITS];
+
+  private int[] byKind = {};
+  private long[] earliest = {};
+  private long[] widths = {};
+  private long[] runSides = {};
+  private long[] runStamps = {};
+  private long[] runEvents = {};
+  private long[] amounts = {};
+  private int stamps;
+
+  /** Writes all rows as those of one partition, with the authorizations first. */
+  public void write(EventColumns events, WireWriter out) {
+    int[] all = new int[events.count()];
+    Arrays.setAll(all, row -> row);
+    write(events, all, 0, all.length, out);
+  }
+
+  /** The same for {@code rows[from]} to {@code rows[to - 1]}. Each kind keeps its order. */
+  public void write(EventColumns events, int[] rows, int from, int to, WireWriter out) {
+    if (byKind.length < to - from) {
+      byKind = new int[to - from];
+    }
+    int count = 0;
+    for (int signal = 0; signal <= 1; signal++) {
+      for (int i = from; i < to && count < to - from; i++) {
+        byKind[count] = rows[i];
+        count += 1 ^ signal ^ events.signal(rows[i]);
+      }
+    }
+    writeBlocks(events, byKind, 0, count, 1, 0, out);
+  }
+
+  /** Writes the rows of the partitions from {@code first} up to {@code end}, for one section. */
+  public void write(EventColumns events, RowOrder order, int first, int end, WireWriter out) {
+    writeBlocks(events, order.rows(), order.start(first), order.start(end), -1, 2 * first, out);
+  }
+
+  private void writeBlocks(
+      EventColumns events,
+      int[] rows,
+      int from,
+      int to,
+      int sideMask,
+      int firstSide,
+      WireWriter out) {
+    for (int start = from; start < to; start += MAX_EVENTS) {
+      int end = Math.min(to, start + MAX_EVENTS);
+      reserve(end - start);
+      int runs = findRuns(events, rows, start, end);
+      int authorizations = gatherAmounts(events, rows, start, runs);
+      for (int run = 0; run < runs; run++) {
+        runSides[run] = (runSides[run] & sideMask) - firstSide;
+      }
+      boolean hasDevices = events.devices().hasAny(rows, start, end);
+      boolean hasFields = events.fields().hasAny(rows, start, end);
+
+      out.varint(end - start).varint(runs).varint(stamps);
+      out.int8((hasDevices ? HAS_DEVICES : 0) | (hasFields ? HAS_FIELDS : 0));
+      IntColumn.write(earliest, stamps, out);
+      IntColumn.write(widths, stamps, out);
+      IntColumn.write(runSides, runs, out);
+      IntColumn.write(runStamps, runs, out);
+      IntColumn.write(runEvents, runs, out);
+      IntColumn.write(amounts, authorizations, out);
+      events.keys().write(rows, start, end, out);
+      events.ids().write(rows, start, end, out);
+      if (hasDevices) {
+        events.devices().write(rows, start, end, out);
+      }
+      if (hasFields) {
+        events.fields().write(rows, start, end, out);
+      }
+    }
+  }
+
+  private void reserve(int events) {
+    if (amounts.length < events) {
+      int capacity = Math.min(MAX_EVENTS, 2 * events);
+      earliest = new long[capacity];
+      widths = new long[capacity];
+      runSides = new long[capacity];
+      runStamps = new long[capacity];
+      runEvents = new long[capacity];
+      amounts = new long[capacity];
+    }
+  }
+
+  private int findRuns(EventColumns events, int[] rows, int from, int to) {
+    stamps = 0;
+    int runs = 0;
+    for (int start = from, end; start < to; start = end, runs++) {
+      int row = rows[start];
+      end = start + 1;
+      while (end < to && events.isSameRun(row, rows[end])) {
+        end++;
+      }
+      runSides[runs] = events.sides()[row];
+      runStamps[runs] = list(events.earliest()[row], events.latest()[row] - events.earliest()[row]);
+      runEvents[runs] = (long) end - start;
+    }
+    return runs;
+  }
+
+  private int list(long earliestMicros, long widthMicros) {
+    long hash = (earliestMicros + (widthMicros << 32)) * 0x9E3779B97F4A7C15L;
+    int slot = (int) (hash >>> (Long.SIZE - STAMP_SLOT_BITS));
+    int known = stampSlots[slot];
+    if (known < stamps && earliest[known] == earliestMicros && widths[known] == widthMicros) {
+      return known;
+    }
+    stampSlots[slot] = (short) stamps;
+    earliest[stamps] = earliestMicros;
+    widths[stamps] = widthMicros;
+    return stamps++;
+  }
+
+  private int gatherAmounts(EventColumns events, int[] rows, int from, int runs) {
+    long[] all = events.amounts();
+    int count = 0;
+    for (int run = 0, start = from; run < runs; run++) {
+      int end = start + (int) runEvents[run];
+      for (int i = (runSides[run] & 1) == 0 ? start : end; i < end; i++) {
+        amounts[count++] = all[rows[i]];
+      }
+      start = end;
+    }
+    return count;
+  }
+}
