@@ -10,13 +10,14 @@ from rules import saved_copy, values
 from visitor import outcome, problem, same
 from web import MS, SECOND, now
 
-BAD_NAMES = ["", "x" * 65, "caf\u00e9", "a\nb", "a\x7f", "a\x00", "\ud800", 7, True, ["a"], {"a": 1}]
+BAD_NAMES = ["", "x" * 257, "\u00e9" * 129, "a\x85", "a\ufffd", "a\nb", "a\x7f", "a\x00", "\ud800", 7, True, ["a"], {"a": 1}]
 ODD_NAMES = ["x", "y" * 64, " ", "a b", "a/b", "a+b", "%2F", "?#&=", '"\\', ".", "..", "a,b", "a;b", "pairs"]
 
 
 def events(v):
     t = now()
     bad = [v.event(**{field: name}) for field in ("id", "key", "device") for name in BAD_NAMES]
+    bad += [v.event(id=name) for name in ("x" * 65, "caf\u00e9")]
     bad += [v.event(**{field: None}) for field in ("id", "key", "kind", "amount", "sent")]
     bad += [v.event(amount=amount) for amount in (10**11, -(10**11), 2**63, -(2**63), 10**30, 1.5, 1.0, 1e20, "1", True, [1])]
     bad += [v.event(kind=kind) for kind in ("refund", "Authorization", "", 1)] + [v.event(kind="signal", amount=5)]
@@ -155,7 +156,7 @@ def calls(v):
     past, soon = v.rules.start(now()) - SECOND, v.rules.start(now()) + 3600 * SECOND
     result = f"/v1/windows/{past}/keys/k"
     for target in (f"/v1/windows/{past + 1}/keys/k", f"/v1/windows/{past + 1}", "/v1/windows/x/keys/k", f"/v1/windows/{2**64}",
-                   f"/v1/windows/{past}/keys/{'x' * 65}", f"/v1/windows/{past}/keys/%C3%A9", f"/v1/windows/{past}/keys/%zz",
+                   f"/v1/windows/{past}/keys/{'x' * 257}", f"/v1/windows/{past}/keys/%E9", f"/v1/windows/{past}/keys/%zz",
                    f"{result}?wait=soon", f"{result}?wait=-1s", f"{result}?local=maybe", f"{result}/pairs?grade=sure",
                    f"{result}/pairs?limit=0", f"{result}/pairs?limit=x", f"{result}/pairs?cursor=nonsense",
                    "/v1/keys/k/events/a?kind=refund", "/v1/keys/k/events/a?sent=x", "/v1/results?from=x",

@@ -218,7 +218,7 @@ paths:
       parameters:
         - {name: from, in: query, description: "A time in the first window; by default, the oldest window that is still open.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: to, in: query, description: "Only windows that start before this time; by default, no end. It may not be before `from`.", schema: {$ref: "#/components/schemas/Time"}}
-        - {name: key, in: query, description: "Only these keys; repeat it for several.", schema: {type: array, items: {$ref: "#/components/schemas/Name"}}}
+        - {name: key, in: query, description: "Only these keys; repeat it for several.", schema: {type: array, items: {$ref: "#/components/schemas/Key"}}}
         - {name: provisional, in: query, description: "Also send results that are not yet wholly final, without ids.", schema: {type: boolean, default: false}}
         - {name: Last-Event-ID, in: header, description: Wins over `from`., schema: {type: string}}
       responses:
@@ -560,7 +560,7 @@ components:
   parameters:
     cursor: {name: cursor, in: query, description: "The `next` of the page before, from any node. Only a null `next` ends the list, even after a short page.", schema: {type: string}}
     window: {name: window, in: path, required: true, description: A window's start., schema: {$ref: "#/components/schemas/Time"}}
-    key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
     name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     wait: {name: wait, in: query, description: "How long to wait for a final answer, up to 1h.", schema: {type: string}, example: 5s}
     local: {name: local, in: query, description: "Only this node's own computation, or 421.", schema: {type: boolean, default: false}}
@@ -581,6 +581,7 @@ components:
   schemas:
     Time: {type: integer, format: int64}
     Name: {type: string, pattern: "^[ -~]{1,64}$"}
+    Key: {type: string, minLength: 1, maxLength: 256, description: "Up to 256 bytes of UTF-8, with no control character."}
     Grade: {enum: [certain, likely, possible]}
     Finality:
       enum: [provisional, incomplete, final]
@@ -607,10 +608,10 @@ components:
       dependentRequired: {earliest: [latest], latest: [earliest]}
       properties:
         id: {$ref: "#/components/schemas/Name"}
-        key: {$ref: "#/components/schemas/Name"}
+        key: {$ref: "#/components/schemas/Key"}
         kind: {type: string, description: "`authorization` or `signal`, unless the settings rename them."}
         amount: {type: [integer, "null"], format: int64, exclusiveMinimum: -100000000000, exclusiveMaximum: 100000000000, description: "An authorization has one, and a signal none."}
-        device: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
+        device: {oneOf: [{$ref: "#/components/schemas/Key"}, {type: "null"}]}
         sent: {oneOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}], description: "The time of the first attempt, the same on every resend. It must be within a horizon of the present."}
         earliest: {oneOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]}
         latest: {oneOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]}
@@ -633,10 +634,10 @@ components:
       properties:
         complete_before: {$ref: "#/components/schemas/CompleteBefore"}
         id: {$ref: "#/components/schemas/Name"}
-        key: {$ref: "#/components/schemas/Name"}
+        key: {$ref: "#/components/schemas/Key"}
         kind: {type: string}
         amount: {$ref: "#/components/schemas/Cents"}
-        device: {$ref: "#/components/schemas/Name"}
+        device: {$ref: "#/components/schemas/Key"}
         earliest: {$ref: "#/components/schemas/Time"}
         latest: {$ref: "#/components/schemas/Time"}
         window: {$ref: "#/components/schemas/Time"}
@@ -647,7 +648,7 @@ components:
       type: object
       required: [key, window, computed_by, totals, pairs]
       properties:
-        key: {$ref: "#/components/schemas/Name"}
+        key: {$ref: "#/components/schemas/Key"}
         window: {$ref: "#/components/schemas/Time"}
         computed_by: {type: string}
         complete_before: {$ref: "#/components/schemas/CompleteBefore"}

@@ -23,8 +23,10 @@ import io.tidemark.cli.use.TailCommand;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.wire.Build;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -105,17 +107,25 @@ public final class Main {
     return commandLine(root, List.of());
   }
 
-  @SuppressWarnings("DefaultCharset") // Only this constructor passes on checkError, in Java 17.
   private static CommandLine commandLine(Object root, List<Class<?>> subcommands) {
     CommandLine line = new CommandLine(root);
     subcommands.forEach(line::addSubcommand);
-    return line
-        // Unlike picocli's own writer, this one tells of the errors that System.out swallows.
-        .setOut(new PrintWriter(System.out, true))
+    return line.setOut(standardOutput())
         .setExecutionStrategy(Main::runAndCheckOutput)
         .setUsageHelpWidth(100)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command));
+  }
+
+  /** It writes keys as UTF-8 in any locale, and tells of the errors that System.out swallows. */
+  private static PrintWriter standardOutput() {
+    PrintStream stream = System.out;
+    return new PrintWriter(stream, true, StandardCharsets.UTF_8) {
+      @Override
+      public boolean checkError() {
+        return super.checkError() || stream.checkError();
+      }
+    };
   }
 
   private static int runAndCheckOutput(CommandLine.ParseResult parsed) {

@@ -3,18 +3,20 @@ package io.tidemark.client;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Kind;
+import io.tidemark.event.Names;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers single events, from any threads, into batches for one node. */
 final class EventAccumulator {
   private static final int FULL_BYTES = 128 << 10;
 
-  /** More than any event that {@link #fits} can take. */
+  /** More than any event without a {@link #nameFault} can take. */
   private static final int MAX_EVENT_BYTES = 640;
 
   private final BatchProducer producer;
@@ -30,15 +32,9 @@ final class EventAccumulator {
   }
 
   CompletableFuture<Receipt> add(Event event) {
-    if (!fits(event.id())
-        || !fits(event.key())
-        || event.kind() == null
-        || (event.device() != null && !fits(event.device()))) {
-      return refuse(
-          Refusal.MALFORMED,
-          "An event needs a kind, and an id and a key of 1 to "
-              + Event.MAX_NAME_LENGTH
-              + " printable ASCII characters; so does its device, if it has one.");
+    String fault = nameFault(event);
+    if (fault != null) {
+      return refuse(Refusal.MALFORMED, fault);
     }
     if (event.kind() == Kind.SIGNAL && event.amount() != 0) {
       return refuse(Refusal.MALFORMED, "A signal has no amount. Give 0.");
@@ -84,8 +80,15 @@ final class EventAccumulator {
     }
   }
 
-  private static boolean fits(String name) {
-    return name != null && Event.isName(name);
+  private static @Nullable String nameFault(Event event) {
+    if (event.id() == null || event.key() == null || event.kind() == null) {
+      return "An event needs an id, a key and a kind.";
+    }
+    String fault = Names.idFault("id", event.id());
+    fault = fault != null ? fault : Names.keyFault("key", event.key());
+    return fault != null || event.device() == null
+        ? fault
+        : Names.keyFault("device", event.device());
   }
 
   private static CompletableFuture<Receipt> refuse(Refusal refusal, String detail) {

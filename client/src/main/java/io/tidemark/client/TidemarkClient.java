@@ -6,6 +6,7 @@ import io.tidemark.binary.Frame;
 import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
+import io.tidemark.event.Names;
 import io.tidemark.event.Receipt;
 import io.tidemark.query.Answer;
 import io.tidemark.query.HedgedReads;
@@ -300,10 +301,9 @@ public final class TidemarkClient implements AutoCloseable {
   /** Any query, answered as by {@link HedgedReads#ask}. */
   public CompletableFuture<Answer> ask(Query query, Duration wait) {
     require(nodes.rights().mayRead(), "read");
-    if (!namesIn(query).allMatch(Event::isName)) {
-      return CompletableFuture.completedFuture(
-          new Answer.Invalid(
-              "A key or an id has 1 to " + Event.MAX_NAME_LENGTH + " printable ASCII characters."));
+    Optional<String> fault = nameFaults(query).filter(Objects::nonNull).findFirst();
+    if (fault.isPresent()) {
+      return CompletableFuture.completedFuture(new Answer.Invalid(fault.get()));
     }
     return onLoop(
         () -> {
@@ -387,15 +387,20 @@ public final class TidemarkClient implements AutoCloseable {
     return future;
   }
 
-  private static Stream<String> namesIn(Query query) {
+  private static Stream<@Nullable String> nameFaults(Query query) {
     if (query instanceof Query.FindEvent find) {
-      return Stream.of(find.key(), find.id());
+      return Stream.of(Names.keyFault("key", find.key()), Names.idFault("id", find.id()));
     } else if (query instanceof Query.Pairs pairs) {
-      return Stream.concat(Stream.of(pairs.key()), Stream.ofNullable(pairs.authorization()));
+      String id = pairs.authorization();
+      return Stream.of(
+          Names.keyFault("key", pairs.key()),
+          id == null ? null : Names.idFault("authorization", id));
     } else if (query instanceof Query.Events events) {
-      return Stream.of(events.key());
+      return Stream.ofNullable(Names.keyFault("key", events.key()));
     }
-    return query instanceof Query.KeyResult result ? Stream.of(result.key()) : Stream.empty();
+    return query instanceof Query.KeyResult result
+        ? Stream.ofNullable(Names.keyFault("key", result.key()))
+        : Stream.empty();
   }
 
   private void require(boolean allowed, String right) {

@@ -4,6 +4,7 @@ import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
+import io.tidemark.event.Names;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Field;
@@ -60,8 +62,8 @@ final class EventRecords {
       stamp = new Stamp(sent, sent + widthMicros);
     }
     return new Event(
-        name("id", id != null ? id : idFromPlace(record, whole)),
-        name("key", key(record, text(value, "key"))),
+        name(id != null ? id : idFromPlace(record, whole), name -> Names.idFault("id", name)),
+        name(key(record, text(value, "key")), name -> Names.keyFault("key", name)),
         kind,
         amount == null ? 0 : amount,
         device,
@@ -128,11 +130,10 @@ final class EventRecords {
   }
 
   /** A node would refuse a bad name too, but some records are only looked up, and never sent. */
-  private static String name(String field, String name) {
-    if (!Event.isName(name)) {
-      throw malformed(
-          "'%s' must have 1 to %d printable ASCII characters."
-              .formatted(field, Event.MAX_NAME_LENGTH));
+  private static String name(String name, Function<String, @Nullable String> rule) {
+    String fault = rule.apply(name);
+    if (fault != null) {
+      throw malformed(fault);
     }
     return name;
   }

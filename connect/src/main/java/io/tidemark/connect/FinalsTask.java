@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Names;
 import io.tidemark.query.Answer;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.Result;
@@ -120,7 +121,7 @@ public final class FinalsTask extends SourceTask {
     incomplete.forEach(span -> announce(span, records));
     while (unwritten.hasNext() && records.size() < RECORDS_PER_POLL) {
       Result result = unwritten.next();
-      if (result.window() != lastWindow || result.key().compareTo(lastKey) > 0) {
+      if (result.window() != lastWindow || Names.ORDER.compare(result.key(), lastKey) > 0) {
         lastWindow = result.window();
         lastKey = result.key();
         records.add(record(topic, lastKey, ResultRecords.toValue(result, stage == Stage.FINAL)));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.tidemark.client.ResultStream;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.event.Names;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
@@ -38,7 +39,7 @@ final class WindowReader implements Subscription.Listener {
     List<Result> results() {
       return blocks.stream()
           .flatMap(block -> block.toList().stream())
-          .sorted(Comparator.comparing(Result::key))
+          .sorted(Comparator.comparing(Result::key, Names.ORDER))
           .toList();
     }
   }

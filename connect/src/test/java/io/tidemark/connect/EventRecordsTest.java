@@ -155,7 +155,7 @@ class EventRecordsTest {
 
   /** No look-up could ever say what has become of it. */
   @ParameterizedTest
-  @CsvSource({"café,a1,key", "shop,'',id"})
+  @CsvSource({"caf\ufffd,a1,key", "shop,'',id", "shop,café,id"})
   void aBadNameIsMalformedBeforeAnythingElseIsJudged(String key, String id, String field) {
     var value = Map.of("id", id, "kind", "signal", "sent", 9L);
     var record = new SinkRecord("events", 0, null, key, null, value, 0);

@@ -19,9 +19,7 @@ class LongerIgnoreListTest extends TaskFixture {
   void deadLettersDoNotCountWhenTheyAreDeliveredAgainWithMoreFieldsIgnored() throws Exception {
     startCluster(1);
     EventsTask before = sink(0, Map.of(), 0);
-    SinkRecord[] poll = {
-      withTill(), record(0, now(), Map.of("kind", "signal", "device", "caf\u00e9"))
-    };
+    SinkRecord[] poll = {withTill(), record(0, now(), Map.of("kind", "signal", "device", "caf\t"))};
     put(before, poll);
     awaitDeadLetters(before, poll.length);
 

@@ -36,7 +36,7 @@ class ShorterIgnoreListTest extends TaskFixture {
     SinkRecord[] poll = {
       withTill(),
       record(0, now(), Map.of("kind", "signal", "device", 7)),
-      record(0, now(), Map.of("kind", "signal", "device", "caf\u00e9"))
+      record(0, now(), Map.of("kind", "signal", "device", "caf\t"))
     };
     put(sink(0, Map.of("tidemark.ignore", "till,device"), 0), poll);
 

@@ -4,11 +4,11 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.IdCodec;
+import io.tidemark.event.Names;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
-import io.tidemark.wire.LittleEndian;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -32,19 +32,17 @@ final class EventValidator {
   }
 
   Receipt.@Nullable Refused judgeForm(EventCursor event) {
-    if (!isName(event.array(), event.keyOffset(), event.keyLength())) {
-      return badName("key");
+    byte[] bytes = event.array();
+    if (!Names.isKey(bytes, event.keyOffset(), event.keyLength())) {
+      return badName("key", Names.KEY_RULE);
     }
     if (event.isIdPacked()
         ? IdCodec.textLength(event.flags(), event.idLength()) < 0
-        : !isName(event.array(), event.idOffset(), event.idLength())) {
-      return badName("id");
+        : !Names.isId(bytes, event.idOffset(), event.idLength())) {
+      return badName("id", Names.ID_RULE);
     }
-    if (event.hasDevice() && !isName(event.array(), event.deviceOffset(), event.deviceLength())) {
-      return badName("device");
-    }
-    if (!event.hasReadableNames()) {
-      return refuse(Refusal.MALFORMED, "The length of each name must be written in one byte.");
+    if (event.hasDevice() && !Names.isKey(bytes, event.deviceOffset(), event.deviceLength())) {
+      return badName("device", Names.KEY_RULE);
     }
     if (event.amount() <= -Event.AMOUNT_LIMIT || event.amount() >= Event.AMOUNT_LIMIT) {
       return refuse(
@@ -140,29 +138,12 @@ final class EventValidator {
         text(settings.horizonMicros()));
   }
 
-  static boolean isName(byte[] bytes, int offset, int length) {
-    if (length == 0 || length > Event.MAX_NAME_LENGTH) {
-      return false;
-    }
-    long outside = 0;
-    int end = offset + length;
-    // Eight bytes at a time: a byte's top bit ends up set if it is below ' ' or above '~'.
-    for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
-      long word = LittleEndian.getLong(bytes, offset);
-      outside |= word | word - 0x2020202020202020L | word + 0x0101010101010101L;
-    }
-    for (; offset < end; offset++) {
-      outside |= bytes[offset] - ' ' | '~' - bytes[offset];
-    }
-    return (outside & 0x8080808080808080L) == 0;
-  }
-
   private static boolean isTime(long timeMicros) {
     return timeMicros > Micros.BEGINNING && timeMicros < Micros.NEVER;
   }
 
-  Receipt.Refused badName(String field) {
-    return refuse(Refusal.MALFORMED, "'%s' must be 1 to 64 printable ASCII characters.", field);
+  Receipt.Refused badName(String field, String rule) {
+    return refuse(Refusal.MALFORMED, "'%s' must be %s.", field, rule);
   }
 
   private static String text(long micros) {

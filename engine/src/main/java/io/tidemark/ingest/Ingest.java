@@ -10,6 +10,7 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.EventBatch;
 import io.tidemark.event.EventCursor;
+import io.tidemark.event.Names;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
@@ -188,8 +189,8 @@ public final class Ingest {
     }
     EventValidator rules = new EventValidator(host.layout().settings());
     byte[] spelled = name.getBytes(StandardCharsets.UTF_8);
-    if (!EventValidator.isName(spelled, 0, spelled.length)) {
-      return rules.badName("name");
+    if (!Names.isId(spelled, 0, spelled.length)) {
+      return rules.badName("name", Names.ID_RULE);
     }
     if (laneBlocker() != null) {
       return laneBlocker();

@@ -21,19 +21,37 @@ class EventValidatorTest {
   private static final Event EVENT = Event.authorization("a1", "m1", 100);
 
   @Test
-  void namesAreOneTo64PrintableCharacters() {
-    assertThat(judge(Event.signal(" ~", "k".repeat(64)).withSent(NOW))).isNull();
+  void idsAreOneTo64PrintableCharacters() {
+    assertThat(judge(Event.signal(" ~".repeat(32), "m1").withSent(NOW))).isNull();
     for (String bad :
         List.of(
             "",
             "k".repeat(65),
             "tab\t",
-            "del\u007f",
             "caf\u00e9",
             "1234567\u001f",
             "\u007f2345678",
             "123456789\u00e9")) {
       assertThat(judge(Event.signal(bad, "m1").withSent(NOW))).isEqualTo(Refusal.MALFORMED);
+    }
+  }
+
+  @Test
+  void keysAndDevicesAreUpTo256BytesOfTextWithNoControlCharacter() {
+    for (String good : List.of(" ~", "k".repeat(256), "\u00e9".repeat(128), "\ud83d\ude00")) {
+      assertThat(judge(Event.signal("s1", good).withDevice(good).withSent(NOW))).isNull();
+    }
+    for (String bad :
+        List.of(
+            "",
+            "k".repeat(257),
+            "\u00e9".repeat(129),
+            "tab\t",
+            "del\u007f",
+            "1234567\u001f",
+            "\u00e9\u0085",
+            "caf\ufffd",
+            "half \ud83d")) {
       assertThat(judge(Event.signal("s1", bad).withSent(NOW))).isEqualTo(Refusal.MALFORMED);
       assertThat(judge(EVENT.withDevice(bad).withSent(NOW))).isEqualTo(Refusal.MALFORMED);
     }

@@ -77,8 +77,8 @@ final class SavedEvents implements FuzzTarget {
     return List.of(
         overlong.toBytes(),
         run(
-            Event.authorization("a".repeat(64), "k".repeat(64), 1 - Event.AMOUNT_LIMIT)
-                .withDevice("d".repeat(64)),
+            Event.authorization("a".repeat(64), "k".repeat(256), 1 - Event.AMOUNT_LIMIT)
+                .withDevice("\u00e9".repeat(128)),
             Event.authorization("123e4567-e89b-12d3-a456-426614174000", "key", 5),
             Event.signal("s", "key").withStamp(new Stamp(SENT - Micros.SECOND / 2, SENT))));
   }

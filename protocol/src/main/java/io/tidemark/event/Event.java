@@ -22,6 +22,7 @@ public record Event(
   public static final List<String> MEMBERS =
       List.of("id", "key", "kind", "amount", "device", "sent", "earliest", "latest");
 
+  /** Of an id. */
   public static final int MAX_NAME_LENGTH = 64;
 
   /** The most UTF-8 that a key or a device may have. */
@@ -30,14 +31,9 @@ public record Event(
   /** Amounts are below this in size. */
   public static final long AMOUNT_LIMIT = 100_000_000_000L;
 
-  /** Whether it can be an id, a key or a device. */
+  /** Whether it can be an id. Such a name can also be a key or a device: see {@link Names}. */
   public static boolean isName(String name) {
-    for (int i = 0; i < name.length(); i++) {
-      if (name.charAt(i) < ' ' || name.charAt(i) > '~') {
-        return false;
-      }
-    }
-    return !name.isEmpty() && name.length() <= MAX_NAME_LENGTH;
+    return Names.idFault("id", name) == null;
   }
 
   public static Event authorization(String id, String key, long cents) {

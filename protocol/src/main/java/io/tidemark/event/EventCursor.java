@@ -69,16 +69,10 @@ public final class EventCursor {
     }
   }
 
-  /**
-   * What the owners' tables rely on: no name is too long, and each has a length of one byte before
-   * it. Ingest and the readers of saved events go by this one rule.
-   */
-  public boolean hasReadableNames() {
+  private boolean hasReadableNames() {
     return IdCodec.textLength(flags, idLength) >= 0
-        && Math.max(keyLength, Math.max(idLength, deviceLength)) <= Event.MAX_NAME_LENGTH
-        && keyOffset == bodyOffset + 1
-        && idOffset == keyOffset + keyLength + 1
-        && deviceOffset == idOffset + idLength + (hasDevice() ? 1 : 0);
+        && idLength <= Event.MAX_NAME_LENGTH
+        && Math.max(keyLength, deviceLength) <= Event.MAX_KEY_BYTES;
   }
 
   public Event toEvent() {

@@ -56,7 +56,7 @@ public final class KeyFilter {
   public boolean accepts(long hash, byte[] key, int offset, int length) {
     return (shares > 0 && shareOf(hash, shares) == share)
         || ((bitFilter[bitFilterWord(hash)] >>> hash & 1) != 0
-            && keySet.contains(new String(key, offset, length, StandardCharsets.US_ASCII)));
+            && keySet.contains(new String(key, offset, length, StandardCharsets.UTF_8)));
   }
 
   public boolean isAll() {

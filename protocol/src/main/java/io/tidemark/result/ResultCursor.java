@@ -93,7 +93,7 @@ public final class ResultCursor {
   }
 
   public String key() {
-    return new String(block.bytes(), keyOffset, keyLength, StandardCharsets.US_ASCII);
+    return new String(block.bytes(), keyOffset, keyLength, StandardCharsets.UTF_8);
   }
 
   /** Where the key lies in the block's bytes. */

@@ -87,10 +87,10 @@ final class LaneScan {
       throw new MalformedException("An event has no valid stamp");
     }
     Event copy = event.toEvent();
-    if (!printable(copy.key())
-        || !printable(copy.id())
-        || (copy.device() != null && !printable(copy.device()))) {
-      throw new MalformedException("An event has a name that is not printable ASCII");
+    if (!isText(copy.key(), Character.MAX_VALUE)
+        || !isText(copy.id(), '~')
+        || (copy.device() != null && !isText(copy.device(), Character.MAX_VALUE))) {
+      throw new MalformedException("An event has a name with a character that no node takes");
     }
     if (layout.partitionOf(copy.key()) != partition) {
       throw new MalformedException("Key " + copy.key() + " is in the wrong partition");
@@ -104,9 +104,10 @@ final class LaneScan {
     return copy;
   }
 
-  private static boolean printable(String text) {
+  private static boolean isText(String text, char highest) {
     for (int i = 0; i < text.length(); i++) {
-      if (text.charAt(i) < ' ' || text.charAt(i) > '~') {
+      char next = text.charAt(i);
+      if (Character.isISOControl(next) || next > highest || next == '\ufffd') {
         return false;
       }
     }

@@ -2,13 +2,13 @@ package io.tidemark.cli.use;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.Names;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.input.EventReader;
 import io.tidemark.input.EventReader.Mode;
 import io.tidemark.input.InputMapping;
 import io.tidemark.input.InputRow;
-import io.tidemark.server.http.call.NameValidator;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -88,12 +88,9 @@ final class SendableRows {
 
   /** A cluster takes fewer names than a file can hold. */
   private static Optional<String> nameFault(Event event) {
-    return Optional.ofNullable(NameValidator.fault("id", event.id()))
-        .or(() -> Optional.ofNullable(NameValidator.fault("key", event.key())))
-        .or(
-            () ->
-                Optional.ofNullable(event.device())
-                    .map(name -> NameValidator.fault("device", name)));
+    return Optional.ofNullable(Names.idFault("id", event.id()))
+        .or(() -> Optional.ofNullable(Names.keyFault("key", event.key())))
+        .or(() -> Optional.ofNullable(event.device()).map(name -> Names.keyFault("device", name)));
   }
 
   /** What every node would refuse, whatever its clock says. */

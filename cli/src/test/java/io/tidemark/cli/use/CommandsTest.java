@@ -173,7 +173,7 @@ class CommandsTest {
         "first,unsent,authorization,900,|on line 2 too, with another amount",
         "second,unsent,authorization,9.5,|--scale 2",
         "second,unsent,authorization,900,1799000000|looks like seconds",
-        "second,Bäckerei,authorization,900,|only printable ASCII",
+        "zwölf,unsent,authorization,900,|only printable ASCII",
         "second,unsent,authorization|cut off"
       })
   void sendSavesNothingOfAFileWithABadRow(String row, String cause, @TempDir Path folder)

@@ -1,5 +1,6 @@
 package io.tidemark.owner.answers;
 
+import io.tidemark.event.Event;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.ResultCursor;
@@ -22,7 +23,7 @@ public final class KeyOrder implements Iterator<Result> {
     this.block = block;
     int count = 0;
     for (ResultCursor cursor = block.cursor(); cursor.next(); count++) {
-      if (cursor.keyLength() > Byte.MAX_VALUE) {
+      if (cursor.keyLength() > Event.MAX_KEY_BYTES) {
         throw new MalformedException("A result has a key that is too long.");
       }
     }
@@ -48,9 +49,23 @@ public final class KeyOrder implements Iterator<Result> {
     return block.cursorAt(starts[given++]).toResult();
   }
 
-  /** A result begins with its key's length, in one byte, and then its key. */
+  /** A result begins with its key's length, as a varint of one or two bytes, and then its key. */
   static int compare(byte[] bytes, int one, int other) {
     return Arrays.compareUnsigned(
-        bytes, one + 1, one + 1 + bytes[one], bytes, other + 1, other + 1 + bytes[other]);
+        bytes,
+        keyStart(bytes, one),
+        keyEnd(bytes, one),
+        bytes,
+        keyStart(bytes, other),
+        keyEnd(bytes, other));
+  }
+
+  private static int keyStart(byte[] bytes, int result) {
+    return result + (bytes[result] < 0 ? 2 : 1);
+  }
+
+  private static int keyEnd(byte[] bytes, int result) {
+    int first = bytes[result];
+    return keyStart(bytes, result) + (first < 0 ? (first & 0x7F) | bytes[result + 1] << 7 : first);
   }
 }

@@ -27,7 +27,7 @@ public final class EventPage {
   public static final int MAX_EVENTS = 1 << INDEX_BITS;
 
   private static final int USUAL_EVENT_BYTES = 36;
-  private static final int LARGEST_EVENT_BYTES = 256;
+  private static final int LARGEST_EVENT_BYTES = 640;
   private static final long FLAG_SALT = 0x9E3779B97F4A7C15L;
 
   public final long[] earliest;
@@ -179,14 +179,21 @@ public final class EventPage {
     return bodies[i];
   }
 
-  // A saved name is at most 64 bytes long, so its length takes one byte.
+  /** A name follows its length, which is a varint of one or two bytes. */
+  private int nameAfter(int length) {
+    return length + (bytes[length] < 0 ? 2 : 1);
+  }
+
+  private int lengthAt(int at) {
+    return bytes[at] < 0 ? (bytes[at] & 0x7F) | bytes[at + 1] << 7 : bytes[at];
+  }
 
   public int keyOffset(int i) {
-    return bodies[i] + 1;
+    return nameAfter(bodies[i]);
   }
 
   public int keyLength(int i) {
-    return bytes[keyOffset(i) - 1];
+    return lengthAt(bodies[i]);
   }
 
   private int idOffset(int i) {
@@ -203,11 +210,12 @@ public final class EventPage {
   }
 
   public int deviceOffset(int i) {
-    return idOffset(i) + idLength(i) + (hasDevice(i) ? 1 : 0);
+    int idEnd = idOffset(i) + idLength(i);
+    return hasDevice(i) ? nameAfter(idEnd) : idEnd;
   }
 
   public int deviceLength(int i) {
-    return hasDevice(i) ? bytes[deviceOffset(i) - 1] : 0;
+    return hasDevice(i) ? lengthAt(idOffset(i) + idLength(i)) : 0;
   }
 
   public boolean hasKey(int i, int hash, byte[] key) {
@@ -258,7 +266,7 @@ public final class EventPage {
   }
 
   private String text(int offset, int length) {
-    return new String(bytes, offset, length, StandardCharsets.US_ASCII);
+    return new String(bytes, offset, length, StandardCharsets.UTF_8);
   }
 
   public byte[] bytes() {

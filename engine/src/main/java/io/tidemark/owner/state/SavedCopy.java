@@ -3,6 +3,7 @@ package io.tidemark.owner.state;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
+import io.tidemark.event.Names;
 import java.util.Comparator;
 import java.util.Objects;
 
@@ -13,7 +14,7 @@ public record SavedCopy(Event event, PageSlot slot, int index) {
       Comparator.<Event>comparingLong(event -> event.savedStamp().earliest())
           .thenComparingLong(event -> event.savedStamp().latest())
           .thenComparingLong(Event::amount)
-          .thenComparing(event -> Objects.requireNonNullElse(event.device(), ""));
+          .thenComparing(event -> Objects.requireNonNullElse(event.device(), ""), Names.ORDER);
 
   public static EventCursor cursorAt(Event event) {
     EventWriter writer = new EventWriter(64);

@@ -37,9 +37,9 @@ class IngestTest {
                 "'kind':'authorization','amount':5,'amount':6",
                 "'kind':'signal','extra':{'id':[null]}",
                 "'kind':'signal','device':''",
-                "'kind':'signal','device':'caf\u00e9'",
+                "'kind':'signal','device':'caf\u0085'",
                 "'kind':'signal','device':'\\ud800'",
-                "'kind':'signal','device':'" + "d".repeat(65) + "'",
+                "'kind':'signal','device':'" + "d".repeat(257) + "'",
                 "'kind':'signal','sent':true",
                 "'kind':'signal','earliest':5",
                 "'kind':'signal','earliest':5,'latest':4")

@@ -226,7 +226,7 @@ class ReadTest {
             "/v1/windows/" + (SavedEventsFixture.window() + 1),
             "/v1/windows/soon/keys/m42",
             "/v1/windows/9223372036854000000/keys/m42",
-            SavedEventsFixture.path("k".repeat(65)),
+            SavedEventsFixture.path("k".repeat(257)),
             result + "?wait=5",
             result + "?wait=1s&wait=2s",
             result + "?local=perhaps",

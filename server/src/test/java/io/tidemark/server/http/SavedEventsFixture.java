@@ -16,7 +16,19 @@ public final class SavedEventsFixture {
   public static final String MARKUP = "<img src=x onerror=\"document.title='owned'\">";
   public static final List<String> KEYS =
       List.of(
-          "m42", "a/b", "a+b c", "100%", "%2F", ".", "..", " edge ", "?&=#;\\", "pairs", MARKUP);
+          "m42",
+          "a/b",
+          "a+b c",
+          "100%",
+          "%2F",
+          ".",
+          "..",
+          " edge ",
+          "?&=#;\\",
+          "pairs",
+          MARKUP,
+          "Caf\u00e9 \ud83d\ude00",
+          "\uff21".repeat(85) + "w");
 
   /** What each key's final is, in the story's window. */
   public static final JsonNode TOTALS =

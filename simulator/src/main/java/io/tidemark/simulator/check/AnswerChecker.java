@@ -329,7 +329,8 @@ public final class AnswerChecker {
   }
 
   static boolean isWanted(Query.Finals query, String key) {
-    return query.keys().accepts(key.getBytes(StandardCharsets.US_ASCII), 0, key.length());
+    byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
+    return query.keys().accepts(bytes, 0, bytes.length);
   }
 
   private void judge(Result result, boolean hasPairs) {

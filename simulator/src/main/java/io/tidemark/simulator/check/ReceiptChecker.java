@@ -11,6 +11,7 @@ import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -224,9 +225,15 @@ public final class ReceiptChecker {
   private static boolean isWellFormed(Event event) {
     return (event.sent() != null || event.stamp() != null)
         && isName(event.id())
-        && isName(event.key())
-        && (event.device() == null || isName(event.device()))
+        && isKey(event.key())
+        && (event.device() == null || isKey(event.device()))
         && Math.abs(event.amount()) < 100_000_000_000L;
+  }
+
+  private static boolean isKey(String text) {
+    return !text.isEmpty()
+        && text.getBytes(StandardCharsets.UTF_8).length <= 256
+        && text.chars().noneMatch(c -> c < 32 || (c >= 127 && c < 160) || c == 0xFFFD);
   }
 
   private static boolean isName(String text) {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** Invents events: mostly plain, and often on or just beside one of the contract's boundaries. */
 public final class EventGenerator {
-  private static final List<String> DEVICES = Arrays.asList(null, "d1", "d2");
+  private static final List<String> DEVICES = Arrays.asList(null, "d1", "d" + "\u00e9".repeat(64));
 
   private final World world;
   private final Settings settings;
@@ -31,7 +31,13 @@ public final class EventGenerator {
     this.world = world;
     this.settings = world.layout().settings();
     this.draws = draws;
-    keys = IntStream.range(0, count).mapToObj(i -> "m" + i).toList();
+    keys = IntStream.range(0, count).mapToObj(EventGenerator::keyOf).toList();
+  }
+
+  /** Some are not ASCII, and some as wide as a key may be. */
+  private static String keyOf(int number) {
+    String key = "m" + number + (number % 4 == 3 ? "\u00e9" : "");
+    return number % 8 == 2 ? key + "w".repeat(Event.MAX_KEY_BYTES - key.length()) : key;
   }
 
   /** The first keys are the busiest. */
@@ -110,7 +116,7 @@ public final class EventGenerator {
     Event event = Event.authorization("bad" + now, key(), 1);
     return switch (draws.below(9)) {
       case 0 -> Event.signal("", key()).withSent(now);
-      case 1 -> Event.signal("long", "k".repeat(Event.MAX_NAME_LENGTH + 1)).withSent(now);
+      case 1 -> Event.signal("long", "k".repeat(Event.MAX_KEY_BYTES + 1)).withSent(now);
       case 2 -> event.withDevice("line\nbreak").withSent(now);
       case 3 ->
           Event.authorization("huge", key(), draws.pick(1, -1) * Event.AMOUNT_LIMIT).withSent(now);

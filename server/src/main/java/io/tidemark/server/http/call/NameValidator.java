@@ -1,29 +1,23 @@
 package io.tidemark.server.http.call;
 
 import io.tidemark.event.Event;
+import io.tidemark.event.Names;
 import org.jspecify.annotations.Nullable;
 
-/** The rule for ids, keys, devices and the names of holds. */
+/** Makes a problem of a name that breaks its rule in {@link Names}. */
 public final class NameValidator {
   private NameValidator() {}
 
-  /** What is wrong with the name, or null. */
-  public static @Nullable String fault(String field, String name) {
-    if (name.isEmpty() || name.length() > Event.MAX_NAME_LENGTH) {
-      return "'%s' has %d characters; it must have 1 to %d."
-          .formatted(field, name.length(), Event.MAX_NAME_LENGTH);
-    }
-    for (int i = 0; i < name.length(); i++) {
-      if (name.charAt(i) < ' ' || name.charAt(i) > '~') {
-        return "'%s' has the character U+%04X; only printable ASCII is allowed."
-            .formatted(field, (int) name.charAt(i));
-      }
-    }
-    return null;
+  /** Returns an id, or the name of a hold or a node, if it is one. */
+  public static String require(String field, String name) {
+    return require(field, name, Names.idFault(field, name));
   }
 
-  public static String require(String field, String name) {
-    String fault = fault(field, name);
+  public static String requireKey(String key) {
+    return require("key", key, Names.keyFault("key", key));
+  }
+
+  private static String require(String field, String name, @Nullable String fault) {
     if (fault != null) {
       throw Problem.malformed(field, fault);
     }

@@ -14,12 +14,14 @@ import java.util.regex.Pattern;
  */
 record RequestTarget(List<String> segments, Map<String, List<String>> query) {
   private static final Pattern SCHEME_AND_HOST = Pattern.compile("^https?://[^/?]*");
+  private static final Pattern NOT_ASCII = Pattern.compile("[\\x80-\\xFF]");
 
   static RequestTarget parse(String uri) {
     String relative = uri.startsWith("/") ? uri : SCHEME_AND_HOST.matcher(uri).replaceFirst("");
     try {
       QueryStringDecoder decoder =
-          new QueryStringDecoder(relative, StandardCharsets.UTF_8, true, Integer.MAX_VALUE, true);
+          new QueryStringDecoder(
+              escapeBytes(relative), StandardCharsets.UTF_8, true, Integer.MAX_VALUE, true);
       List<String> segments =
           Arrays.stream(decoder.rawPath().split("/", -1))
               .skip(1)
@@ -29,6 +31,13 @@ record RequestTarget(List<String> segments, Map<String, List<String>> query) {
     } catch (IllegalArgumentException e) {
       throw Problem.malformed(null, "The address has a broken percent-escape. Write % as %25.");
     }
+  }
+
+  /** Some clients send a key's UTF-8 unescaped. It arrives as one character for each byte. */
+  private static String escapeBytes(String target) {
+    return NOT_ASCII
+        .matcher(target)
+        .replaceAll(one -> "%%%02X".formatted((int) one.group().charAt(0)));
   }
 
   /** In a path, unlike a query, '+' stands for itself. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventDraft;
+import io.tidemark.event.Names;
 import io.tidemark.server.http.call.NameValidator;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -97,11 +98,11 @@ final class EventFields {
     }
   }
 
-  /** Checked before encoding, which would turn half a surrogate pair into a lawful '?'. */
+  /** Checked here, where the refusal can still name the character. */
   private @Nullable String name(JsonParser in, String field) throws IOException {
     String name = string(in, field);
     if (name != null) {
-      note(NameValidator.fault(field, name));
+      note(field.equals("id") ? Names.idFault(field, name) : Names.keyFault(field, name));
     }
     return name;
   }

@@ -9,6 +9,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
+import io.tidemark.event.Names;
 import io.tidemark.owner.answers.PairListWarmUp;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
@@ -59,7 +60,7 @@ public final class ReadCalls {
   }
 
   public CompletableFuture<HttpReply> result(HttpCall call) {
-    String key = call.name("key");
+    String key = call.key();
     return engine
         .ask(call, new Query.KeyResult(layout.partitionOf(key), key, call.window(settings)))
         .thenApply(Answer.OneResult.class::cast)
@@ -127,7 +128,7 @@ public final class ReadCalls {
   }
 
   public CompletableFuture<HttpReply> pairs(HttpCall call) {
-    String key = call.name("key");
+    String key = call.key();
     Query query =
         new Query.Pairs(
             layout.partitionOf(key),
@@ -145,7 +146,7 @@ public final class ReadCalls {
   }
 
   public CompletableFuture<HttpReply> event(HttpCall call) {
-    String key = call.name("key");
+    String key = call.key();
     String id = call.name("id");
     Kind kind = choice(call, "kind", Kind.AUTHORIZATION, settings::nameOf);
     Long sent = call.time("sent").orElse(null);
@@ -192,7 +193,7 @@ public final class ReadCalls {
   }
 
   public CompletableFuture<HttpReply> events(HttpCall call) {
-    String key = call.name("key");
+    String key = call.key();
     int limit = call.limit(USUAL_PAGE, MAX_PAGE);
     return engine
         .ask(
@@ -229,7 +230,7 @@ public final class ReadCalls {
     results.sort(
         Map.Entry.comparingByKey(
             Comparator.<Result>comparingLong(r -> -r.totals().count() - r.totals().signals())
-                .thenComparing(Result::key)));
+                .thenComparing(Result::key, Names.ORDER)));
     for (var result : results.subList(0, Math.min(limit, results.size()))) {
       ResultJson.writeLine(out, result.getKey(), result.getValue());
     }

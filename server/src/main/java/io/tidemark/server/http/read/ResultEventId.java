@@ -1,6 +1,7 @@
 package io.tidemark.server.http.read;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.event.Names;
 import io.tidemark.result.Result;
 import io.tidemark.server.http.call.Problem;
 import java.nio.charset.StandardCharsets;
@@ -14,7 +15,7 @@ import java.util.regex.Pattern;
  * place before all finals of the window.
  */
 record ResultEventId(long window, String key) {
-  private static final Pattern FORM = Pattern.compile("(-?\\d{1,18})-((?:[0-9a-f]{2}){0,64})");
+  private static final Pattern FORM = Pattern.compile("(-?\\d{1,18})-((?:[0-9a-f]{2}){0,256})");
 
   static ResultEventId before(long window) {
     return new ResultEventId(window, "");
@@ -28,7 +29,7 @@ record ResultEventId(long window, String key) {
     }
     return new ResultEventId(
         Long.parseLong(match.group(1)),
-        new String(HexFormat.of().parseHex(match.group(2)), StandardCharsets.US_ASCII));
+        new String(HexFormat.of().parseHex(match.group(2)), StandardCharsets.UTF_8));
   }
 
   boolean precedes(Result result, Layout layout) {
@@ -36,7 +37,7 @@ record ResultEventId(long window, String key) {
       return window <= result.window();
     }
     int order = Integer.compare(layout.partitionOf(key), layout.partitionOf(result.key()));
-    return order == 0 ? key.compareTo(result.key()) < 0 : order < 0;
+    return order == 0 ? Names.ORDER.compare(key, result.key()) < 0 : order < 0;
   }
 
   /** Whether no final of that window has been seen. */
@@ -46,6 +47,6 @@ record ResultEventId(long window, String key) {
 
   /** The key is in hex, because a header loses the spaces at its ends. */
   String format() {
-    return window + "-" + HexFormat.of().formatHex(key.getBytes(StandardCharsets.US_ASCII));
+    return window + "-" + HexFormat.of().formatHex(key.getBytes(StandardCharsets.UTF_8));
   }
 }

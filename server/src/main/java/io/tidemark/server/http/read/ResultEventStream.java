@@ -65,8 +65,7 @@ public final class ResultEventStream implements HttpReply.Chunks {
       // Only this status keeps a browser's EventSource from connecting again.
       return CompletableFuture.completedFuture(HttpReply.NO_CONTENT);
     }
-    List<String> keys =
-        call.all("key").stream().map(key -> NameValidator.require("key", key)).toList();
+    List<String> keys = call.all("key").stream().map(NameValidator::requireKey).toList();
     KeyFilter filter = keys.isEmpty() ? KeyFilter.ALL : KeyFilter.only(keys);
     // provisional: off by default, as such results may still change. They bring news before a
     // window is final; how much sooner was not measured as such. Turn it on for displays and early
