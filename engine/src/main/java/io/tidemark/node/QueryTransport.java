@@ -6,7 +6,6 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Network;
 import io.tidemark.host.OpenQueries;
-import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
@@ -271,7 +270,7 @@ public final class QueryTransport implements QuerySender {
 
   /** A full link drops messages, and lanes and feeds share it. Small ones may add a half more. */
   private boolean linkIsBusy(int node, long bytes) {
-    long limitBytes = host.tuning().get(SizeLimit.LINK_BACKLOG_BYTES);
+    long limitBytes = host.busyLinkBytes();
     return host.network().backlogBytes(node)
         > (bytes > LARGE_MESSAGE_BYTES ? limitBytes : limitBytes + limitBytes / 2);
   }

@@ -75,6 +75,7 @@ public final class Owner {
   private boolean wasReady;
 
   private boolean frozen;
+  private boolean waitsForRoom;
 
   /** The versions that the placement was last worked out from. */
   private int layoutVersion = -1;
@@ -329,14 +330,21 @@ public final class Owner {
 
   private void startPlacedPartitions(boolean atStart) {
     Layout layout = host.layout();
-    if (layout.version() == layoutVersion && failureDetector.version() == detectorVersion) {
+    if (layout.version() == layoutVersion
+        && failureDetector.version() == detectorVersion
+        && !waitsForRoom) {
       return;
     }
     layoutVersion = layout.version();
     detectorVersion = failureDetector.version();
+    waitsForRoom = false;
+    var room = new StandInRoom(host, failureDetector, shards().size());
     Map<Integer, List<ShardContext>> byColumn = new TreeMap<>();
     for (int partition = 0; partition < ownerships.size(); partition++) {
-      if (ownerships.get(partition).place(failureDetector.mayStandIn())) {
+      boolean hasRoom = room.isFor(partition);
+      waitsForRoom |= !hasRoom;
+      if (ownerships.get(partition).place(failureDetector.mayStandIn() && hasRoom)) {
+        room.take();
         int column = layout.columnOfPartition(partition);
         ShardContext placed = archives.context(partition);
         if (placed.catalog.isLoaded()) {

@@ -14,6 +14,7 @@ import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.route.FeedPosition;
+import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
@@ -158,7 +159,7 @@ final class SnapshotFetch {
    */
   private boolean wantsChunk() {
     // All of a node's partitions may be copied at once.
-    long shareBytes = shard.context.shareOf(host.tuning().get(SizeLimit.OWNER_BACKLOG_BYTES));
+    long shareBytes = shard.context.shareOf(Feeds.queueLimitBytes(host));
     return levelAtMicros == Micros.BEGINNING
         ? shard.backlogBytes() <= shareBytes
         : state == State.LEVEL && host.loop().nowMicros() - levelAtMicros > announcePeriodMicros();

@@ -6,6 +6,7 @@ import io.tidemark.cluster.PartitionSet;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
@@ -41,6 +42,7 @@ public final class FeedRouting implements Feeds.Opener {
       FailureDetector failureDetector,
       EventActivity activity,
       ChangeLog changes,
+      FeedBudget budget,
       LongSupplier raisedBarrier) {}
 
   /** A relay's place in the grid. */
@@ -79,6 +81,7 @@ public final class FeedRouting implements Feeds.Opener {
             failureDetector,
             activity,
             changes,
+            new FeedBudget(host),
             () -> raisedBarrier);
     host.loop().every(SCAN_STEP_MICROS, this::scanForChanges);
     lanes.onOpen(
@@ -157,6 +160,11 @@ public final class FeedRouting implements Feeds.Opener {
     return backpressure.isWanted();
   }
 
+  /** The relays share half of the caches. The journal has the other half. */
+  private long mostBacklogBytes() {
+    return host.memory().limitBytes(MemoryBudget.Use.CACHES) / 2 / Math.max(2, relays.size());
+  }
+
   private Optional<StreamSender.Producer> serve(StreamRequest request, StreamSender sender) {
     if (request.kind() == StreamRequest.Source.LANE) {
       return Optional.ofNullable(laneFeeds.get(request.source()))
@@ -175,7 +183,12 @@ public final class FeedRouting implements Feeds.Opener {
         relays.computeIfAbsent(
             crossing,
             at ->
-                new Relay(context, at, request.fromMicros(), closed -> relays.remove(at, closed)));
+                new Relay(
+                    context,
+                    at,
+                    request.fromMicros(),
+                    this::mostBacklogBytes,
+                    closed -> relays.remove(at, closed)));
     return Optional.of(relay.serve(request, sender));
   }
 }

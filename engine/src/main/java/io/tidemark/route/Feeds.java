@@ -1,6 +1,8 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Frontier;
 
@@ -11,6 +13,11 @@ public interface Feeds {
    * are no further behind cost the lanes' holders nothing.
    */
   long BACKLOG_MICROS = 3 * Timing.EXPIRY_MICROS;
+
+  /** A sink's feeds get no more credit while it has this much to work through. */
+  static long queueLimitBytes(Host host) {
+    return Math.max(1, host.memory().limitBytes(MemoryBudget.Use.FEEDS) / 8);
+  }
 
   interface Opener {
     /**

@@ -196,8 +196,9 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
   }
 
   @Override
-  public boolean hasRoom() {
-    return sender.hasCredit();
+  public long windowBytes(long onTheWayBytes) {
+    // All that its merge has asked for ends up at the owner.
+    return sender.hasCredit() ? 1 + sender.creditBytes() / request.lanes().size() : 0;
   }
 
   @Override
@@ -213,12 +214,6 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
         Micros.BEGINNING,
         relay.isOverloaded(),
         relay.raisedBarrier());
-  }
-
-  /** All that its merge has asked for ends up at the owner, beside that of each other row. */
-  @Override
-  public int streamCount() {
-    return host.layout().rows() * request.lanes().size();
   }
 
   @Override

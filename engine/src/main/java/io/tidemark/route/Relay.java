@@ -4,8 +4,8 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Milestone;
-import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamCredit;
@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -55,6 +56,7 @@ final class Relay implements RowMerge.Sink {
       FeedRouting.Context context,
       FeedRouting.Crossing crossing,
       long firstFromMicros,
+      LongSupplier mostBacklogBytes,
       Consumer<Relay> onClose) {
     this.host = context.host();
     this.context = context;
@@ -64,7 +66,9 @@ final class Relay implements RowMerge.Sink {
     this.onClose = onClose;
     backlog =
         new RelayBacklog(
-            host.tuning().get(SizeLimit.RELAY_BACKLOG_BYTES), host.random().nextLong());
+            host.memory().open(MemoryBudget.Use.CACHES),
+            mostBacklogBytes,
+            host.random().nextLong());
     long passed = context.clock().passedMicros();
     sinceMicros =
         passed == Micros.BEGINNING
@@ -191,6 +195,7 @@ final class Relay implements RowMerge.Sink {
 
   private void close() {
     shared.close();
+    backlog.close();
     feeds.forEach(feed -> feed.sender().end());
     onClose.accept(this);
   }
@@ -213,15 +218,11 @@ final class Relay implements RowMerge.Sink {
     return overloaded;
   }
 
+  /** The shared merge never waits for an owner. What it brings pushes old batches out. */
   @Override
-  public int streamCount() {
-    return 2 * lanes.size();
-  }
-
-  /** The shared merge never waits for an owner. */
-  @Override
-  public boolean hasRoom() {
-    return true;
+  public long windowBytes(long onTheWayBytes) {
+    return Math.max(
+        1, host.memory().ceilingBytes(MemoryBudget.Use.FEEDS) / 4 / Math.max(1, lanes.size()));
   }
 
   /** A relay that has long waited to start has a backlog to read, which one holder can give. */

@@ -2,10 +2,12 @@ package io.tidemark.route;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.lane.Frontier;
 import io.tidemark.time.Micros;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
  * The batches that a relay has made in the last {@link Feeds#BACKLOG_MICROS}, numbered like the
@@ -20,12 +22,14 @@ final class RelayBacklog {
   private static final long NEAR_BATCHES = 1 << 16;
 
   private final NavigableMap<Long, FeedBatch> batches = new TreeMap<>();
-  private final long mostBytes;
+  private final MemoryBudget.Account account;
+  private final LongSupplier mostBytes;
   private long end;
   private long bytes;
   private long droppedReachMicros = Micros.BEGINNING;
 
-  RelayBacklog(long mostBytes, long random) {
+  RelayBacklog(MemoryBudget.Account account, LongSupplier mostBytes, long random) {
+    this.account = account;
     this.end = 1 + (random >>> 2);
     this.mostBytes = mostBytes;
   }
@@ -39,12 +43,17 @@ final class RelayBacklog {
     batches.put(end++, batch);
     bytes += batch.bytes();
     while (batches.size() > 1
-        && (bytes > mostBytes
+        && (bytes > mostBytes.getAsLong()
             || batch.madeAtMicros() - get(start()).madeAtMicros() > Feeds.BACKLOG_MICROS)) {
       FeedBatch oldest = batches.pollFirstEntry().getValue();
       bytes -= oldest.bytes();
       droppedReachMicros = oldest.reachMicros();
     }
+    account.set(bytes);
+  }
+
+  void close() {
+    account.close();
   }
 
   /** The number of the oldest batch that is kept. */

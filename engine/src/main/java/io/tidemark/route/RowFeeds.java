@@ -4,7 +4,6 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Host;
-import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.PartitionSections;
@@ -57,6 +56,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   private final long fromMicros;
   private final FeedSink sink;
   private final OverloadDetector overloadDetector;
+  private final FeedBudget.Share share;
   private final List<Row> rows = new ArrayList<>();
   private Frontier frontier = Frontier.UNKNOWN;
   private long removedBeforeMicros = Micros.BEGINNING;
@@ -82,6 +82,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     this.sink = sink;
     this.overloadDetector =
         new OverloadDetector(host, sink::workedBeforeMicros, sink::backlogBytes);
+    share = context.budget().open(sink::backlogBytes);
     followRows();
   }
 
@@ -197,8 +198,26 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   }
 
   @Override
-  public boolean hasRoom() {
-    return sink.backlogBytes() < host.tuning().get(SizeLimit.OWNER_BACKLOG_BYTES);
+  public long windowBytes(long onTheWayBytes) {
+    share.describe(
+        partitions.size() == 0 ? 0 : followed.rows(),
+        readsThePast() ? neededFromMicros() : Micros.NEVER);
+    return share.windowBytes(onTheWayBytes);
+  }
+
+  /** Whether it is further behind than relays keep batches, and not only held back by a lane. */
+  private boolean readsThePast() {
+    return rows.stream()
+        .anyMatch(
+            row ->
+                row.hasBacklog
+                    && context.progress().rowFrontier(row.number) - Feeds.BACKLOG_MICROS
+                        > Math.max(fromMicros, row.frontier.micros()));
+  }
+
+  @Override
+  public void promised(long moreBytes) {
+    share.promised(moreBytes);
   }
 
   @Override
@@ -218,14 +237,10 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   }
 
   @Override
-  public int streamCount() {
-    return followed.rows();
-  }
-
-  @Override
   public void close() {
     closed = true;
     rows.forEach(Row::close);
+    share.close();
   }
 
   /**
@@ -247,6 +262,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     private Frontier frontier;
     private long nextBatch;
     private long barrier;
+    private boolean hasBacklog;
 
     Row(int number, List<Integer> lanes, Optional<Row> predecessor) {
       this.number = number;
@@ -339,11 +355,13 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
       while (events.next(onProposal)) {
         if (partitions.contains(events.partition())) {
           context.activity().sawEvents();
+          share.fed(events.length());
           sink.events(events.partition(), events.events());
         }
       }
       nextBatch = mark.position() > 0 ? mark.position() : nextBatch;
       barrier = Math.max(barrier, mark.barrier());
+      hasBacklog = !mark.current();
       if (mark.current()) {
         noteCurrent(mark);
       }

@@ -119,7 +119,7 @@ class PreviewMemoryTest {
     }
     assertThat(heldBytes()).isGreaterThan(budgetBytes);
     assertThat(previews)
-        .allMatch(one -> one.backlogBytes() >= SizeLimit.OWNER_BACKLOG_BYTES.usual());
+        .allMatch(one -> one.backlogBytes() >= SizeLimit.FEED_MEMORY_BYTES.usual() / 8);
     assertThat(exact).allMatch(one -> one.backlogBytes() == 0);
 
     fixture.machine.disk().respond();
@@ -172,7 +172,7 @@ class PreviewMemoryTest {
     assertThat(previews).hasSize(PARTITIONS);
 
     fixture.machine.disk().hang(SimulatedDisk.Hang.BEFORE_JOBS);
-    long creditBytes = tuning.get(SizeLimit.OWNER_BACKLOG_BYTES);
+    long creditBytes = tuning.slackBytes(16 << 20);
     long mostBytes = 0;
     for (int second = 100; second < 250; second++) {
       fixture.passed = ms(second * 1_000L);

@@ -42,6 +42,22 @@ class OverloadDetectorTest {
     }
   }
 
+  @Test
+  void theBacklogOfAStallSlowsNoProducerForAsLongAsTheStallLasted() {
+    assertThat(isEverOverloaded(0, 1, 60 * SECOND)).isFalse();
+    fed += 60 * SECOND;
+    assertThat(isEverOverloaded(1, 0.9, 55 * SECOND)).isFalse();
+    assertThat(isEverOverloaded(1, 0.9, 10 * SECOND)).isTrue();
+  }
+
+  @Test
+  void aFrontierThatWaitsForTheOwnersOwnQueueExcusesNothing() {
+    assertThat(isEverOverloaded(1, 0, 5 * SECOND)).isTrue();
+    isEverOverloaded(0, 0, 60 * SECOND);
+    isEverOverloaded(1, 0.9, SECOND);
+    assertThat(isEverOverloaded(1, 0.9, SECOND)).isTrue();
+  }
+
   /** The speeds are in seconds of events for each second that passes. */
   private boolean isEverOverloaded(double feeding, double working, long micros) {
     boolean overloaded = false;

@@ -111,6 +111,7 @@ class RowFeedsTest {
             failureDetector,
             new EventActivity(host),
             changes,
+            new FeedBudget(host),
             () -> BARRIER);
     FeedPosition start = FeedPosition.at(fromMicros);
     feeds = new RowFeeds(context, PartitionSet.NONE, 0, start, new FrontierFeed(null));

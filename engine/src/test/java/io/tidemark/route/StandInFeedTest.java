@@ -120,8 +120,8 @@ class StandInFeedTest {
     }
 
     @Override
-    public boolean hasRoom() {
-      return true;
+    public long windowBytes(long onTheWayBytes) {
+      return 512 << 10;
     }
 
     @Override
@@ -132,11 +132,6 @@ class StandInFeedTest {
     @Override
     public StreamConsumer.Hedging hedging() {
       return StreamConsumer.Hedging.ALL_AT_ONCE;
-    }
-
-    @Override
-    public int streamCount() {
-      return 1;
     }
   }
 }

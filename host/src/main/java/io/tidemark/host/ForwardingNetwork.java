@@ -180,7 +180,7 @@ public final class ForwardingNetwork implements Network {
   private void forward(int from, int to, WireReader in) {
     int payloadBytes = in.natural();
     byte[] message = in.bytes();
-    if (transport.backlogBytes(to) < host.tuning().get(SizeLimit.LINK_BACKLOG_BYTES)) {
+    if (transport.backlogBytes(to) < host.busyLinkBytes()) {
       WireWriter out = Kind.FORWARDED.message(message.length).varint(from).bytes(message);
       transport.send(to, out.toBytes(), Math.min(payloadBytes, message.length));
       host.counters().add(Counter.MESSAGES_FORWARDED, 1);

@@ -53,6 +53,13 @@ public interface Host {
 
   MemoryBudget memory();
 
+  /**
+   * While this much waits on a link, messages that can wait or be asked for again are not added.
+   */
+  default long busyLinkBytes() {
+    return memory().ceilingBytes(MemoryBudget.Use.LINKS) / 8;
+  }
+
   /** What the owner may hold in memory before it spills. */
   default long memoryBudget() {
     return memory().ceilingBytes(MemoryBudget.Use.STATE);

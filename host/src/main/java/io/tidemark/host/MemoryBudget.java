@@ -22,29 +22,27 @@ public final class MemoryBudget {
   private static final int CEILING_PER_RESERVE = 4;
   private static final int TOTAL_PER_HEADROOM = 16;
 
-  /** What memory is held for. A queue has a ceiling in bytes too, since a long one is only slow. */
+  /** What memory is held for. */
   public enum Use {
     /** Clients' requests, and the answers that they have not read. */
-    CLIENTS(30, Long.MAX_VALUE),
+    CLIENTS(30),
     /** Lane entries that exist only in memory and in the journal. */
-    LANES(30, 512 << 20),
+    LANES(30),
     /** Messages that have not left for a peer. */
-    LINKS(12, 256 << 20),
+    LINKS(12),
     /** Events between a lane and a partition's state: credit, merges and the queues to shards. */
-    FEEDS(20, 128 << 20),
+    FEEDS(20),
     /** What can be read from the disks again: relays' backlogs, and recent lane entries. */
-    CACHES(12, 128 << 20),
+    CACHES(12),
     /** Jobs that end by themselves, such as counting pairs or answering a read. */
-    WORK(25, Long.MAX_VALUE),
+    WORK(25),
     /** The partitions' events, ids and totals. */
-    STATE(100, Long.MAX_VALUE);
+    STATE(100);
 
     private final int ceilingPercent;
-    private final long mostBytes;
 
-    Use(int ceilingPercent, long mostBytes) {
+    Use(int ceilingPercent) {
       this.ceilingPercent = ceilingPercent;
-      this.mostBytes = mostBytes;
     }
   }
 
@@ -55,16 +53,16 @@ public final class MemoryBudget {
   private volatile Sizes sizes;
 
   /** {@code mostStateBytes} is the setting {@code memory_mb}, or {@code Long.MAX_VALUE}. */
-  public MemoryBudget(long totalBytes, long mostStateBytes) {
-    sizes = divide(totalBytes, mostStateBytes);
+  public MemoryBudget(long totalBytes, long mostStateBytes, Tuning tuning) {
+    sizes = divide(totalBytes, mostStateBytes, tuning);
   }
 
   /** For simulations, which take memory from a node that runs. */
-  public void resize(long totalBytes, long mostStateBytes) {
-    sizes = divide(totalBytes, mostStateBytes);
+  public void resize(long totalBytes, long mostStateBytes, Tuning tuning) {
+    sizes = divide(totalBytes, mostStateBytes, tuning);
   }
 
-  private static Sizes divide(long totalBytes, long mostStateBytes) {
+  private static Sizes divide(long totalBytes, long mostStateBytes, Tuning tuning) {
     if (totalBytes <= 0 || mostStateBytes <= 0) {
       throw new IllegalArgumentException(
           "totalBytes=%d, mostStateBytes=%d".formatted(totalBytes, mostStateBytes));
@@ -73,8 +71,17 @@ public final class MemoryBudget {
     long[] reserves = new long[USES.length];
     long unreservedBytes = totalBytes;
     for (Use use : USES) {
-      // The state comes last, and may have all that the others do not reserve.
-      long most = use == Use.STATE ? Math.min(mostStateBytes, unreservedBytes) : use.mostBytes;
+      // However large the heap, a long queue is only slow.
+      long most =
+          switch (use) {
+            case CLIENTS, WORK -> Long.MAX_VALUE;
+            case LANES -> tuning.get(SizeLimit.LANE_MEMORY_BYTES);
+            case LINKS -> tuning.get(SizeLimit.LINK_MEMORY_BYTES);
+            case FEEDS -> tuning.get(SizeLimit.FEED_MEMORY_BYTES);
+            case CACHES -> tuning.get(SizeLimit.CACHE_MEMORY_BYTES);
+            // It comes last, and may have all that the others do not reserve.
+            case STATE -> Math.min(mostStateBytes, unreservedBytes);
+          };
       ceilings[use.ordinal()] = Math.max(1, Math.min(most, totalBytes / 100 * use.ceilingPercent));
       reserves[use.ordinal()] = Math.max(1, ceilings[use.ordinal()] / CEILING_PER_RESERVE);
       unreservedBytes -= reserves[use.ordinal()];
@@ -112,9 +119,14 @@ public final class MemoryBudget {
     return bytes;
   }
 
+  /** How much a use may hold now: between its reserve and its ceiling. */
+  public long limitBytes(Use use) {
+    return limitBytes(use, 0);
+  }
+
   /** How much more a use may take now. Negative if it holds too much. */
   public long roomBytes(Use use) {
-    return limitBytes(use, 0) - heldBytes(use);
+    return limitBytes(use) - heldBytes(use);
   }
 
   /**

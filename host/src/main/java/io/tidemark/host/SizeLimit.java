@@ -11,12 +11,18 @@ public enum SizeLimit {
   ENTRY_BYTES(1 << 20, 1),
   /** Events are refused while this much of a lane waits to be committed. */
   UNCONFIRMED_BYTES(32 << 20, 16 << 10),
-  /** Events are refused while this much of the journal waits for this node's own disk. */
-  UNWRITTEN_BYTES(64 << 20, 16 << 10),
   /** What a lane's leader may send a follower before the follower has synced it. */
   REPLICATION_WINDOW_BYTES(16 << 20, 256 << 10),
   REPLICATION_BATCH_BYTES(1 << 20, 256),
 
+  /** The highest ceiling of {@link MemoryBudget.Use#LANES}. */
+  LANE_MEMORY_BYTES(512 << 20, 64 << 10),
+  /** The highest ceiling of {@link MemoryBudget.Use#FEEDS}. */
+  FEED_MEMORY_BYTES(128 << 20, 32 << 10),
+  /** The highest ceiling of {@link MemoryBudget.Use#CACHES}. */
+  CACHE_MEMORY_BYTES(64 << 20, 1),
+
+  /** More of the lanes' recent entries would only make work for the collector. */
   JOURNAL_CACHE_BYTES(32 << 20, 1),
   JOURNAL_WRITE_BYTES(1 << 20, 1),
   JOURNAL_SEGMENT_RECORDS(1 << 14, 16),
@@ -36,12 +42,8 @@ public enum SizeLimit {
   STREAM_CREDIT_BYTES(8 << 20, 4 << 10),
   /** A relay sends a batch at once when it has gathered this much. */
   RELAY_BATCH_BYTES(1 << 20, 1),
-  /** The recent batches that a relay keeps for owners that are behind. */
-  RELAY_BACKLOG_BYTES(16 << 20, 1),
   /** How far a shared feed may overrun an owner's limit before it waits. */
   RELAY_OVERSHOOT_BYTES(256 << 10, 1),
-  /** An owner gives no more credit while this much waits to be computed. */
-  OWNER_BACKLOG_BYTES(16 << 20, 1 << 10),
   /** A window's events go to the archive in slices of at least this size. */
   ARCHIVE_WRITE_BYTES(200 << 10, 1),
   /** A segment of an archive is closed at this size, if not earlier. */
@@ -58,10 +60,8 @@ public enum SizeLimit {
   /** A window with more finals than this, in one partition, keeps them in parts of this size. */
   FINALS_PART_BYTES(8 << 20, 1),
 
-  /** However many streams a node reads, each gets this much credit. */
-  MIN_STREAM_CREDIT_BYTES(512 << 10),
-  /** While this much waits on a link, messages that can do without it are not added. */
-  LINK_BACKLOG_BYTES(16 << 20),
+  /** The highest ceiling of {@link MemoryBudget.Use#LINKS}. */
+  LINK_MEMORY_BYTES(128 << 20),
   /**
    * While the journal's next segment can't be created, the present one grows no further than this.
    */
@@ -74,8 +74,6 @@ public enum SizeLimit {
   PAIR_PAGE_EVENTS(100_000_000),
   /** A window with more results than this, in one partition, is read in pages of this size. */
   RESULT_PAGE_BYTES(16 << 20),
-  /** While a lane is stuck the frontier stands still, and an owner's queue shows only in bytes. */
-  LONG_OWNER_QUEUE_BYTES(12 << 20),
   /** Recent entries do not wait for the node's throttle, but no lane's come faster than this. */
   LANE_COPY_BYTES_PER_SECOND(4 << 20),
   /** A block of history that is larger than this is copied in parts of this size. */

@@ -7,21 +7,17 @@ public interface Tuning {
   int get(SizeLimit size);
 
   /**
-   * The usual values from a heap of 240 MB on. Below that, what is on its way to an owner, and what
-   * that may take beyond its budget, shrinks evenly, to a tenth at 96 MB.
+   * The usual values from a heap of 768 MB on. In a smaller one, no window or batch is large beside
+   * the part of the {@link MemoryBudget} that it fills.
    */
   static Tuning forHeap(long heapBytes) {
     long percent = Math.max(10, Math.min(100, ((heapBytes >> 20) - 80) * 100 / 160));
     return size ->
         switch (size) {
-          case LANE_READ_BYTES,
-              RELAY_BATCH_BYTES,
-              RELAY_BACKLOG_BYTES,
-              STREAM_CREDIT_BYTES,
-              OWNER_BACKLOG_BYTES,
-              LONG_OWNER_QUEUE_BYTES,
-              SHARD_SLACK_PERCENT ->
-              (int) (size.usual() * percent / 100);
+          case UNCONFIRMED_BYTES -> (int) Math.min(size.usual(), heapBytes / 24);
+          case REPLICATION_WINDOW_BYTES -> (int) Math.min(size.usual(), heapBytes / 48);
+          case LANE_READ_BYTES, RELAY_BATCH_BYTES -> (int) Math.min(size.usual(), heapBytes / 512);
+          case SHARD_SLACK_PERCENT -> (int) (size.usual() * percent / 100);
           default -> size.usual();
         };
   }

@@ -242,7 +242,7 @@ class ForwardingNetworkTest {
             "layout", layout,
             "loop", loop,
             "counters", new Counters(),
-            "tuning", Tuning.USUAL);
+            "busyLinkBytes", 16L << 20);
     return (Host)
         Proxy.newProxyInstance(
             Host.class.getClassLoader(),

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
   private static final long TOTAL_BYTES = 200 << 20;
-  private final MemoryBudget budget = new MemoryBudget(TOTAL_BYTES, Long.MAX_VALUE);
+  private final MemoryBudget budget = new MemoryBudget(TOTAL_BYTES, Long.MAX_VALUE, Tuning.USUAL);
 
   @Test
   void holdersThatKeepToTheirRoomStayWithinTheTotalAndLeaveEachUseItsReserve() {

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class TuningTest {
   @Test
   void anOrdinaryHeapHasTheUsualSizes() {
-    for (long heapBytes : new long[] {240L << 20, 30L << 30, Long.MAX_VALUE}) {
+    for (long heapBytes : new long[] {768L << 20, 30L << 30, Long.MAX_VALUE}) {
       Tuning tuning = Tuning.forHeap(heapBytes);
       assertThat(SizeLimit.values()).allMatch(size -> tuning.get(size) == size.usual());
       assertThat(tuning.slackBytes(12_345)).isEqualTo(12_345);

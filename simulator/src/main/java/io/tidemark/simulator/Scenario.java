@@ -226,6 +226,11 @@ record Scenario(
                     size.least(), Math.min(size.usual(), Math.max(size.least() * 16L, 1 << 10))));
       }
     }
+    // As on a real node, what is read at a time is small beside the memory that it fills.
+    if (sizes.containsKey(SizeLimit.FEED_MEMORY_BYTES)) {
+      sizes.merge(
+          SizeLimit.LANE_READ_BYTES, sizes.get(SizeLimit.FEED_MEMORY_BYTES) / 16, Math::min);
+    }
     // Else a run is so short that all of its history is recent.
     if (draws.oneIn(2)) {
       sizes.put(

@@ -165,7 +165,9 @@ class DiskTroubleTest {
   @Test
   void eventsAreRefusedOnceTooManyWaitForTheNodesOwnDisk() {
     world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
-    world.machine(0).setTuning(size -> size == SizeLimit.UNWRITTEN_BYTES ? 32 << 10 : size.usual());
+    world
+        .machine(0)
+        .setTuning(size -> size == SizeLimit.LANE_MEMORY_BYTES ? 4 * 32 << 10 : size.usual());
     start();
     disk(0).hang(SimulatedDisk.Hang.INSIDE_JOBS);
     send(0, 500, 4 * Micros.SECOND);

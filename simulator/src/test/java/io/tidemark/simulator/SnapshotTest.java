@@ -187,7 +187,7 @@ class SnapshotTest {
     machine.setTuning(
         size ->
             switch (size) {
-              case OWNER_BACKLOG_BYTES -> limitBytes;
+              case FEED_MEMORY_BYTES -> 8 * limitBytes;
               case SNAPSHOT_CHUNK_BYTES -> 4 << 10;
               default -> size.usual();
             });

@@ -151,8 +151,13 @@ final class ChunkWriter {
     return boundary;
   }
 
+  /** The size of the committed entries that are not written yet. */
+  long unstoredBytes() {
+    return state.committedBytes() - writtenBytes;
+  }
+
   /** The size of the entries that have been waiting for the disk. */
   long unwrittenBytes() {
-    return writtenBytes == submittedBytes ? 0 : state.committedBytes() - writtenBytes;
+    return writtenBytes == submittedBytes ? 0 : unstoredBytes();
   }
 }

@@ -11,6 +11,8 @@ import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
+import io.tidemark.host.MemoryBudget.Use;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.host.UnusableFolderException;
@@ -73,6 +75,8 @@ public final class Journal {
   private final FolderGuard folder;
   private final TailCheck tailCheck;
   private final boolean hasSetAsideData;
+  private final MemoryBudget.Account unstored;
+  private final MemoryBudget.Account cached;
   private IntFunction<List<MissingEntries>> lostByLane = lane -> List.of();
   private List<String> tornPaths;
   private long cacheBytesPerLane;
@@ -126,6 +130,8 @@ public final class Journal {
     this.host = host;
     this.history = history;
     this.segmentBytes = segmentBytes;
+    unstored = host.memory().open(Use.LANES);
+    cached = host.memory().open(Use.CACHES);
     hasSetAsideData = QuarantinedSegments.exists(host.disk());
     stalls = new StallDetector(host);
     maintenance = new ReadBatcher(host.worker("journal-upkeep", host.loop()));
@@ -311,11 +317,27 @@ public final class Journal {
   /** Whether too much waits in memory for this disk. */
   public boolean isBackedUp() {
     return Math.max(appender.unwrittenBytes(), chunkBacklogBytes())
-        > host.tuning().get(SizeLimit.UNWRITTEN_BYTES);
+        > host.memory().limitBytes(Use.LANES) / 4;
+  }
+
+  /** An entry may have left its log, and still wait for the journal. */
+  private void chargeMemory() {
+    long unstoredBytes = 0;
+    long inMemoryBytes = 0;
+    for (LaneLog log : logs.values()) {
+      unstoredBytes += log.unstoredBytes();
+      inMemoryBytes += log.entryBytes();
+    }
+    unstored.set(Math.max(unstoredBytes, appender.unwrittenBytes()));
+    cached.set(inMemoryBytes - unstoredBytes);
   }
 
   private long chunkBacklogBytes() {
-    return logs.values().stream().mapToLong(log -> log.chunks().unwrittenBytes()).max().orElse(0);
+    long bytes = 0;
+    for (LaneLog log : logs.values()) {
+      bytes += log.chunks().unwrittenBytes();
+    }
+    return bytes;
   }
 
   /**
@@ -332,13 +354,14 @@ public final class Journal {
 
   private void afterBatch() {
     stalls.written();
+    chargeMemory();
     if (appender.syncedBytes() - bytesAtLastLook > LOOK_AFTER_BYTES) {
       lookAtFreeSpace();
     }
     if (!checkpointing && isCheckpointDue()) {
       checkpoint();
     }
-    if (chunkBacklogBytes() > 2L * host.tuning().get(SizeLimit.UNWRITTEN_BYTES)) {
+    if (chunkBacklogBytes() > host.memory().limitBytes(Use.LANES) / 2) {
       // Refusing events has not helped. Other nodes' leaders stop only when no sync is reported.
       Runnable resume = appender.hold();
       shared.chunkWriting().submit(() -> resume, Runnable::run);
@@ -419,6 +442,7 @@ public final class Journal {
     stalls.check(appender.isBusy());
     shareCache();
     logs.values().forEach(LaneLog::trim);
+    chargeMemory();
     tailCheck.ask();
     folder.review();
     replaceIfUnsound();
@@ -435,8 +459,13 @@ public final class Journal {
   }
 
   private void shareCache() {
+    // The other half is for the relays.
     long bytes =
-        Math.min(host.tuning().get(SizeLimit.JOURNAL_CACHE_BYTES), host.memoryBudget() / 8);
+        Math.min(
+            host.memory().limitBytes(Use.CACHES) / 2,
+            Math.min(
+                host.tuning().get(SizeLimit.JOURNAL_CACHE_BYTES),
+                host.memory().ceilingBytes(Use.STATE) / 8));
     long held = logs.values().stream().filter(LaneLog::isHeldHere).count();
     cacheBytesPerLane = bytes / Math.max(1, held);
   }

@@ -33,6 +33,7 @@ final class LaneState {
   private long committed;
   private long committedBytes;
   private long entryBytes;
+  private long uncommittedBytes;
   private long term;
   private int votedFor = -1;
   private byte[] membership = new byte[0];
@@ -52,6 +53,7 @@ final class LaneState {
       case ENTRY -> {
         entries.add(new StoredEntry(header.number(), header.term(), new LaneEntry(record.body())));
         entryBytes += record.body().length;
+        uncommittedBytes += record.body().length;
       }
       case TRUNCATE -> drop(header.number(), last());
       case SKIP -> {
@@ -112,6 +114,7 @@ final class LaneState {
     for (long upTo = Math.min(number, last()); committed < upTo; ) {
       committed++;
       committedBytes += entry(committed).sizeBytes();
+      uncommittedBytes -= entry(committed).sizeBytes();
       noteCommitted(new TermEnd(committed, entry(committed).term()));
     }
   }
@@ -250,7 +253,10 @@ final class LaneState {
 
   private void drop(long after, long upTo) {
     List<StoredEntry> dropped = entries(after, upTo);
-    dropped.forEach(entry -> entryBytes -= entry.sizeBytes());
+    for (StoredEntry entry : dropped) {
+      entryBytes -= entry.sizeBytes();
+      uncommittedBytes -= entry.number() > committed ? entry.sizeBytes() : 0;
+    }
     dropped.clear();
   }
 
@@ -274,6 +280,10 @@ final class LaneState {
   /** The size of the entries that are in memory. */
   long entryBytes() {
     return entryBytes;
+  }
+
+  long uncommittedBytes() {
+    return uncommittedBytes;
   }
 
   long termsKnownFrom() {

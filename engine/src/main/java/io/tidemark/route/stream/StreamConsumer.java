@@ -2,7 +2,6 @@ package io.tidemark.route.stream;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
-import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.time.Alarm;
@@ -94,23 +93,23 @@ public final class StreamConsumer {
 
   /** What decides how much the streams may bring. It is shared by all that fill the same memory. */
   public interface FlowControl {
-    boolean hasRoom();
+    /**
+     * The most that a stream may now have on the way, given what it has. With 0 it gets no more.
+     */
+    long windowBytes(long onTheWayBytes);
+
+    /** Credit was given or, if this is negative, used up or given up. */
+    default void promised(long moreBytes) {}
 
     StreamCredit credit(long bytes);
 
     Hedging hedging();
-
-    /** About how many streams fill that memory. */
-    int streamCount();
   }
 
   final Host host;
   final StreamMultiplexer streams;
   final Listener listener;
   final FlowControl flow;
-
-  /** The most that may be on the way from each server. */
-  final long maxWindowBytes;
 
   private final StreamRequest.Source kind;
   private final Alarm overdue;
@@ -131,12 +130,6 @@ public final class StreamConsumer {
     this.streams = streams;
     this.listener = listener;
     this.flow = flow;
-    // It all arrives whether there is room or not, and takes over twice the space at an owner.
-    long shareBytes = Math.min(32 << 20, host.memoryBudget() / 8) / flow.streamCount();
-    this.maxWindowBytes =
-        Math.min(
-            host.tuning().get(SizeLimit.STREAM_CREDIT_BYTES),
-            Math.max(host.tuning().get(SizeLimit.MIN_STREAM_CREDIT_BYTES), shareBytes));
     this.kind = listener.request().kind();
     overdue = new Alarm(host.loop(), () -> review(host.loop().nowMicros()));
     rankServers(host.loop().nowMicros());

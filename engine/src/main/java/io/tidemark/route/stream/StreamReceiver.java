@@ -52,6 +52,14 @@ final class StreamReceiver {
   private long receivedBytes;
   private StreamCredit credit;
 
+  /** The credit that is left, as the consumer's flow control last heard. */
+  private long onTheWayBytes;
+
+  /** The window from which the credit was last raised. */
+  private long grantedWindowBytes;
+
+  private boolean closed;
+
   /** How many messages the stream may have carried in all. */
   private long allowedMessages;
 
@@ -77,7 +85,8 @@ final class StreamReceiver {
     heardAtMicros =
         freshAtMicros =
             soundAtMicros = openedAt + host.layout().cluster().roundTripMicros(host.self(), server);
-    credit = consumer.flow.credit(windowBytes());
+    grantedWindowBytes = windowBytes();
+    credit = consumer.flow.credit(grantedWindowBytes);
     WireWriter out = StreamMultiplexer.message(StreamMultiplexer.FOLLOW, stream);
     consumer.listener.request().writeTo(out);
     sendCredit(out);
@@ -85,6 +94,7 @@ final class StreamReceiver {
 
   private void sendCredit(WireWriter out) {
     allowedMessages = expected + consumer.streams.windowMessages();
+    noteOnTheWay();
     credit.writeTo(out);
     host.network().send(server, out.varint(allowedMessages));
   }
@@ -95,8 +105,17 @@ final class StreamReceiver {
    * full window for each would keep the queue as long as it is.
    */
   private long windowBytes() {
-    long firstBytes = host.tuning().get(SizeLimit.STREAM_CREDIT_BYTES) >> WINDOW_DOUBLINGS;
-    return Math.min(consumer.maxWindowBytes, firstBytes + receivedBytes);
+    long mostBytes = host.tuning().get(SizeLimit.STREAM_CREDIT_BYTES);
+    long grownBytes = Math.min(mostBytes, (mostBytes >> WINDOW_DOUBLINGS) + receivedBytes);
+    return Math.min(grownBytes, consumer.flow.windowBytes(onTheWayBytes));
+  }
+
+  private void noteOnTheWay() {
+    long bytes = closed ? 0 : Math.max(0, credit.bytes() - receivedBytes);
+    if (bytes != onTheWayBytes) {
+      consumer.flow.promised(bytes - onTheWayBytes);
+      onTheWayBytes = bytes;
+    }
   }
 
   private boolean isShortOfMessages() {
@@ -143,7 +162,8 @@ final class StreamReceiver {
       consumer.reopen(this);
       throw e;
     }
-    if (credit.bytes() - receivedBytes < windowBytes() / 2 || isShortOfMessages()) {
+    noteOnTheWay();
+    if (onTheWayBytes <= grantedWindowBytes / 2 || isShortOfMessages()) {
       grant();
     }
   }
@@ -169,14 +189,14 @@ final class StreamReceiver {
   /** Sends credit if there is news worth a message, or the stream needs keeping alive. */
   void grant() {
     long now = host.loop().nowMicros();
-    StreamCredit next =
-        consumer.flow.credit(
-            consumer.flow.hasRoom() ? receivedBytes + windowBytes() : credit.bytes());
+    long windowBytes = windowBytes();
+    boolean raises = windowBytes > onTheWayBytes;
+    StreamCredit next = consumer.flow.credit(raises ? receivedBytes + windowBytes : credit.bytes());
     if (now - creditedAtMicros
             >= (silenceMicros(now) > PROBE_PERIOD_MICROS
                 ? PROBE_PERIOD_MICROS
                 : Timing.REFRESH_MICROS)
-        || next.bytes() - credit.bytes() >= windowBytes() / 2
+        || (raises && onTheWayBytes <= windowBytes / 2)
         || isShortOfMessages()
         || (next.limitMicros() > credit.limitMicros()
             && mark.frontier().micros()
@@ -186,12 +206,15 @@ final class StreamReceiver {
       MessageTopic topic =
           next.barrier() != credit.barrier() ? MessageTopic.BARRIER : MessageTopic.ROUTE;
       credit = next;
+      grantedWindowBytes = raises ? windowBytes : grantedWindowBytes;
       creditedAtMicros = now;
       sendCredit(topic.message().varint(StreamMultiplexer.CREDIT).int64(stream));
     }
   }
 
   void close() {
+    closed = true;
+    noteOnTheWay();
     host.network().send(server, StreamMultiplexer.message(StreamMultiplexer.CLOSE, stream));
   }
 

@@ -85,9 +85,11 @@ public final class StreamSender {
     host.network().send(consumerNode, StreamMultiplexer.message(StreamMultiplexer.GONE, stream));
   }
 
-  /** Whether the consumer allows another message with events. */
+  /** Whether the consumer allows another message with events, and the link has room for it. */
   public boolean hasCredit() {
-    return creditBytes() > 0 && maySendMessage();
+    return creditBytes() > 0
+        && maySendMessage()
+        && host.network().backlogBytes(consumerNode) < host.busyLinkBytes();
   }
 
   /** How many more bytes of events the consumer has allowed. */

@@ -121,7 +121,7 @@ class JournalTest {
     int limitBytes = 16 << 10;
     world
         .machine(0)
-        .setTuning(size -> size == SizeLimit.UNWRITTEN_BYTES ? limitBytes : size.usual());
+        .setTuning(size -> size == SizeLimit.LANE_MEMORY_BYTES ? 4 * limitBytes : size.usual());
     restart();
     fill(1, 0);
     disk().failReads(1);

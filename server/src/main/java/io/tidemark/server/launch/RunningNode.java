@@ -130,7 +130,7 @@ final class RunningNode implements NodeContext {
         clock instanceof SimulatedClock simulated
             ? new SimulatedFaults(name, simulated, network.impairments(), file.security())
             : null;
-    host = new ServerHost(shared, setup, network, disk, clock, this::restartEngine);
+    host = newHost(disk, clock);
     layout.onChange(this::membersChanged);
   }
 
@@ -227,8 +227,7 @@ final class RunningNode implements NodeContext {
         .thenApplyAsync(stopped -> reopenDisk(), shared.threads().blocking())
         .thenComposeAsync(
             disk -> {
-              host =
-                  new ServerHost(shared, setup, network, disk, host.clock(), this::restartEngine);
+              host = newHost(disk, host.clock());
               return open();
             },
             loop::execute)
@@ -240,6 +239,14 @@ final class RunningNode implements NodeContext {
                   .halt("It could not restart.", requireNonNullElse(failure.getCause(), failure));
               return null;
             });
+  }
+
+  /** The transport and the clients' limits outlast the engine, and are charged to each in turn. */
+  private ServerHost newHost(FolderDisk disk, ClockSource clock) {
+    var fresh = new ServerHost(shared, setup, network, disk, clock, this::restartEngine);
+    network.chargeTo(fresh.memory());
+    shared.limits().chargeTo(setup.self(), fresh.memory());
+    return fresh;
   }
 
   private void stopEngine() {

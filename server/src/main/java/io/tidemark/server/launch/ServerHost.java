@@ -31,11 +31,8 @@ import org.slf4j.LoggerFactory;
 final class ServerHost implements Host {
   private static final Logger LOG = LoggerFactory.getLogger(ServerHost.class);
 
-  /**
-   * What does not shrink with the heap: some 45 MB for the JVM, its collector and the relays'
-   * buffers, and what owners and previews may take beyond their budget while they spill.
-   */
-  private static final long RESERVED_HEAP_BYTES = 80 << 20;
+  /** What does not shrink with the heap: classes' data, connections, and the collector's needs. */
+  private static final long RESERVED_HEAP_BYTES = 48 << 20;
 
   private final ProcessContext shared;
   private final int self;
@@ -48,7 +45,7 @@ final class ServerHost implements Host {
   private final Counters counters;
   private final HaltHandler halt;
   private final MemoryBudget memory;
-  private final Tuning tuning = Tuning.forHeap(Runtime.getRuntime().maxMemory());
+  private final Tuning tuning;
   private final TableHash tableHash = new TableHash(new SecureRandom().nextLong());
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
@@ -87,10 +84,9 @@ final class ServerHost implements Host {
     network = new ForwardingNetwork(this, transport);
     Settings settings = layout().settings();
     long heapBytes = Runtime.getRuntime().maxMemory();
-    memory =
-        new MemoryBudget(
-            heapBytes * 2 / 3 / shared.nodes(), memoryBudget(settings, heapBytes, shared.nodes()));
-    long memoryBudgetBytes = memoryBudget();
+    tuning = Tuning.forHeap(heapBytes / shared.nodes());
+    memory = memory(settings, heapBytes, shared.nodes());
+    long memoryBudgetBytes = memory.ceilingBytes(MemoryBudget.Use.STATE);
     if (settings.memoryBytes() > memoryBudgetBytes) {
       LOG.warn(
           "memory_mb is more than this node's heap can spare, so it spills at {} MB. Raise -Xmx for more.",
@@ -187,15 +183,17 @@ final class ServerHost implements Host {
   }
 
   /**
-   * The owners of a process share half of its heap, or less if {@code memory_mb} says so. With more
-   * they would exhaust the heap before they spill, and again at each start. Of a heap under 800 MB
-   * they get less, down to a quarter: while the disk is behind, their slack, the events on their
-   * way, the copies that spills make and the journal's cache take nearly a budget more.
+   * The nodes of a process share two thirds of its heap, and less of a small one: the rest is room
+   * for garbage. Their partitions get at most half of it, or less if {@code memory_mb} says so.
    */
-  static long memoryBudget(Settings settings, long heapBytes, int nodes) {
-    long spareBytes = Math.max(heapBytes / 4, (heapBytes - RESERVED_HEAP_BYTES) * 5 / 9);
-    long mostBytes = Math.min(heapBytes / 2, spareBytes) / nodes;
-    return settings.memoryBytes() > 0 ? Math.min(settings.memoryBytes(), mostBytes) : mostBytes;
+  static MemoryBudget memory(Settings settings, long heapBytes, int nodes) {
+    long spareBytes = Math.max(heapBytes / 3, (heapBytes - RESERVED_HEAP_BYTES) / 4 * 3);
+    long totalBytes = Math.min(heapBytes / 3 * 2, spareBytes) / nodes;
+    long wantedBytes = settings.memoryBytes() > 0 ? settings.memoryBytes() : Long.MAX_VALUE;
+    return new MemoryBudget(
+        totalBytes,
+        Math.min(wantedBytes, heapBytes / 2 / nodes),
+        Tuning.forHeap(heapBytes / nodes));
   }
 
   @Override

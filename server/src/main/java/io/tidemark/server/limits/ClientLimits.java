@@ -1,6 +1,7 @@
 package io.tidemark.server.limits;
 
 import io.netty.channel.Channel;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.server.limits.LimitException.Kind;
 import io.tidemark.server.runtime.Caller;
 import java.net.Inet6Address;
@@ -66,6 +67,7 @@ public final class ClientLimits {
       Map<ClientDeadline, Long> timeouts) {}
 
   private final ClientCapacity capacity;
+  private final ClientMemory memory = new ClientMemory();
   private final long[] held = new long[Resource.COUNT];
   private final Map<Object, ClientAccount> accounts = new HashMap<>();
   private final Set<ClientConnection> open = new LinkedHashSet<>();
@@ -92,6 +94,11 @@ public final class ClientLimits {
   public ClientLimits tickOn(ScheduledExecutorService timer) {
     timer.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     return this;
+  }
+
+  /** Has requests and replies count against a node's budget, in the place of its earlier one. */
+  public synchronized void chargeTo(int node, MemoryBudget budget) {
+    memory.chargeTo(node, budget);
   }
 
   public ClientCapacity capacity() {
@@ -217,7 +224,10 @@ public final class ClientLimits {
   private void makeRoom(
       ClientConnection asker, ClientAccount account, Resource resource, long amount) {
     while (true) {
-      boolean nodeFull = held[resource.ordinal()] + amount > capacity.total(resource);
+      boolean nodeFull =
+          held[resource.ordinal()] + amount > capacity.total(resource)
+              || (resource.isMemory()
+                  && !memory.hasRoom(amount, held[resource.ordinal()] - asker.held(resource)));
       boolean tokenFull =
           hasShare(account) && account.held(resource) + amount > capacity.tokenShare(resource);
       if (!nodeFull && !tokenFull) {
@@ -294,6 +304,9 @@ public final class ClientLimits {
     if (connection.held[index] == 0) {
       holders.get(resource.ordinal()).add(connection);
     }
+    if (resource.isMemory()) {
+      memory.add(amount);
+    }
     held[index] += amount;
     connection.account.held[index] += amount;
     connection.held[index] += amount;
@@ -351,7 +364,10 @@ public final class ClientLimits {
           case TOKEN_FULL ->
               "The token '" + account.caller.name() + "' has its limit of " + limit + " here.";
           case TOO_LARGE -> "This call alone needs more than the limit of " + limit + ".";
-          default -> "This node has its limit of " + limit + ".";
+          default ->
+              "This node has its limit of "
+                  + limit
+                  + (resource.isMemory() ? ", or is short of memory." : ".");
         };
     if (ticks >= nextWarningTick) {
       nextWarningTick = ticks + TICKS_BETWEEN_WARNINGS;

@@ -26,6 +26,10 @@ public enum Resource {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  boolean isMemory() {
+    return this == REQUEST_BYTES || this == REPLY_BYTES;
+  }
+
   boolean isSocket() {
     return this == UNAUTHENTICATED_CONNECTIONS || this == PEER_HANDSHAKES || this == CONNECTIONS;
   }

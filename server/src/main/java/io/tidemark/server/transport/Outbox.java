@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Frames for one peer that wait: for the end of the turn, a simulated delay, or a connection. */
 final class Outbox {
-  /** Beyond this, here or in the socket's queue, messages are dropped. */
-  static final int LIMIT_BYTES = 32 << 20;
-
   private static final int MIN_BATCH_BYTES = 1 << 10;
 
   private static final class Batch {
@@ -28,10 +25,6 @@ final class Outbox {
   private final Queue<Batch> sealed = new ArrayDeque<>(4);
   private long sizeBytes;
   private long lastDueMicros = Long.MIN_VALUE;
-
-  boolean full() {
-    return sizeBytes > LIMIT_BYTES;
-  }
 
   long sizeBytes() {
     return sizeBytes;

@@ -27,6 +27,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   private static final int GREETING_SECONDS = 5;
 
+  /**
+   * Never reached: {@link LinkMemory} limits the queue, and this mark only serves to measure it.
+   */
+  private static final int HIGH_WATER_BYTES = 1 << 30;
+
   private final PeerNetwork network;
   private final Channel channel;
   private final boolean dialed;
@@ -55,8 +60,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     Sockets.giveUpAfter(channel, UNACKNOWLEDGED_MILLIS);
     channel
         .config()
-        .setWriteBufferWaterMark(
-            new WriteBufferWaterMark(Outbox.LIMIT_BYTES / 2, Outbox.LIMIT_BYTES));
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(HIGH_WATER_BYTES, HIGH_WATER_BYTES));
     channel
         .config()
         .setRecvByteBufAllocator(
@@ -77,6 +81,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   boolean heardJustNow() {
     return secondsUnheard <= 1;
+  }
+
+  long unsentBytes() {
+    return channel.isActive() ? Math.max(0, HIGH_WATER_BYTES - channel.bytesBeforeUnwritable()) : 0;
   }
 
   void write(ByteBuf bytes) {

@@ -41,20 +41,13 @@ final class PeerLink {
   }
 
   long backlogBytes() {
-    long unsent =
-        current == null ? 0 : Outbox.LIMIT_BYTES - current.channel().bytesBeforeUnwritable();
-    return outbox.sizeBytes() + unsent;
+    return outbox.sizeBytes() + (current == null ? 0 : current.unsentBytes());
   }
 
-  /** Returns false if the message was dropped, because the peer is far behind. */
-  boolean send(byte[] message) {
-    if (outbox.full() || (current != null && !current.channel().isWritable())) {
-      return false;
-    }
+  void send(byte[] message) {
     if (outbox.add(message)) {
       network.flushSoon(this);
     }
-    return true;
   }
 
   /** Ends the turn's batch. Returns when {@link #release} may send it. */

@@ -6,8 +6,10 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Network;
 import io.tidemark.host.SavedIdentity;
+import io.tidemark.host.Timing;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.Sockets;
@@ -43,6 +45,7 @@ public final class PeerNetwork implements Network {
   private final List<PeerLink> links = new ArrayList<>();
   private final List<PeerLink> unflushed = new ArrayList<>();
   private final Set<PeerConnection> connections = ConcurrentHashMap.newKeySet();
+  private final LinkMemory memory = new LinkMemory();
   private final Impairments impairments;
   private final DelayLine delayLine;
   private final Dialer dialer;
@@ -79,9 +82,15 @@ public final class PeerNetwork implements Network {
             listening -> {
               listener = listening;
               loop.every(Micros.SECOND, () -> connections.forEach(PeerConnection::age));
+              loop.every(Timing.ROUND_TRIP_MICROS, memory::refresh);
               return handshake.begin();
             },
             loop::execute);
+  }
+
+  /** Has the messages that wait on links count against that budget. */
+  public void chargeTo(MemoryBudget budget) {
+    memory.chargeTo(budget);
   }
 
   /** Until this is called, messages are dropped. */
@@ -153,7 +162,8 @@ public final class PeerNetwork implements Network {
     }
     if (to == setup.self()) {
       loop.execute(() -> deliver(to, message));
-    } else if (talksTo(to) && link(to).send(message)) {
+    } else if (talksTo(to) && memory.hasRoom(link(to), message.length)) {
+      link(to).send(message);
       count(to, PeerFrameCodec.HEADER_BYTES + message.length, payloadBytes);
     }
   }
@@ -314,6 +324,7 @@ public final class PeerNetwork implements Network {
       } else {
         delayLine.add(link, now, due);
       }
+      memory.charge(link);
     }
     unflushed.clear();
   }

@@ -60,6 +60,8 @@ public enum Promise {
   NO_HALTS,
   /** A node is not whole while a history file is missing, or is harmed and has been scrubbed. */
   WHOLE_HAS_ITS_HISTORY,
+  /** Queues and caches stay within the node's budget for memory. */
+  MEMORY_BOUNDED,
   /** No owner reports that its finals differ, and no message is unreadable. */
   NO_ALARMS,
   /** Once all is healed, every node serves again and finals catch up. */

@@ -35,7 +35,7 @@ public final class OverloadFault {
           SizeLimit.LANE_READ_BYTES,
           SizeLimit.STREAM_CREDIT_BYTES,
           SizeLimit.RELAY_BATCH_BYTES,
-          SizeLimit.OWNER_BACKLOG_BYTES,
+          SizeLimit.FEED_MEMORY_BYTES,
           SizeLimit.CATCH_UP_SLICE_BYTES,
           SizeLimit.HISTORY_REPLY_BYTES,
           SizeLimit.SNAPSHOT_CHUNK_BYTES);
@@ -62,7 +62,7 @@ public final class OverloadFault {
   public Map<SizeLimit, Integer> sizes() {
     Map<SizeLimit, Integer> sizes = new EnumMap<>(SizeLimit.class);
     FLOW_LIMITS.forEach(size -> sizes.put(size, Math.max(size.least(), scaled(size))));
-    sizes.put(SizeLimit.LONG_OWNER_QUEUE_BYTES, scaled(SizeLimit.LONG_OWNER_QUEUE_BYTES));
+
     sizes.put(SizeLimit.MIN_INTAKE_BYTES_PER_SECOND, scaled(SizeLimit.MIN_INTAKE_BYTES_PER_SECOND));
     sizes.put(SizeLimit.COPY_MEGABYTE_BYTES, COPY_MEGABYTE_BYTES);
     return sizes;

@@ -98,13 +98,18 @@ public final class SimulatedMachine {
   public void setMemory(long totalBytes, long mostStateBytes) {
     memoryBytes = totalBytes;
     memoryBudget = mostStateBytes;
+    resizeMemory();
+  }
+
+  private void resizeMemory() {
     if (process != null) {
-      process.memory().resize(totalBytes, mostStateBytes);
+      process.memory().resize(memoryBytes, memoryBudget, tuning);
     }
   }
 
   public void setTuning(Tuning sizes) {
     tuning = sizes;
+    resizeMemory();
   }
 
   /** How busy the machine is: timers and tasks run up to this late. */

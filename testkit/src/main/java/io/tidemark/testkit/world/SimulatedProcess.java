@@ -65,7 +65,7 @@ final class SimulatedProcess implements Host {
   SimulatedProcess(SimulatedMachine machine, boolean warm) {
     this.machine = machine;
     world = machine.world;
-    memory = new MemoryBudget(machine.memoryBytes(), machine.memoryBudget());
+    memory = new MemoryBudget(machine.memoryBytes(), machine.memoryBudget(), machine.tuning());
     disk = machine.disk();
     layout = machine.firstLayout;
     random = machine.random.split();

@@ -8,6 +8,7 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Milestone;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.node.ReplicaStatus;
@@ -74,6 +75,7 @@ public final class Metrics {
       registry.register(timeToFinal.histogram());
       registerCounters(engine.counters());
       registerGauges();
+      registerMemory();
       LimitMetrics.register(registry, node.limits());
       ProcessMetrics.register(registry);
     }
@@ -102,6 +104,26 @@ public final class Metrics {
             value -> {
               for (Refusal refusal : Refusal.values()) {
                 value.call(counters.get(refusal), refusal.code());
+              }
+            })
+        .register(registry);
+  }
+
+  private void registerMemory() {
+    gauge(
+        "memory_budget_bytes",
+        "All the memory that this node may fill.",
+        s -> node.host().memory().totalBytes());
+    GaugeWithCallback.builder()
+        .name(PREFIX + "memory_held_bytes")
+        .help("What this node holds of its budget.")
+        .labelNames("use")
+        .callback(
+            value -> {
+              for (MemoryBudget.Use use : MemoryBudget.Use.values()) {
+                value.call(
+                    (double) node.host().memory().heldBytes(use),
+                    use.name().toLowerCase(Locale.ROOT));
               }
             })
         .register(registry);
