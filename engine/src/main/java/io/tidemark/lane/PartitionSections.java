@@ -2,6 +2,7 @@ package io.tidemark.lane;
 
 import io.tidemark.cluster.Proposal;
 import io.tidemark.event.EventBatch;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.function.Consumer;
@@ -32,6 +33,12 @@ public final class PartitionSections {
     out.varint(PROPOSAL).bytes(proposal.writeTo(new WireWriter()).toBytes());
   }
 
+  public static void write(Slices out, Proposal proposal) {
+    WireWriter section = new WireWriter();
+    write(section, proposal);
+    out.add(section);
+  }
+
   /** Moves to the next run of events. */
   public boolean next() {
     return next(proposal -> {});
@@ -55,6 +62,11 @@ public final class PartitionSections {
   /** Copies this section, with its label. */
   public void copyTo(WireWriter out) {
     out.raw(in.array(), start, in.position() - start);
+  }
+
+  /** Adds this section, with its label, and does not copy it. */
+  public void addTo(Slices out) {
+    out.add(in.array(), start, in.position() - start);
   }
 
   public EventBatch events() {

@@ -5,6 +5,7 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Network;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Slices;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -43,8 +44,8 @@ public final class EpochGate implements Network {
   }
 
   @Override
-  public void send(int to, byte[] message, int payloadBytes) {
-    if (!store.isFrozen() || OPEN_WHILE_FROZEN.contains(MessageTopic.of(message[0]))) {
+  public void send(int to, Slices message, int payloadBytes) {
+    if (!store.isFrozen() || OPEN_WHILE_FROZEN.contains(MessageTopic.of(message.firstByte()))) {
       host.network().send(to, message, payloadBytes);
     }
   }

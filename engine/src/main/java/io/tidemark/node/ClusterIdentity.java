@@ -8,6 +8,7 @@ import io.tidemark.host.Network;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.BitSet;
@@ -134,7 +135,7 @@ final class ClusterIdentity {
         ask(from);
       }
     }
-    return (theirs == number() && theirs != NONE) || needsNoIdentity(from, message);
+    return (theirs == number() && theirs != NONE) || needsNoIdentity(from, message[0]);
   }
 
   /** Notes the identity that a peer has shown. It may have joined without this node's knowledge. */
@@ -353,10 +354,10 @@ final class ClusterIdentity {
             .bool(saved.founding()));
   }
 
-  private boolean needsNoIdentity(int peer, byte[] message) {
+  private boolean needsNoIdentity(int peer, byte topic) {
     return peer == host.self()
-        || message[0] == MessageTopic.IDENTITY.code()
-        || message[0] == MessageTopic.FOUNDING.code();
+        || topic == MessageTopic.IDENTITY.code()
+        || topic == MessageTopic.FOUNDING.code();
   }
 
   private static String describeConflict(String one, String other) {
@@ -370,8 +371,8 @@ final class ClusterIdentity {
 
   private final class Outgoing implements Network {
     @Override
-    public void send(int to, byte[] message, int payloadBytes) {
-      if (state != State.WAITING || needsNoIdentity(to, message)) {
+    public void send(int to, Slices message, int payloadBytes) {
+      if (state != State.WAITING || needsNoIdentity(to, message.firstByte())) {
         host.network().send(to, MessageTrailer.append(message, epoch, number()), payloadBytes);
       }
     }

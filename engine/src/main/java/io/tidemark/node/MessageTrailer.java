@@ -1,8 +1,8 @@
 package io.tidemark.node;
 
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Slices;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * What every message between nodes ends with: the epoch of the sender's accepted losses, and the
@@ -14,9 +14,12 @@ public final class MessageTrailer {
   private MessageTrailer() {}
 
   public static byte[] append(byte[] message, int epoch, int identity) {
-    byte[] longer = Arrays.copyOf(message, message.length + BYTES);
-    ByteBuffer.wrap(longer).position(message.length).putInt(epoch).putInt(identity);
-    return longer;
+    return append(Slices.of(message), epoch, identity).toBytes();
+  }
+
+  static Slices append(Slices message, int epoch, int identity) {
+    byte[] trailer = ByteBuffer.allocate(BYTES).putInt(epoch).putInt(identity).array();
+    return new Slices().add(message).add(trailer);
   }
 
   static int identityOf(byte[] message) {

@@ -12,7 +12,6 @@ import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.route.stream.StreamSender;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +27,7 @@ final class LaneFeeds {
   private final ReadIndex readIndex;
   private final Alarm alarm;
   private final List<LaneFeed> laneFeeds = new ArrayList<>();
-  private final WireWriter scratch = new WireWriter();
+
   private long frontier = Micros.BEGINNING;
   private long committedAtMicros = Micros.BEGINNING;
   private long pumpedAtMicros = Micros.BEGINNING;
@@ -126,11 +125,6 @@ final class LaneFeeds {
 
   long pumpedUpTo() {
     return pumpedUpTo;
-  }
-
-  WireWriter scratch() {
-    scratch.clear();
-    return scratch;
   }
 
   void remove(LaneFeed laneFeed) {

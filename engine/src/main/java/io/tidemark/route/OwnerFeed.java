@@ -11,7 +11,7 @@ import io.tidemark.route.stream.StreamMark;
 import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.route.stream.StreamSender;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.WireWriter;
+import io.tidemark.wire.Slices;
 
 /**
  * One owner's feed from a relay: a cursor into the relay's {@link RelayBacklog}, which moves as the
@@ -128,15 +128,15 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
 
   /** Sends one batch, and in the same message as many after it as are allowed. */
   private void sendFrom(long first) {
-    WireWriter out = relay.scratch();
+    Slices out = new Slices();
     long mostBytes = Math.min(sender.creditBytes(), host.tuning().get(SizeLimit.RELAY_BATCH_BYTES));
     long next = first;
     FeedBatch batch;
     do {
       batch = backlog.get(next++);
-      int bytes = batch.writeTo(out, request.partitions());
+      int bytes = batch.addTo(out, request.partitions());
       overshootBytes = isAtLimit(batch.newest()) ? overshootBytes + bytes : 0;
-    } while (next < backlog.end() && out.size() < mostBytes && !hasOvershot());
+    } while (next < backlog.end() && out.sizeBytes() < mostBytes && !hasOvershot());
     source = new Cursor(next);
     StreamMark mark = batch.mark();
     StreamMark newest = backlog.get(backlog.end() - 1).mark();
@@ -147,7 +147,7 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
   }
 
   /** The mark has the relay's barrier, and the owner is sent its own. */
-  private void send(StreamMark mark, WireWriter sections) {
+  private void send(StreamMark mark, Slices sections) {
     sentFrontier = sentFrontier.max(mark.frontier());
     barriers.pass(mark.barrier());
     sender.send(
@@ -188,9 +188,9 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
 
   @Override
   public void take(FeedBatch batch) {
-    WireWriter out = relay.scratch();
-    batch.writeTo(out, request.partitions());
-    if (out.size() > 0 || sender.maySendMessage()) {
+    Slices out = new Slices();
+    batch.addTo(out, request.partitions());
+    if (out.sizeBytes() > 0 || sender.maySendMessage()) {
       send(batch.mark(), out);
     }
   }

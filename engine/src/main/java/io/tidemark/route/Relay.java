@@ -13,7 +13,6 @@ import io.tidemark.route.stream.StreamMark;
 import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.route.stream.StreamSender;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -46,7 +45,7 @@ final class Relay implements RowMerge.Sink {
   private final RowMerge shared;
   private final RelayBacklog backlog;
   private final List<OwnerFeed> feeds = new ArrayList<>();
-  private final WireWriter scratch = new WireWriter();
+
   private long talliedAtMicros = Micros.BEGINNING;
   private long timedEndMicros;
   private boolean overloaded;
@@ -198,11 +197,6 @@ final class Relay implements RowMerge.Sink {
     backlog.close();
     feeds.forEach(feed -> feed.sender().end());
     onClose.accept(this);
-  }
-
-  WireWriter scratch() {
-    scratch.clear();
-    return scratch;
   }
 
   /** All its merges ask their lanes for it with the next tick. */

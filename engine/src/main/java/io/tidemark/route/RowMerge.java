@@ -4,7 +4,6 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
-import io.tidemark.event.EventBatch;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
@@ -17,7 +16,7 @@ import io.tidemark.route.stream.StreamMark;
 import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.WireWriter;
+import io.tidemark.wire.Slices;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -37,7 +36,8 @@ final class RowMerge {
   /** How long the other holders get to offer entries that one holder has removed. */
   private static final long OTHER_HOLDERS_MICROS = 2 * Timing.RETRY_MICROS;
 
-  private static final byte[] EMPTY = {};
+  /** Never added to. */
+  private static final Slices EMPTY = new Slices();
 
   /** Where the batches go. */
   interface Sink extends StreamConsumer.FlowControl {
@@ -57,8 +57,11 @@ final class RowMerge {
   private final long fromMicros;
   private final Sink sink;
   private final List<Source> sources = new ArrayList<>();
-  private final WireWriter[] pending;
-  private final WireWriter pendingProposals = new WireWriter(0);
+
+  /** The sections that have come since the last flush, by partition. */
+  private final Slices[] pending;
+
+  private Slices pendingProposals = new Slices();
   private final Consumer<Proposal> passOn = this::passOn;
   private final Alarm alarm;
   private final long openedAtMicros;
@@ -83,8 +86,8 @@ final class RowMerge {
     this.sink = sink;
     pending =
         IntStream.range(partitions.first(), partitions.end())
-            .mapToObj(i -> new WireWriter())
-            .toArray(WireWriter[]::new);
+            .mapToObj(i -> new Slices())
+            .toArray(Slices[]::new);
     alarm = new Alarm(host.loop(), this::flushUnlessIsolated);
     openedAtMicros = flushedAtMicros = host.loop().nowMicros();
 
@@ -148,13 +151,13 @@ final class RowMerge {
   }
 
   private void flush() {
-    EventBatch[] events = new EventBatch[pending.length];
+    Slices[] events = new Slices[pending.length];
     for (int i = 0; i < pending.length; i++) {
-      events[i] = pending[i].size() == 0 ? EventBatch.EMPTY : new EventBatch(pending[i].toBytes());
-      pending[i].clear();
+      events[i] = pending[i].isEmpty() ? EMPTY : pending[i];
+      pending[i] = pending[i].isEmpty() ? pending[i] : new Slices();
     }
-    byte[] proposals = pendingProposals.size() == 0 ? EMPTY : pendingProposals.toBytes();
-    pendingProposals.clear();
+    Slices proposals = pendingProposals;
+    pendingProposals = new Slices();
     flushedAtMicros = host.loop().nowMicros();
     if (pendingBytes > 0) {
       context.activity().sawEvents();
@@ -179,9 +182,9 @@ final class RowMerge {
   private void passOn(Proposal proposal) {
     // If its lane loses it, an owner may still get it from this relay, so all others must too.
     context.changes().add(proposal);
-    int before = pendingProposals.size();
+    int before = pendingProposals.sizeBytes();
     PartitionSections.write(pendingProposals, proposal);
-    pendingBytes += pendingProposals.size() - before;
+    pendingBytes += pendingProposals.sizeBytes() - before;
   }
 
   private Frontier frontier() {
@@ -368,7 +371,7 @@ final class RowMerge {
 
       while (mark.position() > position && events.next(passOn)) {
         if (partitions.contains(events.partition())) {
-          events.events().writeTo(pending[events.partition() - partitions.first()]);
+          events.addTo(pending[events.partition() - partitions.first()]);
           pendingBytes += events.length();
         }
       }

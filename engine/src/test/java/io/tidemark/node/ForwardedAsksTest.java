@@ -15,6 +15,7 @@ import io.tidemark.result.Stage;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireReader;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -147,8 +148,8 @@ class ForwardedAsksTest {
     Network network =
         new Network() {
           @Override
-          public void send(int to, byte[] message, int payloadBytes) {
-            sentBytes += message.length;
+          public void send(int to, Slices message, int payloadBytes) {
+            sentBytes += message.sizeBytes();
             if (!losesAll) {
               real.network().send(to, message, payloadBytes);
             }

@@ -19,6 +19,7 @@ import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireReader;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -162,7 +163,7 @@ class QueryFairnessTest {
     Network network =
         new Network() {
           @Override
-          public void send(int to, byte[] message, int payloadBytes) {
+          public void send(int to, Slices message, int payloadBytes) {
             real.network().send(to, message, payloadBytes);
           }
 

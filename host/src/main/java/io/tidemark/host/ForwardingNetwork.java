@@ -5,6 +5,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
@@ -72,7 +73,7 @@ public final class ForwardingNetwork implements Network {
     int unansweredProbes;
 
     /** A small message that may have been lost, to send again when a detour is found. */
-    byte @Nullable [] unanswered;
+    @Nullable Slices unanswered;
 
     Link(int peer) {
       this.peer = peer;
@@ -102,8 +103,8 @@ public final class ForwardingNetwork implements Network {
   }
 
   @Override
-  public void send(int to, byte[] message, int payloadBytes) {
-    if (!isPeer(to) || !MessageTopic.takesDetours(message)) {
+  public void send(int to, Slices message, int payloadBytes) {
+    if (!isPeer(to) || message.isEmpty() || !MessageTopic.takesDetours(message.firstByte())) {
       transport.send(to, message, payloadBytes);
       return;
     }
@@ -113,7 +114,7 @@ public final class ForwardingNetwork implements Network {
     link.sentMicros = now;
     // What is sent just after a message from the peer is probably a reply, and will get none.
     if (now - link.heardMicros > paced(SLACK_MICROS)) {
-      link.unanswered = message.length <= MAX_REPEATED_BYTES ? message : null;
+      link.unanswered = message.sizeBytes() <= MAX_REPEATED_BYTES ? message : null;
       if (link.probeDueMicros == Micros.NEVER) {
         link.probeDueMicros = now + timeoutMicros(link);
         alarm.ringBy(link.probeDueMicros);
@@ -147,7 +148,7 @@ public final class ForwardingNetwork implements Network {
 
   private void receive(int hop, int from, byte[] message, Receiver engine) {
     if (message.length == 0 || message[0] != MessageTopic.LINK.code()) {
-      if (isPeer(from) && MessageTopic.takesDetours(message)) {
+      if (isPeer(from) && message.length > 0 && MessageTopic.takesDetours(message[0])) {
         link(from).heard(host.loop().nowMicros());
         link(from).inboundHop = hop;
       }
@@ -191,7 +192,7 @@ public final class ForwardingNetwork implements Network {
     if (hop == link.peer) {
       use(hop, link);
     } else if (link.unansweredProbes > 0) {
-      byte[] unanswered = hop == link.firstHop ? null : link.unanswered;
+      Slices unanswered = hop == link.firstHop ? null : link.unanswered;
       use(hop, link);
       sendBy(hop, link.peer, Kind.USE_ROUTE);
       if (unanswered != null) {
@@ -278,15 +279,15 @@ public final class ForwardingNetwork implements Network {
   }
 
   private void sendBy(int hop, int to, Kind kind) {
-    sendBy(hop, to, kind.message(0).toBytes(), 0);
+    sendBy(hop, to, Slices.of(kind.message(0)), 0);
   }
 
-  private void sendBy(int hop, int to, byte[] message, int payloadBytes) {
-    if (hop == to || message.length > MAX_MESSAGE_BYTES - HEADER_BYTES) {
+  private void sendBy(int hop, int to, Slices message, int payloadBytes) {
+    if (hop == to || message.sizeBytes() > MAX_MESSAGE_BYTES - HEADER_BYTES) {
       transport.send(to, message, payloadBytes);
     } else {
-      WireWriter out = Kind.FORWARD.message(message.length).varint(to).varint(payloadBytes);
-      transport.send(hop, out.bytes(message).toBytes(), payloadBytes);
+      WireWriter head = Kind.FORWARD.message(0).varint(to).varint(payloadBytes);
+      transport.send(hop, Slices.of(head.varint(message.sizeBytes())).add(message), payloadBytes);
     }
   }
 

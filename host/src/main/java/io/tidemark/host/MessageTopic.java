@@ -72,8 +72,8 @@ public enum MessageTopic {
    * Whether a message may go round a broken link. A feed turns to a stand-in instead, and a clock
    * can be narrowed only over a short round trip.
    */
-  public static boolean takesDetours(byte[] message) {
-    return message.length > 0 && message[0] != ROUTE.code() && message[0] != CLOCK.code();
+  public static boolean takesDetours(byte code) {
+    return code != ROUTE.code() && code != CLOCK.code();
   }
 
   public WireWriter message() {

@@ -1,5 +1,6 @@
 package io.tidemark.host;
 
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireWriter;
 
 /** Messages between nodes. Any may be lost, late, repeated or out of order, but none is altered. */
@@ -17,7 +18,11 @@ public interface Network {
    *
    * @param payloadBytes how much of it is events or results; the rest is counted as gossip
    */
-  void send(int to, byte[] message, int payloadBytes);
+  void send(int to, Slices message, int payloadBytes);
+
+  default void send(int to, byte[] message, int payloadBytes) {
+    send(to, Slices.of(message), payloadBytes);
+  }
 
   /** How much of what was sent to a node has not left yet; 0 if the network cannot tell. */
   default long backlogBytes(int to) {

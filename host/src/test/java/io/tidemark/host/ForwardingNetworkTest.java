@@ -11,6 +11,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireWriter;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -253,11 +254,12 @@ class ForwardingNetworkTest {
   private Network transport(int from) {
     return new Network() {
       @Override
-      public void send(int to, byte[] message, int payloadBytes) {
-        onWire.add(new Message(from, to, message));
+      public void send(int to, Slices message, int payloadBytes) {
+        onWire.add(new Message(from, to, message.toBytes()));
         if (!cut.test(from, to)) {
           loop.schedule(
-              layout.cluster().roundTripMicros(from, to) / 2, () -> receive(to, from, message));
+              layout.cluster().roundTripMicros(from, to) / 2,
+              () -> receive(to, from, message.toBytes()));
         }
       }
 

@@ -3,6 +3,7 @@ package io.tidemark.lane.fenced;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
@@ -45,15 +46,18 @@ record AppendEntries(
     return new AppendEntries(term, committed, synced, installed, after, skipTo, terms, entries);
   }
 
-  WireWriter writeTo(WireWriter out) {
+  /** The message that begins with {@code out}. It shares the entries' bytes. */
+  Slices toMessage(WireWriter out) {
     after.writeTo(Terms.write(out, term).varint(committed).varint(synced).varint(installed));
     out.bool(skipTo.isPresent());
     skipTo.ifPresent(point -> point.writeTo(out));
     out.varint(terms.length);
+    Slices message = Slices.of(out);
     for (int i = 0; i < terms.length; i++) {
-      Terms.write(out, terms[i]).bytes(entries.get(i).bytes());
+      byte[] entry = entries.get(i).bytes();
+      message.add(Terms.write(new WireWriter(20), terms[i]).varint(entry.length)).add(entry);
     }
-    return out;
+    return message;
   }
 
   SyncNotice notice() {

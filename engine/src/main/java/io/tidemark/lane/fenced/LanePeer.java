@@ -4,6 +4,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -46,25 +47,24 @@ final class LanePeer {
   void sendHello(LaneMessageHeader.Kind kind) {
     noteAsked();
     helloAtMicros = clock.nowMicros();
-    transmit(holders.hello().toBytes(new LaneMessageHeader(holders.lane, kind)), 0);
+    transmit(Slices.of(holders.hello().toBytes(new LaneMessageHeader(holders.lane, kind))), 0);
   }
 
   void send(HolderReport own) {
     noteAsked();
     reportedAtMicros = clock.nowMicros();
-    transmit(own.writeTo(envelope(LaneMessageHeader.Kind.REPORT, 96)).toBytes(), 0);
+    transmit(Slices.of(own.writeTo(envelope(LaneMessageHeader.Kind.REPORT, 96))), 0);
   }
 
   void send(AppendEntries append) {
     int bytes = append.entryBytes();
     int count = append.entries().size();
-    WireWriter out =
-        append.writeTo(envelope(LaneMessageHeader.Kind.APPEND, 160 + bytes + 20 * count));
-    transmit(out.toBytes(), bytes - count * LaneEntry.HEADER_BYTES);
+    Slices message = append.toMessage(envelope(LaneMessageHeader.Kind.APPEND, 160));
+    transmit(message, bytes - count * LaneEntry.HEADER_BYTES);
   }
 
   /** A removed node that still runs is not told that it is gone: it would halt as a lost disk. */
-  private void transmit(byte[] message, int eventBytes) {
+  private void transmit(Slices message, int eventBytes) {
     if (host.layout().isMember(node) || !holders.isGone(node)) {
       host.network().send(node, message, eventBytes);
     }

@@ -4,8 +4,8 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireWriter;
-import java.util.Arrays;
 
 /** The sending end of a stream. It numbers its messages, so that the consumer can see any gap. */
 public final class StreamSender {
@@ -46,7 +46,7 @@ public final class StreamSender {
   }
 
   /** Sends sections of events, and the mark that holds once they have arrived. */
-  public void send(StreamMark mark, WireWriter sections) {
+  public void send(StreamMark mark, Slices sections) {
     sentAtMicros = host.loop().nowMicros();
     WireWriter head =
         StreamMultiplexer.message(StreamMultiplexer.FEED, stream)
@@ -54,19 +54,17 @@ public final class StreamSender {
             .varint(number++)
             .varint((sentAtMicros - openedAtMicros) / Micros.MILLI);
     mark.writeTo(head);
-    byte[] message = Arrays.copyOf(head.array(), head.size() + sections.size());
-    System.arraycopy(sections.array(), 0, message, head.size(), sections.size());
-    sentBytes += sections.size();
-    if (sections.size() > 0 && creditBytes() <= 0) {
+    sentBytes += sections.sizeBytes();
+    if (sections.sizeBytes() > 0 && creditBytes() <= 0) {
       host.counters().add(Counter.FEED_CREDIT_WAITS, 1);
     }
-    host.network().send(consumerNode, message, sections.size());
+    host.network().send(consumerNode, Slices.of(head).add(sections), sections.sizeBytes());
   }
 
   /** Sends a mark without events, if a message is allowed. The next mark says all that it would. */
   public void offer(StreamMark mark) {
     if (maySendMessage()) {
-      send(mark, new WireWriter(0));
+      send(mark, new Slices());
     }
   }
 

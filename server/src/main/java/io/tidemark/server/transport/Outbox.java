@@ -2,6 +2,7 @@ package io.tidemark.server.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.wire.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,8 +36,8 @@ final class Outbox {
   }
 
   /** Returns whether this is the first message since {@link #seal}. */
-  boolean add(byte[] message) {
-    int length = PeerFrameCodec.HEADER_BYTES + message.length;
+  boolean add(Slices message) {
+    int length = PeerFrameCodec.HEADER_BYTES + message.sizeBytes();
     boolean first = open.isEmpty();
     if (first || open.get(open.size() - 1).bytes.writableBytes() < length) {
       open.add(new Batch(Math.max(length, MIN_BATCH_BYTES)));

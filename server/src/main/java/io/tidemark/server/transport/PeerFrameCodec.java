@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Slices;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +25,12 @@ public final class PeerFrameCodec {
   }
 
   public static void write(byte[] message, ByteBuf out) {
-    var checksum = new CRC32C();
-    checksum.update(message, 0, message.length);
-    out.writeLong((long) message.length << 32 | checksum.getValue()).writeBytes(message);
+    write(Slices.of(message), out);
+  }
+
+  static void write(Slices message, ByteBuf out) {
+    out.writeInt(message.sizeBytes()).writeInt(message.checksum());
+    message.forEach(out::writeBytes);
   }
 
   void raiseLimit(int bytes) {

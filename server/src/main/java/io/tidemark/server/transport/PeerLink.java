@@ -3,6 +3,7 @@ package io.tidemark.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Slices;
 import org.jspecify.annotations.Nullable;
 
 /** The way to one peer. It dials when there is something to send, and uses the peer's call too. */
@@ -44,7 +45,7 @@ final class PeerLink {
     return outbox.sizeBytes() + (current == null ? 0 : current.unsentBytes());
   }
 
-  void send(byte[] message) {
+  void send(Slices message) {
     if (outbox.add(message)) {
       network.flushSoon(this);
     }

@@ -16,6 +16,7 @@ import io.tidemark.server.runtime.Sockets;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Slices;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -155,16 +156,20 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
-  public void send(int to, byte[] message, int payloadBytes) {
-    if (message.length > MAX_MESSAGE_BYTES) {
+  public void send(int to, Slices message, int payloadBytes) {
+    if (message.sizeBytes() > MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
-          "A message has " + message.length + " bytes; the limit is " + MAX_MESSAGE_BYTES + ".");
+          "A message has "
+              + message.sizeBytes()
+              + " bytes; the limit is "
+              + MAX_MESSAGE_BYTES
+              + ".");
     }
     if (to == setup.self()) {
-      loop.execute(() -> deliver(to, message));
-    } else if (talksTo(to) && memory.hasRoom(link(to), message.length)) {
+      loop.execute(() -> deliver(to, message.toBytes()));
+    } else if (talksTo(to) && memory.hasRoom(link(to), message.sizeBytes())) {
       link(to).send(message);
-      count(to, PeerFrameCodec.HEADER_BYTES + message.length, payloadBytes);
+      count(to, PeerFrameCodec.HEADER_BYTES + message.sizeBytes(), payloadBytes);
     }
   }
 

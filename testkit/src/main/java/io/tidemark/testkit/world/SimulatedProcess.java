@@ -78,7 +78,7 @@ final class SimulatedProcess implements Host {
     Network transport =
         (to, message, payloadBytes) -> {
           if (alive) {
-            world.network().send(this, to, message, payloadBytes);
+            world.network().send(this, to, message.toBytes(), payloadBytes);
           }
         };
     network = new ForwardingNetwork(this, transport);
