@@ -73,8 +73,9 @@ final class ClusterFileCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Workload workload = scaling.read(file, hosts.size());
-    Cluster cluster = Cluster.standard(hosts.size(), Settings.of(settings));
+    Workload workload = scaling.read(file, hosts.size(), settings);
+    Cluster cluster =
+        Cluster.standard(hosts.size(), workload.zones(), Settings.of(workload.settings()));
     List<ClockSpec> clocks = workload.clocks().draw(hosts.size(), workload.seed());
     List<NodeEntry> nodes =
         IntStream.range(0, hosts.size())

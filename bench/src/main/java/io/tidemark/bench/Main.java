@@ -123,7 +123,8 @@ public final class Main implements Callable<Integer> {
     if (part != null) {
       return part.run(file, scaling, log) ? 0 : 1;
     }
-    Workload workload = scaling.read(file, nodes);
+    Workload workload = scaling.read(file, nodes, settings);
+    settings.putAll(workload.settings());
     int sharing = Objects.requireNonNullElse(perProcess, workload.nodes() > MAX_PROCESSES ? 25 : 1);
     settings.putIfAbsent("pace", String.valueOf(LocalSpec.usualPace(workload.nodes())));
     long linger = scaling.lingerMicros(workload, Settings.of(settings).pace());

@@ -14,6 +14,7 @@ import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
@@ -58,7 +59,7 @@ final class PartOptions {
     }
     ClusterFile file = ClusterFile.read(cluster);
     Workload workload =
-        scaling.read(workloadFile, Math.max(Workload.REGIONS, file.cluster().size()));
+        scaling.read(workloadFile, Math.max(Workload.REGIONS, file.cluster().size()), Map.of());
     RunPlan plan =
         new RunPlan(
             workload,

@@ -7,6 +7,7 @@ import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -36,9 +37,17 @@ final class WorkloadOptions {
           "How long producers gather a batch. Default: 3, rising to 8 at 400 nodes, times the pace.")
   private @Nullable Integer lingerMs;
 
+  @Option(
+      names = "--zones",
+      paramLabel = "Z",
+      description = "Each region's nodes take so many zones in turn. Default: the workload's.")
+  private @Nullable Integer zones;
+
   /** {@code nodes} may be null. */
-  Workload read(Path file, @Nullable Integer nodes) throws IOException {
-    return WorkloadFile.parse(text(file), new Workload.Flags(nodes, rate, seconds, seed));
+  Workload read(Path file, @Nullable Integer nodes, Map<String, String> settings)
+      throws IOException {
+    return WorkloadFile.parse(
+        text(file), new Workload.Flags(nodes, rate, seconds, seed, zones, settings));
   }
 
   private static String text(Path file) throws IOException {

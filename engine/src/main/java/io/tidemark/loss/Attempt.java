@@ -126,7 +126,7 @@ final class Attempt {
     if (saved.isPresent()) {
       save(saved.get().record());
     } else if (passedMicros == Micros.BEGINNING
-        || 2 * reports.size() <= host.layout().cluster().replicas()) {
+        || 2 * reports.size() <= host.layout().holdersPerLane()) {
       host.loop().schedule(Timing.RETRY_MICROS, this::planOnceAllAreFrozen);
     } else {
       gather(new LossPlan(host.layout(), records, ballot, reports, passedMicros));

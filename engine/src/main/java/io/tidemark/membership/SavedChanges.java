@@ -19,7 +19,7 @@ public record SavedChanges(Layout layout, long knownBeforeMicros) {
       new StateFile<>(
           "members/layout",
           Format.LAYOUT_FILE,
-          in -> new SavedChanges(Layout.read(in), Micros.read(in)),
+          (in, version) -> new SavedChanges(Layout.read(in, version > 8), Micros.read(in)),
           (saved, out) -> saved.layout.writeTo(out).int64(saved.knownBeforeMicros));
 
   /** Blocks. Empty if the file is missing or damaged. */

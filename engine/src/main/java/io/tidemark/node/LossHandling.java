@@ -88,7 +88,7 @@ final class LossHandling {
                     telling,
                     named,
                     silent,
-                    stranded.isEmpty() ? 0 : host.layout().cluster().replicas() - heard.size())
+                    stranded.isEmpty() ? 0 : host.layout().holdersPerLane() - heard.size())
                 .or(() -> listConflict(heard.keySet()))
                 .or(() -> clockConflict(seen)),
             agreement.records());
@@ -190,7 +190,7 @@ final class LossHandling {
     } else if (lackingHolders > 0) {
       return Optional.of(
           "Every lane needs %d holders. Start %d more of the named nodes, with empty disks."
-              .formatted(cluster.replicas(), lackingHolders));
+              .formatted(host.layout().holdersPerLane(), lackingHolders));
     }
     return agreement
         .records()

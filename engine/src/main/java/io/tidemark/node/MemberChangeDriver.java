@@ -159,7 +159,7 @@ final class MemberChangeDriver {
             .filter(node -> node < layout.cluster().size())
             .filter(node -> layout.state(node).compareTo(MemberState.LEAVING) >= 0)
             .toList();
-    return going.size() > layout.settings().replicas() / 2
+    return going.size() > layout.holdersPerLane() / 2
         && going.stream().anyMatch(node -> layout.isMember(node) && !failureDetector.isAway(node));
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.clock.NarrowedClock;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
+import io.tidemark.cluster.Survival;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.gossip.ClusterProgress;
@@ -117,7 +118,8 @@ final class NodeHealth {
         history.scrubProgress(SeriesKind.LANE),
         history.scrubProgress(SeriesKind.ARCHIVE),
         ingest.holds().byName(ingest.promisedMicros()),
-        owner.incomplete().anywhere().spans());
+        owner.incomplete().anywhere().spans(),
+        Survival.of(host.layout(), node -> !failureDetector.isAway(node)));
   }
 
   PeerStatus peerStatus() {

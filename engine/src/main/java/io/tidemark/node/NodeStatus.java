@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import io.tidemark.cluster.Survival;
 import io.tidemark.history.ScrubProgress;
 import io.tidemark.ingest.Holds;
 import io.tidemark.lane.UnavailableEntries;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param foundCode what {@link NodeService#found} needs; null unless the node waits for that
  * @param unavailableEntries what replays wait for in the lanes that this node holds
  * @param incomplete the windows that accepted losses have left incomplete in some partition
+ * @param survival what may fail now, if stand-ins have replaced the nodes that are away
  */
 public record NodeStatus(
     String node,
@@ -39,7 +41,8 @@ public record NodeStatus(
     ScrubProgress laneScrub,
     ScrubProgress archiveScrub,
     Map<String, Holds.Hold> holds,
-    List<IncompleteSpan> incomplete) {
+    List<IncompleteSpan> incomplete,
+    Survival survival) {
 
   public boolean clockTrusted() {
     return narrowed != null;

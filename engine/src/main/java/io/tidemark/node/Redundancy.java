@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.clock.ClockVoters;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Survival;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,6 +36,7 @@ public final class Redundancy {
   private final List<String> stalls = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
   private final SortedMap<Integer, List<String>> singlePoints = new TreeMap<>();
+  private Survival survival = Survival.ANYTHING;
 
   public Redundancy(Layout layout, Collection<PeerStatus> peerStatuses) {
     this.layout = layout;
@@ -80,6 +82,11 @@ public final class Redundancy {
     return singlePoints;
   }
 
+  /** What may fail now, on top of all that has. */
+  public Survival survival() {
+    return survival;
+  }
+
   /** Finals wait for a lane from its activation until it is closed, also while its home leaves. */
   private boolean isAwaited(int lane) {
     return layout.countedFrom(lane) != Micros.NEVER
@@ -90,7 +97,7 @@ public final class Redundancy {
   private void judgeLane(int lane) {
     List<Integer> holders = holders(lane);
     List<Integer> voters = holders.stream().filter(node -> votes(node, lane)).toList();
-    if (voters.size() < layout.cluster().replicas()) {
+    if (voters.size() < layout.holdersPerLane()) {
       List<Integer> waiting =
           holders.stream().filter(node -> !voters.contains(node) && stores(node, lane)).toList();
       List<Integer> absent =
@@ -100,7 +107,7 @@ public final class Redundancy {
               .formatted(
                   name(lane),
                   voters.size() + waiting.size(),
-                  layout.cluster().replicas(),
+                  layout.holdersPerLane(),
                   absent.isEmpty() ? "" : ", and none on " + names(absent, " or "),
                   waiting.isEmpty()
                       ? ""
@@ -181,6 +188,8 @@ public final class Redundancy {
   }
 
   private void judge(List<Integer> working, int needed, String stall, String risk) {
+    int[] nodes = working.stream().mapToInt(node -> node).toArray();
+    survival = survival.min(Survival.of(layout.cluster(), nodes, needed));
     if (working.size() < needed) {
       stalls.add(stall);
     } else if (working.size() == needed) {

@@ -14,9 +14,6 @@ import java.util.stream.IntStream;
  * order, so of two that conflict, the later is rejected everywhere.
  */
 final class ChangeRules {
-  /** With copies in fewer regions than this, the loss of one region could stop a lane. */
-  private static final int SAFE_REGIONS = 3;
-
   private ChangeRules() {}
 
   static Optional<String> objection(Layout layout, MemberChange change) {
@@ -46,6 +43,8 @@ final class ChangeRules {
     for (MemberChange.Joiner joiner : joiners) {
       if (!Member.isValidName(joiner.name())) {
         return Optional.of("A node's name " + Member.NAME_RULE + ".");
+      } else if (joiner.member().hasZone() && !Member.isValidZone(joiner.member().zone())) {
+        return Optional.of("A node's zone " + Member.ZONE_RULE + ".");
       } else if (cluster.numberOf(joiner.name()) >= 0 || !names.add(joiner.name())) {
         return Optional.of(
             "The name %s is taken. A name is never used twice, even after its node is removed."
@@ -79,19 +78,26 @@ final class ChangeRules {
     Cluster cluster = layout.cluster();
     int[] now = layout.nodes(MemberState.ACTIVE);
     int[] left = IntStream.of(now).filter(node -> !leaving.contains(node)).toArray();
-    int leastNodes = cluster.replicas();
+    int leastNodes = layout.holdersPerLane();
     if (left.length < leastNodes) {
       return Optional.of(
           "That would leave %d nodes, and all data needs %d copies. Add nodes first."
               .formatted(left.length, leastNodes));
     }
-    long leastRegions = Math.min(regions(cluster, now), SAFE_REGIONS);
+    long leastRegions = Math.min(regions(cluster, now), safeRegions(layout));
     if (regions(cluster, left) < leastRegions) {
       return Optional.of(
           "That would leave nodes in %d regions, and copies must be in %d. Add nodes first."
               .formatted(regions(cluster, left), leastRegions));
     }
     return Optional.empty();
+  }
+
+  /** With copies in fewer regions than this, a lane could not survive what it should. */
+  private static int safeRegions(Layout layout) {
+    // Five replicas are spread over however many regions there are.
+    Survive level = layout.cluster().replicas() == 5 ? Survive.ONE : layout.placement().survive();
+    return 2 * level.regions() + 1;
   }
 
   private static long regions(Cluster cluster, int[] nodes) {

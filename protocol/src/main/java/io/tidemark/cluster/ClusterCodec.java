@@ -16,15 +16,28 @@ public final class ClusterCodec {
     out.list(cluster.regions().names(), WireWriter::string);
     out.list(
         cluster.regions().roundTripMs(), (to, row) -> to.list(row, (cell, ms) -> cell.varint(ms)));
-    out.list(cluster.members(), (to, member) -> to.string(member.name()).varint(member.region()));
+    out.list(cluster.members(), ClusterCodec::writeMember);
     return writeMap(out, settings);
   }
 
+  public static WireWriter writeMember(WireWriter out, Member member) {
+    return out.string(member.name()).varint(member.region()).string(member.zone());
+  }
+
+  /** Files of format 8 have no zones. */
+  public static Member readMember(WireReader in, boolean hasZone) {
+    return new Member(in.string(), in.natural(), hasZone ? in.string() : Member.NO_ZONE);
+  }
+
   public static Cluster read(WireReader in) {
+    return read(in, true);
+  }
+
+  static Cluster read(WireReader in, boolean hasZones) {
     try {
       Regions regions =
           new Regions(in.list(WireReader::string), in.list(row -> row.list(WireReader::natural)));
-      List<Member> members = in.list(member -> new Member(member.string(), member.natural()));
+      List<Member> members = in.list(member -> readMember(member, hasZones));
       Map<String, String> settings = readMap(in);
       // A newer node may have settings that this program has never heard of.
       settings.keySet().retainAll(Settings.DEFAULTS.toMap().keySet());

@@ -1,10 +1,14 @@
 package io.tidemark.cluster;
 
+import io.tidemark.time.Micros;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * How long news of a saved entry takes by distance alone. It goes from the lane's home to the
- * holder that feeds the relays, its <i>feeder</i>, and from there to the owners in every region.
+ * How long news of a saved entry takes by distance alone. It goes from the lane's leader to a
+ * holder that feeds relays, a <i>feeder</i>, and from there to the owners. Where this class takes a
+ * lane as its holders' regions, the leader's comes first.
  */
 final class FeedPaths {
   private final Cluster cluster;
@@ -13,11 +17,83 @@ final class FeedPaths {
   /** The regions that have active nodes. */
   private final int[] regions;
 
+  /** By region: no sooner than this after a window's end can it hear from the farthest lane. */
+  private final long[] directMicros;
+
   FeedPaths(Cluster cluster, int[][] nodesByRegion) {
     this.cluster = cluster;
     this.nodesByRegion = nodesByRegion;
     regions =
         IntStream.range(0, nodesByRegion.length).filter(r -> nodesByRegion[r].length > 0).toArray();
+    directMicros = new long[nodesByRegion.length];
+    for (int source : regions) {
+      Arrays.setAll(directMicros, to -> Math.max(directMicros[to], oneWayMicros(source, to)));
+    }
+  }
+
+  int[] regions() {
+    return regions;
+  }
+
+  long oneWayMicros(int from, int to) {
+    return cluster.regions().roundTripMicros(from, to) / 2;
+  }
+
+  /**
+   * How long after an entry is appended a holder in some region knows that it is committed. Each
+   * holder tells the others of its sync, so that is when a majority of those notices has come.
+   */
+  long knownMicros(int[] lane, int majority, int region) {
+    long[] notices = new long[lane.length];
+    for (int seat = 0; seat < lane.length; seat++) {
+      notices[seat] = oneWayMicros(lane[0], lane[seat]) + oneWayMicros(lane[seat], region);
+    }
+    Arrays.sort(notices);
+    return Math.max(oneWayMicros(lane[0], region), notices[Math.min(majority, lane.length) - 1]);
+  }
+
+  /** By region: when it hears that from the best holder, for the slowest of some lanes. */
+  long[] heardMicros(Placement placement, int[]... lanes) {
+    long[] heard = new long[nodesByRegion.length];
+    for (int[] lane : lanes) {
+      long[] known = new long[lane.length];
+      Arrays.setAll(known, seat -> knownMicros(lane, placement.survive().nodes() + 1, lane[seat]));
+      for (int region = 0; region < heard.length; region++) {
+        long soonest = Long.MAX_VALUE;
+        for (int seat = 0; seat < lane.length; seat++) {
+          soonest = Math.min(soonest, known[seat] + oneWayMicros(lane[seat], region));
+        }
+        heard[region] = Math.max(heard[region], soonest);
+      }
+    }
+    return heard;
+  }
+
+  /**
+   * Orders ways to place some lanes and the hubs: by how long the worst-placed subscriber waits for
+   * a final, and then by how soon the hubs hear of these lanes. A hub has a final only once it has
+   * heard from every region, so the quickest hub for one lane need not be that for a subscriber.
+   */
+  long cost(Placement placement, int[]... lanes) {
+    long[] heard = heardMicros(placement, lanes);
+    long worst = 0;
+    for (int subscriber : regions) {
+      long soonest = Long.MAX_VALUE;
+      for (List<Integer> hub : placement.hubs()) {
+        long slowest = 0;
+        for (int owner : hub) {
+          long fed = Math.max(heard[owner], directMicros[owner]);
+          slowest = Math.max(slowest, fed + oneWayMicros(owner, subscriber));
+        }
+        soonest = Math.min(soonest, slowest);
+      }
+      worst = Math.max(worst, soonest);
+    }
+    long sum = 0;
+    for (List<Integer> hub : placement.hubs()) {
+      sum += heard[hub.get(0)];
+    }
+    return worst * Micros.MILLI + sum / Micros.MILLI;
   }
 
   /**

@@ -9,8 +9,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -35,7 +33,7 @@ public final class Layout {
   private final LayoutTables tables;
   private final Cluster cluster;
   private final int[][] nodesByRegion;
-  private final int[][] regionsByDistance;
+  private final StandIns standIns;
   private final long[] fedAfterMicros;
   private final int[][] rowsOfNode;
   private final int[][] lanesHeld;
@@ -53,8 +51,7 @@ public final class Layout {
     this.tables = tables;
     cluster = tables.cluster();
     nodesByRegion = LayoutTables.activeByRegion(cluster, tables.members());
-    regionsByDistance = new int[nodesByRegion.length][];
-    Arrays.setAll(regionsByDistance, cluster.regions()::byDistanceFrom);
+    standIns = new StandIns(cluster, nodesByRegion);
     fedAfterMicros = new FeedPaths(cluster, nodesByRegion).fedAfterMicros(tables.holders());
     rowsOfNode = invert(tables.rows());
     lanesHeld = invert(tables.holders());
@@ -115,7 +112,12 @@ public final class Layout {
   }
 
   public static Layout read(WireReader in) {
-    return new Layout(ClusterCodec.read(in)).upTo(in.list(Proposal::read));
+    return read(in, true);
+  }
+
+  /** Files of format 8 have no zones. */
+  public static Layout read(WireReader in, boolean hasZones) {
+    return new Layout(ClusterCodec.read(in, hasZones)).upTo(in.list(Proposal::read));
   }
 
   /** The cluster as it was founded. */
@@ -140,6 +142,26 @@ public final class Layout {
 
   public Settings settings() {
     return cluster.settings();
+  }
+
+  public Placement placement() {
+    return tables.placement();
+  }
+
+  /** How many nodes hold each lane. For partitions, see {@link Cluster#replicas}. */
+  public int holdersPerLane() {
+    return LayoutTables.holdersPerLane(cluster, placement());
+  }
+
+  /** The names of the regions that compute keys when all are well. */
+  public List<String> ownerRegions() {
+    return Arrays.stream(tables.owners())
+        .flatMapToInt(IntStream::of)
+        .map(cluster::region)
+        .distinct()
+        .sorted()
+        .mapToObj(cluster.regions().names()::get)
+        .toList();
   }
 
   public MemberState state(int node) {
@@ -199,7 +221,7 @@ public final class Layout {
 
   /** The same, with a stand-in for each that is not available, as far as there are nodes left. */
   public int[] holders(int lane, Availability available) {
-    return withStandIns(holders(lane), available, absent -> lane);
+    return standIns.replace(holders(lane), available, absent -> lane);
   }
 
   /** A lane's usual holders, in the order in which they are asked for its entries. */
@@ -271,7 +293,7 @@ public final class Layout {
 
   /** The same, with a stand-in for each that is not available, as far as there are nodes left. */
   public int[] owners(int partition, Availability available) {
-    return withStandIns(owners(partition), available, absent -> absent);
+    return standIns.replace(owners(partition), available, absent -> absent);
   }
 
   /** How long after a window's end a node hears from the farthest lane, by distance alone. */
@@ -331,74 +353,6 @@ public final class Layout {
   /** The node that should be the relay, and then those to turn to: see {@link RelayPlacement}. */
   public int[] relays(int row, int column, Availability available) {
     return relayPlacement.relays(row, column, available);
-  }
-
-  /** {@code origin} gives, for an absent node, the node near which a stand-in is looked for. */
-  private int[] withStandIns(int[] usual, Availability available, IntUnaryOperator origin) {
-    int[] chosen = usual;
-    for (int place = 0; place < usual.length; place++) {
-      if (!available.isAvailable(usual[place])) {
-        chosen = chosen == usual ? usual.clone() : chosen;
-        chosen[place] = -1;
-      }
-    }
-    if (chosen == usual) {
-      return usual;
-    }
-    fill(
-        chosen,
-        usual,
-        node -> available.isAvailable(node) && available.hasRoomToStandIn(node),
-        origin);
-    fill(chosen, usual, available::isAvailable, origin);
-    return IntStream.of(chosen).filter(node -> node >= 0).toArray();
-  }
-
-  /** Puts stand-ins into the places that are -1, as far as there are nodes. */
-  private void fill(int[] chosen, int[] usual, IntPredicate available, IntUnaryOperator origin) {
-    // Places that can stay in their regions go first, so that no other takes such a region.
-    for (int place = 0; place < usual.length; place++) {
-      int region = cluster.region(usual[place]);
-      if (chosen[place] < 0) {
-        chosen[place] = nextIn(region, rankOf(usual[place]), chosen, available);
-      }
-    }
-    for (int place = 0; place < usual.length; place++) {
-      if (chosen[place] < 0) {
-        chosen[place] = standIn(chosen, available, origin.applyAsInt(usual[place]));
-      }
-    }
-  }
-
-  /** A node in the nearest region that has no copy, or else in any region; or -1. */
-  private int standIn(int[] chosen, IntPredicate available, int origin) {
-    int crowded = -1;
-    for (int region : regionsByDistance[cluster.region(origin)]) {
-      int node = nextIn(region, rankOf(origin), chosen, available);
-      if (node >= 0 && IntStream.of(chosen).noneMatch(n -> n >= 0 && cluster.region(n) == region)) {
-        return node;
-      }
-      crowded = crowded < 0 ? node : crowded;
-    }
-    return crowded;
-  }
-
-  /** Going round a region from a rank spreads the work of many absent nodes evenly. */
-  private int nextIn(int region, int rank, int[] chosen, IntPredicate available) {
-    int[] nodes = nodesByRegion[region];
-    for (int step = 0; step < nodes.length; step++) {
-      int node = nodes[(rank + step) % nodes.length];
-      if (available.test(node) && IntStream.of(chosen).noneMatch(other -> other == node)) {
-        return node;
-      }
-    }
-    return -1;
-  }
-
-  /** A node's place among its region's active nodes, or where it would be. */
-  private int rankOf(int node) {
-    int found = Arrays.binarySearch(nodesByRegion[cluster.region(node)], node);
-    return found >= 0 ? found : -found - 1;
   }
 
   /** For each node, the numbers of the sets that have it. */

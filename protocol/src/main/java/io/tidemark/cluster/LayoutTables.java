@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  */
 record LayoutTables(
     Cluster cluster,
+    Placement placement,
     List<MemberRecord> members,
     int[][] holders,
     int[][] owners,
@@ -42,29 +43,71 @@ record LayoutTables(
             .toList();
     int[][] nodesByRegion = activeByRegion(cluster, members);
     int[][] rows = formRows(nodesByRegion, size);
+    Placement placement = Placement.of(cluster, nodesByRegion);
     int[][] holders =
-        IntStream.range(0, size)
-            .mapToObj(lane -> nearest(cluster, nodesByRegion, lane))
-            .map(new FeedPaths(cluster, nodesByRegion)::withFeederSecond)
-            .toArray(int[][]::new);
-    int[][] groups = OwnerGroups.form(cluster, nodesByRegion, holders);
-    int perGroup = ceilDiv(cluster.settings().partitions(), groups.length);
-    int[][] owners = new int[groups.length * perGroup][];
-    Arrays.setAll(owners, partition -> groups[partition / perGroup]);
-    int columns = Math.max(1, Math.min(groups.length, size / rows.length));
+        holdsInNearestRegions(cluster, placement)
+            ? IntStream.range(0, size)
+                .mapToObj(lane -> nearest(cluster, placement, nodesByRegion, lane))
+                .map(new FeedPaths(cluster, nodesByRegion)::withFeederSecond)
+                .toArray(int[][]::new)
+            : HolderPlanner.plan(
+                cluster,
+                placement,
+                nodesByRegion,
+                IntStream.range(0, size).toArray(),
+                true,
+                new int[0][]);
+    int groups;
+    int[][] owners;
+    if (placement.hasHubs()) {
+      groups = HubOwners.groups(cluster, placement, nodesByRegion);
+      owners = HubOwners.plan(cluster, placement, nodesByRegion, unowned(cluster, groups));
+    } else {
+      int[][] formed = OwnerGroups.form(cluster, nodesByRegion, holders);
+      groups = formed.length;
+      owners = unowned(cluster, groups);
+      int perGroup = owners.length / groups;
+      Arrays.setAll(owners, partition -> formed[partition / perGroup]);
+    }
+    int columns = Math.max(1, Math.min(groups, size / rows.length));
     int[] columnStarts = new int[columns + 1];
-    Arrays.setAll(columnStarts, column -> ceilDiv(column * groups.length, columns) * perGroup);
-    return new LayoutTables(cluster, members, holders, owners, rows, columnStarts);
+    int perGroup = owners.length / groups;
+    Arrays.setAll(columnStarts, column -> Nodes.ceilDiv(column * groups, columns) * perGroup);
+    return new LayoutTables(cluster, placement, members, holders, owners, rows, columnStarts);
+  }
+
+  /** A new cluster's partitions: the same number for each group of owners. */
+  private static int[][] unowned(Cluster cluster, int groups) {
+    return new int[groups * Nodes.ceilDiv(cluster.settings().partitions(), groups)][0];
+  }
+
+  /**
+   * Whether each lane is simply held in the nearest regions, one node in each, with no {@link
+   * HolderPlanner}. Every cluster from before {@code survive} is, so this rule can never change.
+   */
+  static boolean holdsInNearestRegions(Cluster cluster, Placement placement) {
+    return cluster.size() == 1
+        || (!placement.hasHubs()
+            && placement.survive().holdersPerRegion() == 1
+            && cluster.members().stream().noneMatch(Member::hasZone));
+  }
+
+  static int holdersPerLane(Cluster cluster, Placement placement) {
+    return cluster.size() == 1 ? 1 : placement.survive().holders();
   }
 
   static int[][] activeByRegion(Cluster cluster, List<MemberRecord> members) {
+    return byRegion(
+        cluster,
+        IntStream.range(0, cluster.size())
+            .filter(node -> members.get(node).state() == MemberState.ACTIVE));
+  }
+
+  static int[][] byRegion(Cluster cluster, IntStream nodes) {
+    int[] all = nodes.toArray();
     return IntStream.range(0, cluster.regions().names().size())
         .mapToObj(
-            region ->
-                IntStream.range(0, cluster.size())
-                    .filter(node -> cluster.region(node) == region)
-                    .filter(node -> members.get(node).state() == MemberState.ACTIVE)
-                    .toArray())
+            region -> IntStream.of(all).filter(node -> cluster.region(node) == region).toArray())
         .toArray(int[][]::new);
   }
 
@@ -90,22 +133,20 @@ record LayoutTables(
   }
 
   /** One node from each region in order of distance, and round again if regions are too few. */
-  private static int[] nearest(Cluster cluster, int[][] nodesByRegion, int lane) {
+  private static int[] nearest(
+      Cluster cluster, Placement placement, int[][] nodesByRegion, int lane) {
     int home = cluster.region(lane);
     int place = Arrays.binarySearch(nodesByRegion[home], lane);
+    int seats = holdersPerLane(cluster, placement);
     Set<Integer> chosen = new LinkedHashSet<>();
-    for (int round = 0; chosen.size() < cluster.replicas(); round++) {
+    for (int round = 0; chosen.size() < seats; round++) {
       for (int region : cluster.regions().byDistanceFrom(home)) {
         int[] nodes = nodesByRegion[region];
-        if (nodes.length > 0 && chosen.size() < cluster.replicas()) {
+        if (nodes.length > 0 && chosen.size() < seats) {
           chosen.add(nodes[(place + round) % nodes.length]);
         }
       }
     }
     return chosen.stream().mapToInt(node -> node).toArray();
-  }
-
-  private static int ceilDiv(int dividend, int divisor) {
-    return (dividend + divisor - 1) / divisor;
   }
 }

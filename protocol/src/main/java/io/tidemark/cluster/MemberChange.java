@@ -16,11 +16,25 @@ public sealed interface MemberChange {
   /**
    * A node that is to join.
    *
-   * @param details whatever the server needs to reach it, such as addresses; the engine reads none
+   * @param details whatever the server needs to reach it, such as addresses; and its zone
    */
   record Joiner(String name, int region, Map<String, String> details) {
+    private static final String ZONE = "zone";
+
     public Joiner {
       details = Collections.unmodifiableMap(new TreeMap<>(details));
+    }
+
+    public static Joiner of(Member member, Map<String, String> details) {
+      Map<String, String> all = new TreeMap<>(details);
+      if (member.hasZone()) {
+        all.put(ZONE, member.zone());
+      }
+      return new Joiner(member.name(), member.region(), all);
+    }
+
+    public Member member() {
+      return new Member(name, region, details.getOrDefault(ZONE, Member.NO_ZONE));
     }
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.cluster;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -130,10 +131,25 @@ final class OwnerGroups {
   }
 
   private int[][] assignNodes(List<List<Integer>> chosen) {
-    int[] taken = new int[nodesByRegion.length];
-    return chosen.stream()
-        .map(mix -> mix.stream().mapToInt(r -> nodesByRegion[r][taken[r]++]).toArray())
-        .toArray(int[][]::new);
+    BitSet taken = new BitSet();
+    return chosen.stream().map(mix -> assignNodes(mix, taken)).toArray(int[][]::new);
+  }
+
+  /** From each region, the first free node in a zone with the fewest of the group. */
+  private int[] assignNodes(List<Integer> mix, BitSet taken) {
+    int[] group = {};
+    for (int region : mix) {
+      int best = -1;
+      for (int node : nodesByRegion[region]) {
+        if (!taken.get(node)
+            && (best < 0 || cluster.inZoneOf(node, group) < cluster.inZoneOf(best, group))) {
+          best = node;
+        }
+      }
+      taken.set(best);
+      group = Nodes.with(group, best);
+    }
+    return group;
   }
 
   private void add(List<Integer> mix, int count) {

@@ -1,5 +1,9 @@
 package io.tidemark.cluster;
 
+import static io.tidemark.cluster.Nodes.contains;
+import static io.tidemark.cluster.Nodes.replaced;
+import static io.tidemark.cluster.Nodes.with;
+
 import io.tidemark.cluster.LayoutTables.MemberRecord;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -30,6 +34,8 @@ final class Rebalancer {
   private final List<int[]> rows;
   private final int[][] owners;
   private Cluster cluster;
+  private Placement placement;
+  private int[][] nodesByRegion;
   private int[] active;
   private int[] activeRegions;
   private FeedPaths paths;
@@ -47,6 +53,7 @@ final class Rebalancer {
   private Rebalancer(LayoutTables before) {
     this.before = before;
     cluster = before.cluster();
+    placement = before.placement();
     members = new ArrayList<>(before.members());
     holders = new ArrayList<>(Arrays.asList(before.holders()));
     rows = new ArrayList<>(Arrays.asList(before.rows()));
@@ -70,6 +77,7 @@ final class Rebalancer {
     }
     return new LayoutTables(
         next.cluster,
+        next.placement,
         List.copyOf(next.members),
         next.holders.toArray(int[][]::new),
         next.owners,
@@ -80,16 +88,23 @@ final class Rebalancer {
   private void join(MemberChange.Join join) {
     List<Member> all = new ArrayList<>(cluster.members());
     for (MemberChange.Joiner joiner : join.nodes()) {
-      all.add(new Member(joiner.name(), joiner.region()));
+      all.add(joiner.member());
       members.add(new MemberRecord(MemberState.JOINING, Micros.NEVER, Micros.NEVER));
     }
     cluster = new Cluster(List.copyOf(all), cluster.regions(), cluster.settings());
     count();
     int[] present = IntStream.of(active).filter(node -> !join.away().contains(node)).toArray();
-    for (int lane = holders.size(); lane < cluster.size(); lane++) {
+    int[] candidates = present.length + 1 >= holdersPerLane() ? present : active;
+    int first = holders.size();
+    for (int lane = first; lane < cluster.size(); lane++) {
       holders.add(new int[] {lane});
       lanesHeld[lane]++;
-      fillHolders(lane, present.length + 1 >= cluster.replicas() ? present : active);
+      if (holdsInNearestRegions()) {
+        fillHolders(lane, candidates);
+      }
+    }
+    if (!holdsInNearestRegions()) {
+      planHolders(first, true, LayoutTables.byRegion(cluster, IntStream.of(candidates)));
     }
   }
 
@@ -98,15 +113,60 @@ final class Rebalancer {
         n -> members.set(n, new MemberRecord(MemberState.ACTIVE, countedFromMicros, Micros.NEVER)));
     count();
     nodes.forEach(this::addToRow);
-    repairHolders();
+    place(placement.after(cluster, nodesByRegion), nodes);
+  }
+
+  /**
+   * Brings all copies into line with a placement.
+   *
+   * @param newcomers the nodes that should take over a share of the others' work
+   */
+  private void place(Placement next, List<Integer> newcomers) {
+    placement = next;
+    if (holdsInNearestRegions()) {
+      repairHolders();
+      newcomers.forEach(this::takeLanes);
+    } else {
+      planHolders(0, true, nodesByRegion);
+      planHolders(0, false, nodesByRegion);
+    }
+    if (placement.hasHubs()) {
+      int[][] planned = HubOwners.plan(cluster, placement, nodesByRegion, owners);
+      Arrays.setAll(owners, partition -> planned[partition]);
+      return;
+    }
     repairOwners();
-    nodes.forEach(this::takeLanes);
     for (boolean moved = true; moved; ) {
       moved = false;
-      for (int node : nodes) {
+      for (int node : newcomers) {
         moved |= takePartition(node);
       }
     }
+  }
+
+  /** Plans all open lanes, or all closed ones, and takes the result for those from a number on. */
+  private void planHolders(int first, boolean open, int[][] candidates) {
+    int[] lanes =
+        IntStream.range(0, holders.size())
+            .filter(lane -> holders.get(lane).length > 0 && isOpen(lane) == open)
+            .toArray();
+    int[][] planned =
+        HolderPlanner.plan(cluster, placement, candidates, lanes, open, before.holders());
+    IntStream.of(lanes)
+        .filter(lane -> lane >= first)
+        .forEach(lane -> holders.set(lane, planned[lane]));
+  }
+
+  private boolean holdsInNearestRegions() {
+    return LayoutTables.holdsInNearestRegions(cluster, placement);
+  }
+
+  private int holdersPerLane() {
+    return LayoutTables.holdersPerLane(cluster, placement);
+  }
+
+  private boolean isOpen(int lane) {
+    return isActive(lane) || members.get(lane).state() == MemberState.JOINING;
   }
 
   private void leave(List<Integer> nodes) {
@@ -121,8 +181,7 @@ final class Rebalancer {
       }
     }
     count();
-    repairHolders();
-    repairOwners();
+    place(placement.after(cluster, nodesByRegion), List.of());
   }
 
   private void retire(MemberChange.ClosedLane closed) {
@@ -134,7 +193,8 @@ final class Rebalancer {
   private void count() {
     active = IntStream.range(0, cluster.size()).filter(this::isActive).toArray();
     activeRegions = IntStream.of(active).map(cluster::region).distinct().toArray();
-    paths = new FeedPaths(cluster, LayoutTables.activeByRegion(cluster, members));
+    nodesByRegion = LayoutTables.activeByRegion(cluster, members);
+    paths = new FeedPaths(cluster, nodesByRegion);
     lanesHeld = new int[cluster.size()];
     holders.forEach(nodes -> IntStream.of(nodes).forEach(node -> lanesHeld[node]++));
     partitionsOwned = new int[cluster.size()];
@@ -184,7 +244,7 @@ final class Rebalancer {
   private void repairHolders() {
     for (int lane = 0; lane < holders.size(); lane++) {
       int[] old = holders.get(lane);
-      boolean homeStays = isActive(lane) || members.get(lane).state() == MemberState.JOINING;
+      boolean homeStays = isOpen(lane);
       if (old.length > 0) {
         IntStream.of(old).forEach(node -> lanesHeld[node]--);
         holders.set(lane, homeStays ? new int[] {lane} : new int[0]);
@@ -197,7 +257,7 @@ final class Rebalancer {
   private void fillHolders(int lane, int[] candidates) {
     int[] old = lane < before.holders().length ? before.holders()[lane] : new int[0];
     int home = cluster.region(lane);
-    while (holders.get(lane).length < cluster.replicas()) {
+    while (holders.get(lane).length < holdersPerLane()) {
       int[] chosen = holders.get(lane);
       int best = bestHolder(home, chosen, old, candidates);
       holders.set(lane, with(chosen, best));
@@ -276,6 +336,7 @@ final class Rebalancer {
                 .filter(node -> !contains(chosen, node))
                 .min(
                     Comparator.<Integer>comparingLong(node -> sharingRegion(chosen, node))
+                        .thenComparingInt(node -> cluster.inZoneOf(node, chosen))
                         .thenComparingInt(node -> partitionsOwned[node])
                         .thenComparingLong(node -> farthestReader(with(chosen, node)))
                         .thenComparing(node -> !isFedBy(node, column)))
@@ -320,7 +381,9 @@ final class Rebalancer {
    */
   private boolean isWorthMoving(int partition, int place, int node) {
     int[] old = owners[partition];
-    if (contains(old, node)) {
+    int[] others = cluster.members().get(node).hasZone() ? replaced(old, place, -1) : new int[0];
+    if (contains(old, node)
+        || cluster.inZoneOf(node, others) > cluster.inZoneOf(old[place], others)) {
       return false;
     }
     int at = cluster.region(node) * cluster.replicas() + place;
@@ -378,26 +441,5 @@ final class Rebalancer {
 
   private boolean isActive(int node) {
     return members.get(node).state() == MemberState.ACTIVE;
-  }
-
-  private static boolean contains(int[] nodes, int node) {
-    for (int other : nodes) {
-      if (other == node) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static int[] with(int[] nodes, int node) {
-    int[] longer = Arrays.copyOf(nodes, nodes.length + 1);
-    longer[nodes.length] = node;
-    return longer;
-  }
-
-  private static int[] replaced(int[] nodes, int place, int node) {
-    int[] copy = nodes.clone();
-    copy[place] = node;
-    return copy;
   }
 }

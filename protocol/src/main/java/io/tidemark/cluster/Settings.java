@@ -6,11 +6,14 @@ import io.tidemark.event.Kind;
 import io.tidemark.time.Micros;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
  * A cluster's settings, with durations in microseconds.
  *
+ * @param replicas how many nodes compute each key. With five, each lane has five holders too
+ * @param survive empty if the cluster's size decides, at its founding
  * @param keepMicros how long logs and finals are kept; 0 keeps them for ever
  * @param memoryBytes what a node's owner may hold before it spills; 0 derives it from the heap
  * @param pace how many times longer nodes batch, and wait for each other: for nodes short of a core
@@ -29,6 +32,8 @@ public record Settings(
     long horizonMicros,
     long graceMicros,
     int replicas,
+    Optional<Survive> survive,
+    OwnerRegions ownerRegions,
     boolean matchDevice,
     String authorizationKind,
     String signalKind,
@@ -61,6 +66,8 @@ public record Settings(
           // journal/late-events-and-the-horizon.md.
           0,
           3,
+          Optional.empty(),
+          OwnerRegions.AUTO,
           // match_device is off. It leaves out the pairs of different devices; how many was not
           // measured. It is off because events need not have a device, and a hot key's pages of
           // pairs are slower: a median of 56 ms against 15 to 17. Turn it on, when founding, if
@@ -121,6 +128,9 @@ public record Settings(
         replicas == 3 || replicas == 5,
         "replicas must be 3 or 5, so that a majority of the copies outlives a lost disk");
     require(
+        survive.isEmpty() || survive.get().holders() >= replicas,
+        "survive=one has three holders, so it can't go with replicas=5");
+    require(
         !authorizationKind.isBlank()
             && !signalKind.isBlank()
             && !authorizationKind.equals(signalKind),
@@ -134,9 +144,20 @@ public record Settings(
     require(markDir.matches("|/\\P{Cntrl}*"), "mark_dir must be an absolute path, or empty");
   }
 
-  /** The defaults, changed by {@code values}. Throws a message fit for the user. */
+  /**
+   * The defaults, changed by {@code values}. Throws a message fit for the user.
+   *
+   * <p>Where {@code replicas} is all that they say of placement, it is the number of holders too,
+   * and owners are in all regions. The files and folders of clusters from before {@code survive}
+   * are such, and so keep their placement.
+   */
   public static Settings of(Map<String, String> values) {
     Map<String, String> all = DEFAULTS.toMap();
+    if (values.containsKey("replicas") && !namesPlacement(values)) {
+      boolean five = number(values, "replicas") == Survive.TWO_REGIONS.holders();
+      all.put("survive", (five ? Survive.TWO_REGIONS : Survive.ONE).text());
+      all.put("owner_regions", OwnerRegions.ALL.text());
+    }
     values.forEach(
         (name, value) ->
             require(
@@ -150,6 +171,8 @@ public record Settings(
         durationMicros(all, "horizon"),
         durationMicros(all, "grace"),
         number(all, "replicas"),
+        Survive.parse(text(all, "survive")),
+        new OwnerRegions(text(all, "owner_regions")),
         Boolean.parseBoolean(text(all, "match_device")),
         text(all, "authorization_kind"),
         text(all, "signal_kind"),
@@ -164,6 +187,11 @@ public record Settings(
         text(all, "mark_dir"));
   }
 
+  /** Whether some settings name {@code survive} or {@code owner_regions}. */
+  private static boolean namesPlacement(Map<String, String> values) {
+    return values.containsKey("survive") || values.containsKey("owner_regions");
+  }
+
   public Map<String, String> toMap() {
     Map<String, String> map = new LinkedHashMap<>();
     map.put("window", Micros.format(windowMicros));
@@ -172,6 +200,8 @@ public record Settings(
     map.put("horizon", Micros.format(horizonMicros));
     map.put("grace", Micros.format(graceMicros));
     map.put("replicas", String.valueOf(replicas));
+    map.put("survive", survive.map(Survive::text).orElse("auto"));
+    map.put("owner_regions", ownerRegions.text());
     map.put("match_device", String.valueOf(matchDevice));
     map.put("authorization_kind", authorizationKind);
     map.put("signal_kind", signalKind);

@@ -38,7 +38,7 @@ public enum Format {
   RESULTS(Scope.EVERYWHERE, 1, 1),
   /** The names of the settings. A build refuses a name that it does not know. */
   SETTINGS(Scope.EVERYWHERE, 1, 2),
-  PLACEMENT(Scope.EVERYWHERE, 1, 1),
+  PLACEMENT(Scope.EVERYWHERE, 1, 2),
   KEY_HASH(Scope.EVERYWHERE, 1, 1),
   DIGEST(Scope.EVERYWHERE, 1, 1),
 

@@ -1,5 +1,7 @@
 package io.tidemark.cluster;
 
+import static io.tidemark.cluster.Layouts.after;
+import static io.tidemark.cluster.Layouts.grow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.query.HedgedReads;
@@ -8,7 +10,6 @@ import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,11 +17,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** With three holders, and owners in all regions. {@link PlacementTest} has the others. */
 class LayoutTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 4, 5, 6, 7, 8, 12, 13, 24, 48, 100, 400, 1600})
   void everyPartitionAndLaneHasItsCopiesInDifferentRegions(int nodes) {
-    Cluster cluster = Cluster.standard(nodes, Settings.DEFAULTS);
+    Cluster cluster = Cluster.standard(nodes, Layouts.SPREAD);
     Layout layout = new Layout(cluster);
     for (int partition = 0; partition < layout.partitions(); partition++) {
       assertThat(Arrays.stream(layout.owners(partition)).map(cluster::region).distinct())
@@ -40,7 +42,7 @@ class LayoutTest {
   @ParameterizedTest
   @ValueSource(ints = {6, 7, 8, 12, 48, 50, 100, 400, 4000})
   void everyRegionHasAnOwnerOfEveryKeyNearby(int nodes) {
-    Cluster cluster = Cluster.standard(nodes, Settings.DEFAULTS);
+    Cluster cluster = Cluster.standard(nodes, Layouts.SPREAD);
     Layout layout = new Layout(cluster);
     for (int partition = 0; partition < layout.partitions(); partition++) {
       for (int reader = 0; reader < 6; reader++) {
@@ -64,7 +66,7 @@ class LayoutTest {
         members.add(new Member(region + "-" + i, region));
       }
     }
-    Cluster cluster = new Cluster(members, Regions.STANDARD, Settings.DEFAULTS);
+    Cluster cluster = new Cluster(members, Regions.STANDARD, Layouts.SPREAD);
     Layout layout = new Layout(cluster);
     assertThat(layout.partitions()).isGreaterThanOrEqualTo(31);
     for (int partition = 0; partition < layout.partitions(); partition++) {
@@ -75,7 +77,7 @@ class LayoutTest {
 
   @Test
   void aLaneIsCopiedToTheTwoNearestRegions() {
-    Cluster cluster = Cluster.standard(12, Settings.DEFAULTS);
+    Cluster cluster = Cluster.standard(12, Layouts.SPREAD);
     assertThat(
             Arrays.stream(new Layout(cluster).holders(cluster.numberOf("tokyo-1")))
                 .mapToObj(cluster::name))
@@ -86,7 +88,7 @@ class LayoutTest {
   @ParameterizedTest
   @ValueSource(ints = {6, 12, 48, 400})
   void distanceDelaysNoRegionsFinalsByMoreThan173Millis(int nodes) {
-    Cluster cluster = Cluster.standard(nodes, Settings.DEFAULTS);
+    Cluster cluster = Cluster.standard(nodes, Layouts.SPREAD);
     Layout layout = new Layout(cluster);
     for (int partition = 0; partition < layout.partitions(); partition++) {
       for (int reader = 0; reader < 6; reader++) {
@@ -99,7 +101,7 @@ class LayoutTest {
 
   @Test
   void aNewLaneIsFedToTheRelaysFromTheSameRegionAsItsNeighbours() {
-    Layout layout = grow(new Layout(Cluster.standard(12, Settings.DEFAULTS)), 6);
+    Layout layout = grow(new Layout(Cluster.standard(12, Layouts.SPREAD)), 6);
     Cluster cluster = layout.cluster();
     for (int lane = 0; lane < 18; lane++) {
       assertThat(cluster.region(layout.feeders(lane)[0]))
@@ -109,7 +111,7 @@ class LayoutTest {
 
   @Test
   void fourHundredNodesFormASquarishGrid() {
-    Layout layout = new Layout(Cluster.standard(400, Settings.DEFAULTS));
+    Layout layout = new Layout(Cluster.standard(400, Layouts.SPREAD));
     assertThat(layout.rows()).isEqualTo(18);
     assertThat(layout.columns()).isEqualTo(22);
   }
@@ -117,7 +119,7 @@ class LayoutTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 6, 7, 12, 24, 48, 400})
   void oneMoreNodeMovesAtMostTwiceItsShareOfTheCopies(int nodes) {
-    Layout before = new Layout(Cluster.standard(nodes, Settings.DEFAULTS));
+    Layout before = new Layout(Cluster.standard(nodes, Layouts.SPREAD));
     Layout after = grow(before, 1);
     long moved =
         IntStream.range(0, before.partitions())
@@ -138,7 +140,7 @@ class LayoutTest {
   @ValueSource(ints = {3, 4, 5, 6, 13, 48})
   void copiesStayInDifferentRegionsThroughAnyChanges(int nodes) {
     SplittableRandom random = new SplittableRandom(nodes);
-    Layout layout = new Layout(Cluster.standard(nodes, Settings.DEFAULTS));
+    Layout layout = new Layout(Cluster.standard(nodes, Layouts.SPREAD));
     for (int step = 0; step < 40; step++) {
       int[] active = layout.nodes(MemberState.ACTIVE);
       int node = active[random.nextInt(active.length)];
@@ -163,7 +165,7 @@ class LayoutTest {
 
   @Test
   void ofTwoRemovalsThatTogetherLeaveTooFewTheSecondIsRejected() {
-    Layout layout = new Layout(Cluster.standard(4, Settings.DEFAULTS));
+    Layout layout = new Layout(Cluster.standard(4, Layouts.SPREAD));
     assertThat(layout.objection(new MemberChange.Leave(List.of(1)))).isEmpty();
     assertThat(
             after(layout, new MemberChange.Leave(List.of(0)))
@@ -173,7 +175,7 @@ class LayoutTest {
 
   @Test
   void standInsKeepThreeRegionsAndShareTheWorkOfALostOne() {
-    Layout layout = new Layout(Cluster.standard(48, Settings.DEFAULTS));
+    Layout layout = new Layout(Cluster.standard(48, Layouts.SPREAD));
     Cluster cluster = layout.cluster();
     Availability available = node -> cluster.region(node) != 0 && node != 2;
     int[] owned = new int[48];
@@ -215,20 +217,5 @@ class LayoutTest {
                 .flatMap(row -> IntStream.of(layout.row(row)))
                 .toArray())
         .containsExactlyInAnyOrder(active);
-  }
-
-  private static Layout grow(Layout layout, int count) {
-    List<Integer> numbers =
-        IntStream.range(0, count).mapToObj(i -> layout.cluster().size() + i).toList();
-    MemberChange join =
-        new MemberChange.Join(
-            numbers.stream()
-                .map(n -> new MemberChange.Joiner("new-" + n, n % 6, Map.of()))
-                .toList());
-    return after(after(layout, join), new MemberChange.Activate(numbers));
-  }
-
-  private static Layout after(Layout layout, MemberChange change) {
-    return layout.after(new Proposal(layout.version(), 0, change));
   }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RelayPlacementTest {
-  private final Layout layout = new Layout(Cluster.standard(400, Settings.DEFAULTS));
+  private final Layout layout = new Layout(Cluster.standard(400, Layouts.SPREAD));
   private final Cluster cluster = layout.cluster();
 
   @Test
@@ -59,7 +59,7 @@ class RelayPlacementTest {
   @ParameterizedTest
   @ValueSource(ints = {48, 400})
   void aRelayThatAloneIsAwayIsReplacedInItsRegion(int nodes) {
-    Layout sized = new Layout(Cluster.standard(nodes, Settings.DEFAULTS));
+    Layout sized = new Layout(Cluster.standard(nodes, Layouts.SPREAD));
     int away = sized.relays(0, 0)[0];
     int[] relays = sized.relays(0, 0, node -> node != away);
     assertThat(relays).doesNotContain(away);

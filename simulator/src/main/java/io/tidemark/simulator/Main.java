@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.simulator.client.HeavyLoad;
 import io.tidemark.testkit.log.SimulatedLog;
@@ -97,6 +98,12 @@ public final class Main implements Callable<Integer> {
   private Map<String, String> settings = new TreeMap<>();
 
   @Option(
+      names = "--zones",
+      paramLabel = "Z",
+      description = "With --calm: each region's nodes take so many zones in turn.")
+  private int zones;
+
+  @Option(
       names = "--clocks",
       paramLabel = "KIND",
       description = "With --calm: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
@@ -180,8 +187,9 @@ public final class Main implements Callable<Integer> {
         load >= 0 && load % HeavyLoad.EVENTS_PER_SECOND == 0,
         "--load must be a multiple of " + HeavyLoad.EVENTS_PER_SECOND + ".");
     require(calm || settings.isEmpty(), "--set needs --calm: other runs draw their settings.");
+    require(zones == 0 || (calm && zones > 0), "--zones needs --calm, and must be 1 or more.");
     try {
-      Settings.of(settings);
+      calmCluster();
     } catch (IllegalArgumentException e) {
       require(false, String.valueOf(e.getMessage()));
     }
@@ -203,8 +211,7 @@ public final class Main implements Callable<Integer> {
     }
     MeasuredRun.Plan plan =
         new MeasuredRun.Plan(
-            nodes == 0 ? CALM_NODES : nodes,
-            Settings.of(settings),
+            calmCluster(),
             clocks,
             load,
             faults,
@@ -214,6 +221,10 @@ public final class Main implements Callable<Integer> {
             explainOverMillis == null ? Micros.NEVER : explainOverMillis * Micros.MILLI);
     PrintWriter err = spec.commandLine().getErr();
     return MeasuredRun.run(seed, plan, text -> err.printf("Seed %d%n%s%n", seed, text));
+  }
+
+  private Cluster calmCluster() {
+    return Cluster.standard(nodes == 0 ? CALM_NODES : nodes, zones, Settings.of(settings));
   }
 
   private List<SeedResult> gather(List<Future<SeedResult>> runs)

@@ -117,8 +117,7 @@ final class MeasuredRun {
    * @param explainOverMicros a window that takes longer than this is explained
    */
   record Plan(
-      int nodes,
-      Settings settings,
+      Cluster cluster,
       Clocks clocks,
       int load,
       List<MeasuredFault> faults,
@@ -171,7 +170,14 @@ final class MeasuredRun {
     return run(
         seed,
         new Plan(
-            nodes, settings, clocks, 0, faults, WINDOWS_OF_FAULT, restart, absence, Micros.NEVER),
+            Cluster.standard(nodes, settings),
+            clocks,
+            0,
+            faults,
+            WINDOWS_OF_FAULT,
+            restart,
+            absence,
+            Micros.NEVER),
         line -> {});
   }
 
@@ -179,7 +185,7 @@ final class MeasuredRun {
   static SeedResult run(long seed, Plan plan, Consumer<String> report) {
     CostModel costs =
         plan.load == 0 ? null : new CostModel(plan.load / HeavyLoad.EVENTS_PER_SECOND);
-    World world = new World(seed, Cluster.standard(plan.nodes, plan.settings));
+    World world = new World(seed, plan.cluster);
     world.charge(costs);
     if (plan.clocks != Clocks.WIDE) {
       world
@@ -187,7 +193,7 @@ final class MeasuredRun {
           .forEach(machine -> fit(machine, plan.clocks, new RandomDraws(world.random())));
     }
     SimulatedLog.follow(world);
-    int victim = Math.floorMod(seed, plan.nodes);
+    int victim = Math.floorMod(seed, plan.cluster.size());
     return SeedResult.of(
         seed,
         world,

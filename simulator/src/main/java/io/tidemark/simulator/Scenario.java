@@ -188,6 +188,8 @@ record Scenario(
         horizon,
         draws.oneIn(4) ? Math.min(horizon, draws.pick(200, 1_000, 2_000) * Micros.MILLI) : 0,
         size >= 5 && draws.oneIn(4) ? 5 : 3,
+        Settings.DEFAULTS.survive(),
+        Settings.DEFAULTS.ownerRegions(),
         draws.oneIn(3),
         Settings.DEFAULTS.authorizationKind(),
         Settings.DEFAULTS.signalKind(),
@@ -200,6 +202,20 @@ record Scenario(
         draws.pick(0, 1, 3, 300) * Micros.SECOND,
         new ClockFaults(draws.pick(List.of("auto", "auto", "auto", "auto", "2", "off"))),
         Settings.DEFAULTS.markDir());
+  }
+
+  /** The same, with a placement that the seed chooses. */
+  Scenario withPlacement(long seed) {
+    return new Scenario(
+        cluster.size() > LARGE ? cluster : PlacementDraw.of(cluster, seed, tolerable),
+        faults,
+        sequence,
+        tolerable,
+        durationMicros,
+        memoryBudget,
+        segmentBytes,
+        merchants,
+        batchGapMicros);
   }
 
   /** Whether the faults come at random, so that nothing is promised about time until they end. */

@@ -98,11 +98,11 @@ final class SeedRun {
   }
 
   static SeedResult run(long seed, int nodes) {
-    return run(seed, draws -> Scenario.draw(seed, draws, nodes));
+    return run(seed, draws -> Scenario.draw(seed, draws, nodes).withPlacement(seed));
   }
 
   static SeedResult runDisasters(long seed, int nodes) {
-    return run(seed, draws -> Scenario.withDisasters(draws, nodes));
+    return run(seed, draws -> Scenario.withDisasters(draws, nodes).withPlacement(seed));
   }
 
   private static SeedResult run(long seed, Function<RandomDraws, Scenario> drawScenario) {

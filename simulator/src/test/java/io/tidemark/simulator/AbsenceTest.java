@@ -2,6 +2,7 @@ package io.tidemark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.time.Micros;
 import java.util.List;
@@ -26,8 +27,7 @@ class AbsenceTest {
   void nodesThatSeeNoEventsInAnyRoleDoNotDelayPairs() {
     var plan =
         new MeasuredRun.Plan(
-            48,
-            Settings.DEFAULTS,
+            Cluster.standard(48, Settings.DEFAULTS),
             MeasuredRun.Clocks.EVERYDAY,
             0,
             List.of(MeasuredFault.ADD_NODES),

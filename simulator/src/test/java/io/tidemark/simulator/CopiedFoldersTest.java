@@ -314,7 +314,7 @@ class CopiedFoldersTest {
     cluster.awaitWhole();
     String key = "at-" + world.nowMicros();
     assertThat(finals(key, save(0, key)))
-        .hasSize(world.layout().cluster().replicas())
+        .hasSize(world.layout().holdersPerLane())
         .containsOnly(1_200L);
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.time.Micros;
@@ -52,8 +53,7 @@ class FailureCostTest {
   private static SeedResult run(int nodes, Settings settings, MeasuredFault fault, int windows) {
     MeasuredRun.Plan plan =
         new MeasuredRun.Plan(
-            nodes,
-            settings,
+            Cluster.standard(nodes, settings),
             MeasuredRun.Clocks.EVERYDAY,
             EVENTS_PER_NODE_SECOND,
             List.of(fault),

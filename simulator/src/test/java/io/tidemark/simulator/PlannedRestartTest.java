@@ -2,6 +2,7 @@ package io.tidemark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.time.Micros;
 import java.util.List;
@@ -35,8 +36,7 @@ class PlannedRestartTest {
   void underLoadAStoppingOwnerGivesFinalsWhileItsStandInCatchesUp(int seed) {
     MeasuredRun.Plan plan =
         new MeasuredRun.Plan(
-            12,
-            Settings.of(Map.of("horizon", "4s")),
+            Cluster.standard(12, Settings.of(Map.of("horizon", "4s"))),
             MeasuredRun.Clocks.EVERYDAY,
             5_000,
             List.of(MeasuredFault.SHUTDOWN),

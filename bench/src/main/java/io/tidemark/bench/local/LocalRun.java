@@ -97,6 +97,7 @@ public final class LocalRun {
     LocalSpec spec =
         new LocalSpec(dir)
             .nodes(workload.nodes())
+            .zones(workload.zones())
             .perProcess(options.perProcess)
             .alone(workload.stoppedNodes())
             .settings(options.settings)

@@ -2,6 +2,7 @@ package io.tidemark.bench.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -81,6 +82,25 @@ final class StrictJsonObject {
     List<List<Double>> rows = new ArrayList<>();
     array(name).forEach(row -> rows.add(numbers(name, row, length)));
     return rows;
+  }
+
+  boolean flag(String name) {
+    if (has(name) && !object.get(name).isBoolean()) {
+      throw bad(name, "must be true or false");
+    }
+    return object.path(name).asBoolean();
+  }
+
+  /** An optional object whose values are strings or numbers. */
+  Map<String, String> texts(String name) {
+    Map<String, String> texts = new LinkedHashMap<>();
+    if (has(name)
+        && !(object.get(name).isObject()
+            && object.get(name).valueStream().allMatch(JsonNode::isValueNode))) {
+      throw bad(name, "must be an object of strings and numbers");
+    }
+    object.path(name).properties().forEach(one -> texts.put(one.getKey(), one.getValue().asText()));
+    return texts;
   }
 
   <T> T object(String name, Function<StrictJsonObject, T> reader) {

@@ -2,6 +2,7 @@ package io.tidemark.bench.workload;
 
 import io.tidemark.server.runtime.ClockSpec;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A file of {@code workloads/}, read and scaled. Times are microseconds from the start of the run.
  *
  * @param lengthMicros how long new events are sent, warm-up included
+ * @param zones how many each region has, or 0
+ * @param settings the cluster's: those of the file, with those of the command line over them
  */
 public record Workload(
     String name,
@@ -17,6 +20,8 @@ public record Workload(
     long lengthMicros,
     long warmupMicros,
     int nodes,
+    int zones,
+    Map<String, String> settings,
     RateSchedule rate,
     List<Double> regionWeights,
     Shares shares,
@@ -36,8 +41,18 @@ public record Workload(
       @Nullable Integer nodes,
       @Nullable Double rate,
       @Nullable Double seconds,
-      @Nullable Long seed) {
+      @Nullable Long seed,
+      @Nullable Integer zones,
+      Map<String, String> settings) {
     public static final Flags NONE = new Flags(null, null, null, null);
+
+    public Flags(
+        @Nullable Integer nodes,
+        @Nullable Double rate,
+        @Nullable Double seconds,
+        @Nullable Long seed) {
+      this(nodes, rate, seconds, seed, null, Map.of());
+    }
   }
 
   public record Range(long least, long most) {

@@ -9,6 +9,9 @@ import io.tidemark.bench.workload.Workload.Hot;
 import io.tidemark.bench.workload.Workload.Merchants;
 import io.tidemark.bench.workload.Workload.Range;
 import io.tidemark.bench.workload.Workload.Shares;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -16,6 +19,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
 
@@ -31,6 +35,8 @@ public final class WorkloadFile {
   private final long seed;
   private final int nodesInFile;
   private final int nodes;
+  private final int zones;
+  private final Map<String, String> settings;
   private final long length;
   private final RateSchedule rate;
   private final double factor;
@@ -43,6 +49,14 @@ public final class WorkloadFile {
             flags.seed(), file.whole("seed", Long.MIN_VALUE, Long.MAX_VALUE));
     nodesInFile = (int) file.whole("nodes", Workload.REGIONS, 100_000);
     nodes = Objects.requireNonNullElse(flags.nodes(), nodesInFile);
+    zones =
+        Objects.requireNonNullElse(
+            flags.zones(), file.count("zones", 0, Cluster.MAX_STANDARD_ZONES, 0));
+    require(
+        zones >= 0 && zones <= Cluster.MAX_STANDARD_ZONES,
+        "--zones must be from 0 to " + Cluster.MAX_STANDARD_ZONES + ".");
+    settings = file.texts("settings");
+    settings.putAll(flags.settings());
     workloadNodes = new WorkloadNodes(nodes);
     length =
         seconds(
@@ -79,6 +93,8 @@ public final class WorkloadFile {
         length,
         warmupMicros(file),
         nodes,
+        zones,
+        Collections.unmodifiableMap(settings),
         rate.times(factor),
         regionWeights(file),
         shares(file),
@@ -219,14 +235,22 @@ public final class WorkloadFile {
       throw fault.bad("nodes", "or region is needed");
     }
     long pick = fault.has("pick") ? fault.whole("pick", Long.MIN_VALUE, Long.MAX_VALUE) : position;
-    int wanted = count == 1 || count == MAX ? count : scaled(count, (double) nodes / nodesInFile);
+    boolean ofOneLane = fault.flag("of_one_lane");
+    int wanted =
+        count == 1 || count == MAX || ofOneLane
+            ? count
+            : scaled(count, (double) nodes / nodesInFile);
     if (type == WorkloadFault.Type.ADD && count == MAX) {
       throw fault.bad("nodes", "is needed for an add");
     }
+    if (ofOneLane && (type == WorkloadFault.Type.ADD || workloadNodes.haveChanged())) {
+      throw fault.bad("of_one_lane", "can't be in an add, or follow a change to the members");
+    }
+    List<Integer> candidates = ofOneLane ? holdersOfALane(pick, region) : workloadNodes.in(region);
     List<Integer> victims =
         type == WorkloadFault.Type.ADD
             ? workloadNodes.add(wanted, region)
-            : WorkloadFault.chooseVictims(seed, pick, workloadNodes.in(region), wanted);
+            : WorkloadFault.chooseVictims(seed, pick, candidates, wanted);
     if (type == WorkloadFault.Type.REMOVE) {
       workloadNodes.remove(victims);
     }
@@ -240,6 +264,12 @@ public final class WorkloadFile {
         size(fault, type),
         region,
         victims);
+  }
+
+  private List<Integer> holdersOfALane(long pick, int region) {
+    int lane = WorkloadFault.chooseVictims(seed, pick, workloadNodes.in(region), 1).get(0);
+    Layout layout = new Layout(Cluster.standard(nodes, zones, Settings.of(settings)));
+    return Arrays.stream(layout.holders(lane)).boxed().toList();
   }
 
   private static WorkloadFault.Type type(StrictJsonObject fault) {

@@ -12,9 +12,11 @@ import java.util.stream.IntStream;
 /** The nodes of a workload, as its faults add and remove them. Numbers are never used twice. */
 final class WorkloadNodes {
   private final Map<Integer, Integer> regionOf = new TreeMap<>();
+  private final int founders;
   private int next;
 
   WorkloadNodes(int founders) {
+    this.founders = founders;
     for (; next < founders; next++) {
       regionOf.put(next, next % Workload.REGIONS);
     }
@@ -36,6 +38,10 @@ final class WorkloadNodes {
       added.add(next++);
     }
     return added;
+  }
+
+  boolean haveChanged() {
+    return next > founders || regionOf.size() < founders;
   }
 
   void remove(List<Integer> nodes) {

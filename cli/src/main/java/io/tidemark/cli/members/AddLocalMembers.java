@@ -2,6 +2,7 @@ package io.tidemark.cli.members;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Member;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.runtime.AtomicFile;
 import io.tidemark.server.runtime.ClockSpec;
@@ -125,7 +126,8 @@ public final class AddLocalMembers {
       for (NodeAddresses addresses :
           local.freeAddresses(left, chosen.stream().map(NewNode::addresses).toList())) {
         String where = region != null ? region : emptiestRegion(members, chosen);
-        chosen.add(new NewNode(freeName(where, members, chosen), where, addresses));
+        String zone = emptiestZone(where, members, chosen);
+        chosen.add(new NewNode(freeName(where, members, chosen), where, zone, addresses));
       }
     }
     return chosen;
@@ -158,6 +160,21 @@ public final class AddLocalMembers {
     return members.regions().stream()
         .min(Comparator.comparingInt(region -> Collections.frequency(taken, region)))
         .orElseThrow();
+  }
+
+  /** Of those that the region has, if it has any. */
+  private static String emptiestZone(String region, MembersResponse members, List<NewNode> chosen) {
+    List<String> taken =
+        Stream.concat(
+                members.nodes().stream()
+                    .filter(row -> row.get("region").asText().equals(region))
+                    .map(row -> row.path("zone").asText(Member.NO_ZONE)),
+                chosen.stream().filter(node -> node.region().equals(region)).map(NewNode::zone))
+            .filter(zone -> !zone.equals(Member.NO_ZONE))
+            .toList();
+    return taken.stream()
+        .min(Comparator.comparingInt(zone -> Collections.frequency(taken, zone)))
+        .orElse(Member.NO_ZONE);
   }
 
   private String freeName(@Nullable String region, MembersResponse members, List<NewNode> chosen) {

@@ -19,8 +19,8 @@ public record MembersResponse(JsonNode json) {
     return texts(json.get("stalls"));
   }
 
-  int replicas() {
-    return json.get("replicas").asInt();
+  int holdersPerLane() {
+    return json.get("holders").asInt();
   }
 
   boolean answered(String name) {

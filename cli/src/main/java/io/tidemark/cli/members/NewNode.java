@@ -1,5 +1,7 @@
 package io.tidemark.cli.members;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
@@ -10,11 +12,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A node that is to be added. */
-public record NewNode(String name, String region, NodeAddresses addresses) {
+public record NewNode(String name, String region, String zone, NodeAddresses addresses) {
   private static final int USUAL_PORT = 7400;
-  private static final Pattern FORM = Pattern.compile("([^@=]+)@([^@=]+)=(.+)");
+  private static final Pattern FORM = Pattern.compile("([^@=]+)@([^@=]+)(?:@([^@=]+))?=(.+)");
 
-  /** Reads {@code NAME@REGION=HOST[:PORT]}. Clients use the port, and peers the next. */
+  /** Reads {@code NAME@REGION[@ZONE]=HOST[:PORT]}. Clients use the port, and peers the next. */
   public static NewNode parse(String text) {
     Matcher parts = FORM.matcher(text);
     if (!parts.matches()) {
@@ -23,22 +25,28 @@ public record NewNode(String name, String region, NodeAddresses addresses) {
               + text
               + "' does not describe a node. Write NAME@REGION=HOST, as in tokyo-1@tokyo=10.5.0.8.");
     }
-    String host = parts.group(3);
+    String host = parts.group(4);
     HostPort client =
         HostPort.parseClient(host.matches(".*:\\d+/?") ? host : host + ":" + USUAL_PORT);
     return new NewNode(
         parts.group(1),
         parts.group(2),
+        requireNonNullElse(parts.group(3), Member.NO_ZONE),
         new NodeAddresses(new HostPort(client.host(), client.port() + 1), client));
   }
 
   /** What {@link #parse} reads. */
   String format() {
-    return name + "@" + region + "=" + addresses.client();
+    return name
+        + "@"
+        + region
+        + (zone.equals(Member.NO_ZONE) ? "" : "@" + zone)
+        + "="
+        + addresses.client();
   }
 
   public Member memberOf(Cluster cluster) {
-    return new Member(name, cluster.regions().names().indexOf(region));
+    return new Member(name, cluster.regions().names().indexOf(region), zone);
   }
 
   ObjectNode toJson() {
@@ -46,6 +54,7 @@ public record NewNode(String name, String region, NodeAddresses addresses) {
         .createObjectNode()
         .put("name", name)
         .put("region", region)
+        .put("zone", zone.equals(Member.NO_ZONE) ? null : zone)
         .put("peer", addresses.peer().toString())
         .put("client", addresses.client().toString());
   }

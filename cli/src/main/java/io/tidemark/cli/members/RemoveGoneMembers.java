@@ -158,10 +158,10 @@ public final class RemoveGoneMembers {
           "Waiting to hear from %s. Start each, with its own disk or an empty one. If its disk is lost too, run this again and name it as well."
               .formatted(String.join(", ", unheard)));
     } else if (!risk.lanesWithoutMajority().isEmpty()
-        && members.answering().size() < members.replicas()) {
+        && members.answering().size() < members.holdersPerLane()) {
       return Optional.of(
           "Waiting for %d nodes to run, since every lane needs that many voters. Start %s with an empty disk, on any machine."
-              .formatted(members.replicas(), String.join(" or ", silent(members))));
+              .formatted(members.holdersPerLane(), String.join(" or ", silent(members))));
     } else if (!risk.isEmpty() || risk.isUnfinished()) {
       return risk.waitsFor()
           .or(

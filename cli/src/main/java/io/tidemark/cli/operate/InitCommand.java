@@ -8,6 +8,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
+import io.tidemark.cluster.Survival;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeEntry;
@@ -45,7 +46,7 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--hosts",
       split = ",",
-      paramLabel = "HOST[@REGION]",
+      paramLabel = "HOST[@REGION[@ZONE]]",
       description =
           "One for each node: at least three, or one for development. Without a region, they take the six in turn. Default: three on loopback.")
   private List<String> hosts = List.of("127.0.0.1", "127.0.0.1", "127.0.0.1");
@@ -112,6 +113,10 @@ public final class InitCommand implements Callable<Integer> {
     new ClusterFile(UUID.randomUUID().toString(), cluster, nodes, false, false, bound, security)
         .write(path);
     System.err.println("Wrote " + path + ".");
+    Layout layout = new Layout(cluster);
+    System.err.printf(
+        "It survives %s. Keys are computed in %s.%n",
+        Survival.of(layout, node -> true).describe(), String.join(", ", layout.ownerRegions()));
     ClusterSize.warnings(cluster).forEach(warning -> System.err.println("Warning: " + warning));
     if (!insecure) {
       System.err.println(
@@ -119,7 +124,7 @@ public final class InitCommand implements Callable<Integer> {
       System.err.println(
           "Each client needs tls/ca.pem and one of tokens/. Keep tls/ca.key offline.");
     }
-    List<String> small = ClockWitnesses.regionsThatBorrow(new Layout(cluster));
+    List<String> small = ClockWitnesses.regionsThatBorrow(layout);
     if (!small.isEmpty()) {
       System.err.println(
           "Each node narrows its clock with those of some peers, its witnesses. Here they "
@@ -135,10 +140,11 @@ public final class InitCommand implements Callable<Integer> {
 
   private static Member member(String host, List<Member> earlier) {
     List<String> regions = Regions.STANDARD.names();
-    int region =
-        host.contains("@")
-            ? regions.indexOf(host.replaceFirst(".*@", ""))
-            : earlier.size() % regions.size();
+    String[] parts = host.split("@", 3);
+    int region = parts.length > 1 ? regions.indexOf(parts[1]) : earlier.size() % regions.size();
+    if (parts.length > 2 && !Member.isValidZone(parts[2])) {
+      throw new SetupException("The zone of " + host + " " + Member.ZONE_RULE + ".");
+    }
     if (region < 0) {
       throw new SetupException(
           "The region of "
@@ -148,7 +154,8 @@ public final class InitCommand implements Callable<Integer> {
               + ". For others, edit the cluster file afterwards.");
     }
     long place = earlier.stream().filter(member -> member.region() == region).count();
-    return new Member(regions.get(region) + "-" + place, region);
+    return new Member(
+        regions.get(region) + "-" + place, region, parts.length > 2 ? parts[2] : Member.NO_ZONE);
   }
 
   /** Nodes that share a host take the next two ports each. */

@@ -48,6 +48,12 @@ public final class UpCommand implements Callable<Integer> {
   private @Nullable Integer nodes;
 
   @Option(
+      names = "--zones",
+      paramLabel = "Z",
+      description = "Each region's nodes take so many zones in turn. Default: none.")
+  private int zones;
+
+  @Option(
       names = "--per-process",
       paramLabel = "K",
       description = "Nodes to a process. Default: 1.")
@@ -114,7 +120,8 @@ public final class UpCommand implements Callable<Integer> {
   }
 
   private LocalSpec spec() {
-    var spec = new LocalSpec(dir.path).settings(settings).secure(secure).detached(detach);
+    var spec =
+        new LocalSpec(dir.path).zones(zones).settings(settings).secure(secure).detached(detach);
     Optional.ofNullable(nodes).ifPresent(spec::nodes);
     Optional.ofNullable(perProcess).ifPresent(spec::perProcess);
     Optional.ofNullable(port).ifPresent(spec::port);

@@ -40,7 +40,7 @@ final class MembersAddCommand implements Callable<Integer> {
   @Mixin private ClusterOptions options;
 
   @Parameters(
-      paramLabel = "NAME@REGION=HOST[:PORT]",
+      paramLabel = "NAME@REGION[@ZONE]=HOST[:PORT]",
       description =
           "Nodes on real machines, which you start. Clients use the port (default 7400), and peers the next.")
   private List<String> described = new ArrayList<>();

@@ -35,7 +35,8 @@ final class MembersListCommand implements Runnable {
         out.printf(
             ROW,
             node.get("name").asText(),
-            node.get("region").asText(),
+            node.get("region").asText()
+                + (node.hasNonNull("zone") ? "@" + node.get("zone").asText() : ""),
             node.get("state").asText(),
             healthOf(node),
             node.path("lanes").asText(),
@@ -49,6 +50,11 @@ final class MembersListCommand implements Runnable {
 
   private void printFindings(MembersResponse members) {
     JsonNode json = members.json();
+    options
+        .out()
+        .printf(
+            "%nThe cluster now survives %s. Keys are computed in %s.%n",
+            TextFormats.survival(json), TextFormats.ownerRegions(json));
     section("Removed:", members.removed(), null);
     section("Finals are stalled:", members.stalls(), null);
     section(

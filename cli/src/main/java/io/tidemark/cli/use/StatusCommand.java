@@ -75,6 +75,8 @@ public final class StatusCommand implements Callable<Integer> {
     }
     List<String> names = waitedFor(status);
     out.printf("Waiting for  %s%n", names.isEmpty() ? "nobody" : String.join(", ", names));
+    out.printf("Survives     %s%n", TextFormats.survival(status));
+    out.printf("Owners in    %s%n", TextFormats.ownerRegions(status));
     List<String> small =
         status.path("witnesses_span_regions").valueStream().map(JsonNode::asText).toList();
     if (!small.isEmpty()) {

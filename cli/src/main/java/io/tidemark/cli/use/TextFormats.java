@@ -1,6 +1,8 @@
 package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cluster.Survival;
+import io.tidemark.cluster.Survive;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.Status;
 import io.tidemark.time.Micros;
@@ -13,6 +15,8 @@ import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /** Times, money and counts, as people read and write them. */
@@ -21,6 +25,23 @@ public final class TextFormats {
   private static final DateTimeFormatter TIME_OF_DAY = utc("HH:mm:ss.SSS");
 
   private TextFormats() {}
+
+  /** What a status, or a list of members, says that the cluster survives now. */
+  static String survival(JsonNode json) {
+    var now =
+        new Survival(json.path("survives_nodes").asInt(), json.path("survives_regions").asInt());
+    String wanted = json.path("survive").asText();
+    boolean falls =
+        Stream.of(Survive.values()).anyMatch(one -> one.text().equals(wanted) && !now.meets(one));
+    return now.describe() + (falls ? ", though survive is " + wanted : "");
+  }
+
+  static String ownerRegions(JsonNode json) {
+    return json.path("owner_regions")
+        .valueStream()
+        .map(JsonNode::asText)
+        .collect(Collectors.joining(", "));
+  }
 
   /** In a form that {@code --window} and {@code --from} take. */
   static String instant(long micros) {

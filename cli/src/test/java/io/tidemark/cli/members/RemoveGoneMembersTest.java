@@ -92,7 +92,7 @@ class RemoveGoneMembersTest {
       case "/v1/members/gone" -> "{\"unheard\": [], \"at_risk\": []}";
       case "/v1/members/remove" -> "{\"calls\": %d}".formatted(removals.incrementAndGet());
       default ->
-          "{\"version\": 0, \"replicas\": 3, \"stalls\": [], \"removed\": [%s], \"nodes\": [%s, %s, %s]}"
+          "{\"version\": 0, \"holders\": 3, \"stalls\": [], \"removed\": [%s], \"nodes\": [%s, %s, %s]}"
               .formatted(
                   removals.get() > 0 ? "\"c\"" : "",
                   row.formatted("a", url, true),

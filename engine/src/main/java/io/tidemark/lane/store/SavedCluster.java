@@ -1,6 +1,7 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.ClusterCodec;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
@@ -126,9 +127,10 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     cluster.settings().binding().forEach((name, value) -> facts.put("The setting " + name, value));
     facts.put("The number of nodes", String.valueOf(cluster.size()));
     for (int i = 0; i < cluster.size(); i++) {
-      facts.put(
-          "Member " + (i + 1),
-          cluster.name(i) + " in " + cluster.regions().names().get(cluster.region(i)));
+      Member member = cluster.members().get(i);
+      String region = cluster.regions().names().get(member.region());
+      String zone = member.hasZone() ? ", zone " + member.zone() : "";
+      facts.put("Member " + (i + 1), member.name() + " in " + region + zone);
     }
     facts.put("The list of regions", cluster.regions().names().toString());
     facts.put("round_trip_ms", cluster.regions().roundTripMs().toString());
@@ -144,11 +146,11 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     cluster.regions().names().forEach(out::string);
     cluster.regions().roundTripMs().forEach(row -> row.forEach(out::int32));
     out.varint(cluster.size());
-    cluster.members().forEach(member -> out.string(member.name()).varint(member.region()));
+    cluster.members().forEach(member -> ClusterCodec.writeMember(out, member));
     out.varint(node);
   }
 
-  private static SavedCluster decode(WireReader in) {
+  private static SavedCluster decode(WireReader in, int version) {
     String clusterId = in.string();
     Map<String, String> settings = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {
@@ -157,8 +159,7 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     List<String> regions = several(in.count(), in::string);
     List<List<Integer>> roundTrips =
         several(regions.size(), () -> several(regions.size(), in::int32));
-    List<Member> members =
-        several(in.count(), () -> new Member(in.string(), in.below(regions.size())));
+    List<Member> members = several(in.count(), () -> ClusterCodec.readMember(in, version > 8));
     return new SavedCluster(
         clusterId,
         new Cluster(members, new Regions(regions, roundTrips), Settings.of(settings)),

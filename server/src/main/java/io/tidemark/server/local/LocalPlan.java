@@ -3,6 +3,7 @@ package io.tidemark.server.local;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Settings;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
@@ -92,7 +93,7 @@ final class LocalPlan {
     }
     Map<String, String> settings = new HashMap<>(spec.settings);
     settings.putIfAbsent("pace", String.valueOf(LocalSpec.usualPace(spec.nodes)));
-    return Cluster.standard(spec.nodes, Settings.of(settings));
+    return Cluster.standard(spec.nodes, spec.zones, Settings.of(settings));
   }
 
   private Cluster sameCluster(ClusterFile before) {
@@ -103,6 +104,14 @@ final class LocalPlan {
     }
     if (spec.nodes != 0 && spec.nodes != old.size() && spec.nodes != before.present().size()) {
       throw differs("--nodes", spec.nodes, old.size());
+    }
+    if (spec.zones != 0
+        && !Cluster.standard(old.size(), spec.zones, old.settings())
+            .members()
+            .equals(old.members())) {
+      long zones =
+          old.members().stream().filter(Member::hasZone).map(Member::zone).distinct().count();
+      throw differs("--zones", spec.zones, zones);
     }
     Map<String, String> values = old.settings().toMap();
     values.putAll(spec.settings);

@@ -1,5 +1,6 @@
 package io.tidemark.server.local;
 
+import io.tidemark.cluster.Cluster;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.SetupException;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalSpec {
   final Path dir;
   int nodes;
+  int zones;
   int perProcess;
   Set<Integer> alone = Set.of();
   int port;
@@ -28,6 +30,12 @@ public final class LocalSpec {
   /** Node {@code i} is in region {@code i mod 6}. */
   public LocalSpec nodes(int count) {
     nodes = within("--nodes", count, 1, 4_000);
+    return this;
+  }
+
+  /** Each region's nodes take so many zones in turn. With 0 they have none. */
+  public LocalSpec zones(int count) {
+    zones = within("--zones", count, 0, Cluster.MAX_STANDARD_ZONES);
     return this;
   }
 

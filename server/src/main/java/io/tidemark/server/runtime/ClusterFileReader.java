@@ -12,17 +12,19 @@ import io.tidemark.time.Micros;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
 /** Turns TOML into a {@link ClusterFile}. Fails by {@link IllegalArgumentException}. */
 final class ClusterFileReader {
   private static final String[] NODE_KEYS = {
-    "name", "region", "peer", "client", "listen", "data", "clock"
+    "name", "region", "zone", "peer", "client", "listen", "data", "clock"
   };
 
   private ClusterFileReader() {}
@@ -46,8 +48,7 @@ final class ClusterFileReader {
     if (top.number("format") != ClusterFile.FORMAT) {
       throw top.bad("format", "must be " + ClusterFile.FORMAT + " for this version of Tidemark");
     }
-    Settings settings =
-        Settings.of(top.has("settings") ? top.table("settings").asText() : Map.of());
+    Settings settings = settings(top);
     Regions regions =
         top.has("regions")
             ? regions(top.table("regions", "names", "round_trip_ms"))
@@ -108,6 +109,17 @@ final class ClusterFileReader {
     }
   }
 
+  /**
+   * A file that says nothing of placement may be that of a cluster from before {@code survive}, and
+   * a node with an empty disk has nothing else to tell by.
+   */
+  private static Settings settings(TomlTable top) {
+    Map<String, String> values =
+        new HashMap<>(top.has("settings") ? top.table("settings").asText() : Map.of());
+    values.putIfAbsent("replicas", String.valueOf(Settings.DEFAULTS.replicas()));
+    return Settings.of(values);
+  }
+
   private static Regions regions(TomlTable table) {
     List<List<Integer>> roundTrips = new ArrayList<>();
     for (JsonNode row : table.list("round_trip_ms")) {
@@ -132,7 +144,11 @@ final class ClusterFileReader {
     if (region < 0) {
       throw node.bad("region", "must be one of " + regions.names());
     }
-    return new Member(name, region);
+    Optional<String> zone = node.optionalText("zone");
+    if (zone.isPresent() && !Member.isValidZone(zone.get())) {
+      throw node.bad("zone", Member.ZONE_RULE);
+    }
+    return new Member(name, region, zone.orElse(Member.NO_ZONE));
   }
 
   private static NodeEntry entry(TomlTable node, Path folder, boolean simulated) {

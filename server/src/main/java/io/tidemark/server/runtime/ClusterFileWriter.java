@@ -2,6 +2,7 @@ package io.tidemark.server.runtime;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Member;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Locale;
@@ -71,6 +72,8 @@ final class ClusterFileWriter {
   private void node(Cluster cluster, int node, NodeEntry entry) {
     put("name", cluster.name(node));
     put("region", cluster.regions().names().get(cluster.region(node)));
+    Member member = cluster.members().get(node);
+    put("zone", member.hasZone() ? member.zone() : null);
     put("peer", entry.peer());
     put("client", entry.client());
     put("listen", entry.listen());

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** One table of a TOML file, read strictly: a wrong type or an unknown key is an error. */
 final class TomlTable {
@@ -81,8 +82,15 @@ final class TomlTable {
 
   Map<String, String> asText() {
     Map<String, String> values = new LinkedHashMap<>();
-    table.properties().forEach(entry -> values.put(entry.getKey(), entry.getValue().asText()));
+    table.properties().forEach(entry -> values.put(entry.getKey(), joined(entry.getValue())));
     return values;
+  }
+
+  /** A list becomes its items, with commas between them. */
+  private static String joined(JsonNode value) {
+    return value.isArray()
+        ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
+        : value.asText();
   }
 
   IllegalArgumentException bad(String key, String problem) {

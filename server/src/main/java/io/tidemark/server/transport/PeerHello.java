@@ -78,7 +78,7 @@ public record PeerHello(
         "the list of nodes",
         digest(
             cluster.members().stream()
-                .map(member -> member.name() + "@" + member.region())
+                .map(member -> member.name() + "@" + member.region() + "@" + member.zone())
                 .toList()));
     terms.put("the table of regions", digest(cluster.regions().roundTripMs()));
     return terms;

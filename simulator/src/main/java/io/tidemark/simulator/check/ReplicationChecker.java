@@ -258,7 +258,7 @@ public final class ReplicationChecker {
             .filter(holder -> !allowances.wasDamaged(holder, lane))
             .mapToObj(holder -> journal(world.machine(holder).disk()).entriesOf(lane, history))
             .toList();
-    int needed = world.layout().founding().replicas() / 2 + 1 - (holders.length - intact.size());
+    int needed = world.layout().holdersPerLane() / 2 + 1 - (holders.length - intact.size());
     for (int number = 1; number <= history.size(); number++) {
       int entry = number;
       Promise.SAVED_IS_SYNCED.require(
@@ -295,7 +295,7 @@ public final class ReplicationChecker {
       IntFunction<SimulatedDisk> disks,
       List<Predicate<SimulatedDisk>> searches,
       Object what) {
-    int copies = world.layout().founding().replicas() / 2 + 1;
+    int copies = world.layout().holdersPerLane() / 2 + 1;
     boolean[] counted = new boolean[holders.length];
     int missing = copies;
     for (Predicate<SimulatedDisk> finds : searches) {

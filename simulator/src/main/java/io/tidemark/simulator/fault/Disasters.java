@@ -160,7 +160,7 @@ final class Disasters {
 
   /** The disaster comes before it has ended. */
   private void beginChangeOfMembers() {
-    boolean adds = members().size() <= world.layout().settings().replicas() || draws.oneIn(2);
+    boolean adds = members().size() <= world.layout().holdersPerLane() || draws.oneIn(2);
     awaitVerdict(adds ? operators.add() : operators.remove(draws.pick(members())));
     world.runFor(draws.roughly(10 * Micros.MILLI, 3 * Micros.SECOND));
   }
@@ -253,7 +253,7 @@ final class Disasters {
     // Running nodes need most regions to check their clocks, and every lane needs its voters.
     long absent = harms.values().stream().filter(Harm::staysDown).count();
     long running = members().size() - absent;
-    boolean needsAll = running < world.layout().settings().replicas() || running <= absent;
+    boolean needsAll = running < world.layout().holdersPerLane() || running <= absent;
     boolean noneIsSpared =
         members().stream().allMatch(node -> victims.contains(node) || lost.contains(node));
     if (noneIsSpared) {

@@ -84,7 +84,7 @@ final class GoneDisks {
     List<Integer> oldVoters = leaveOneHolderBehind();
     if (loseFirst(oldVoters)) {
       boolean atOnce = draws.oneIn(2);
-      for (int i = world.layout().settings().replicas() / 2; i > 0; i--) {
+      for (int i = world.layout().holdersPerLane() / 2; i > 0; i--) {
         if (!atOnce) {
           lane.awaitSwap();
           world.runFor(draws.between(0, 2 * Micros.SECOND));
@@ -98,7 +98,7 @@ final class GoneDisks {
       lane.bringAllBack();
       // Running nodes need most regions to check their clocks, and a forced lane needs its voters.
       int left = world.layout().members().length - gone.size();
-      if (left < world.layout().settings().replicas() || left <= gone.size() || draws.oneIn(3)) {
+      if (left < world.layout().holdersPerLane() || left <= gone.size() || draws.oneIn(3)) {
         startEmpty();
         world.runFor(2 * Micros.SECOND);
       }

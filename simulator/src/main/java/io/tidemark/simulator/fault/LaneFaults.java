@@ -58,7 +58,7 @@ final class LaneFaults {
 
   /** Whether a node is left that could stand in for one more holder. */
   boolean hasSpare() {
-    return world.layout().members().length - absent.size() > world.layout().settings().replicas();
+    return world.layout().members().length - absent.size() > world.layout().holdersPerLane();
   }
 
   /** Whether this is a message of the lane protocol about this lane. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Member;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Proposal;
@@ -239,17 +240,22 @@ public final class MemberCalls {
   }
 
   private MemberChange.Joiner joinerOf(JsonNode json) {
-    requireOnly(json, List.of("name", "region", "peer", "client"));
+    requireOnly(json, List.of("name", "region", "zone", "peer", "client"));
     List<String> regions = engine.layout().cluster().regions().names();
     int region = regions.indexOf(text(json, "region"));
     if (region < 0) {
       throw Problem.malformed("region", "'region' must be one of " + regions + ".");
     }
+    String zone = json.hasNonNull("zone") ? text(json, "zone") : Member.NO_ZONE;
+    if (json.hasNonNull("zone") && !Member.isValidZone(zone)) {
+      throw Problem.malformed("zone", "'zone' " + Member.ZONE_RULE + ".");
+    }
     try {
       var addresses =
           new NodeAddresses(
               HostPort.parse(text(json, "peer")), HostPort.parseClient(text(json, "client")));
-      return new MemberChange.Joiner(text(json, "name"), region, addresses.toDetails());
+      return MemberChange.Joiner.of(
+          new Member(text(json, "name"), region, zone), addresses.toDetails());
     } catch (IllegalArgumentException e) {
       throw Problem.malformed(null, String.valueOf(e.getMessage()));
     }

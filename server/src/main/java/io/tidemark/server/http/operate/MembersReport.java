@@ -3,7 +3,10 @@ package io.tidemark.server.http.operate;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Member;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Survival;
+import io.tidemark.cluster.Survive;
 import io.tidemark.node.PeerStatus;
 import io.tidemark.node.Redundancy;
 import io.tidemark.node.ReplicaStatus;
@@ -48,6 +51,21 @@ final class MembersReport {
     return json;
   }
 
+  static @Nullable String zoneOf(Layout layout, int node) {
+    Member member = layout.cluster().members().get(node);
+    return member.hasZone() ? member.zone() : null;
+  }
+
+  /** What the cluster is laid out to survive, and what it does survive now. */
+  static void putPlacement(ObjectNode json, Layout layout, Survival now) {
+    json.put("survive", layout.placement().survive().text())
+        .put("holders", layout.holdersPerLane())
+        .put("survives", now.level().map(Survive::text).orElse("none"))
+        .put("survives_nodes", now.nodes())
+        .put("survives_regions", now.regions())
+        .set("owner_regions", Json.tree(layout.ownerRegions()));
+  }
+
   ObjectNode toJson() {
     ObjectNode json =
         Json.object()
@@ -66,6 +84,7 @@ final class MembersReport {
         "removed",
         Json.tree(IntStream.of(layout.nodes(MemberState.REMOVED)).mapToObj(this::name).toList()));
     var redundancy = new Redundancy(layout, seen.values());
+    putPlacement(json, layout, redundancy.survival());
     json.set("missing_copies", Json.tree(redundancy.missingCopies()));
     json.set("stalls", Json.tree(redundancy.stalls()));
     json.set("warnings", Json.tree(redundancy.warnings()));
@@ -84,6 +103,7 @@ final class MembersReport {
         Json.object()
             .put("name", name(number))
             .put("region", layout.cluster().regions().names().get(layout.cluster().region(number)))
+            .put("zone", zoneOf(layout, number))
             .put("http", node.clientAddress(number))
             .put("state", label(layout.state(number)))
             .put("answered", peerStatus != null);

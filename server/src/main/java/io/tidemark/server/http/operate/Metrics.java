@@ -141,8 +141,8 @@ public final class Metrics {
         s -> s.copies().missing().size());
     gauge(
         "replicas",
-        "How many copies each lane and partition should have.",
-        s -> engine.layout().cluster().replicas());
+        "How many holders each lane should have.",
+        s -> engine.layout().holdersPerLane());
     gauge("partitions", "How many partitions there are.", s -> engine.layout().partitions());
     gauge(
         "members_version",

@@ -99,6 +99,7 @@ public final class StatusCalls {
         Json.object()
             .put("node", status.node())
             .put("region", regionOf(node.host().self()))
+            .put("zone", MembersReport.zoneOf(engine.layout(), engine.self()))
             .put("ready", status.ready())
             .put("whole", status.whole())
             .put("folder", status.folder().name().toLowerCase(Locale.ROOT).replace('_', '-'))
@@ -110,6 +111,7 @@ public final class StatusCalls {
             .put("owner_caught_up", status.ownerCaughtUp())
             .put("found_code", status.foundCode())
             .put("simulated", node.faults() != null);
+    MembersReport.putPlacement(json, engine.layout(), status.survival());
     json.set("held_back_by", Json.tree(status.heldBackBy()));
     json.putArray("incomplete").addAll(status.incomplete().stream().map(ResultJson::of).toList());
     json.set("not_ready", Json.tree(status.notReady()));
