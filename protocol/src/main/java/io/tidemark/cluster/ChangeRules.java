@@ -95,9 +95,7 @@ final class ChangeRules {
 
   /** With copies in fewer regions than this, a lane could not survive what it should. */
   private static int safeRegions(Layout layout) {
-    // Five replicas are spread over however many regions there are.
-    Survive level = layout.cluster().replicas() == 5 ? Survive.ONE : layout.placement().survive();
-    return 2 * level.regions() + 1;
+    return 2 * layout.placement().promised(layout.cluster()).regions() + 1;
   }
 
   private static long regions(Cluster cluster, int[] nodes) {

@@ -81,7 +81,7 @@ public final class ClusterSize {
               .formatted(String.join(" or ", vital)));
     }
     Survival survival = Survival.of(layout, node -> true);
-    Survive wanted = layout.placement().survive();
+    Survive wanted = layout.placement().promised(cluster);
     if (vital.isEmpty() && !survival.meets(wanted)) {
       warnings.add(
           "This cluster's holders or owners are in too few regions for survive=%s."

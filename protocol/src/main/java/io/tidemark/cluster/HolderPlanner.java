@@ -157,7 +157,8 @@ final class HolderPlanner {
       for (int other : chosen) {
         strangers += other == FREE || partners[other].get(node) ? 0 : 1;
       }
-      long rank = cluster.inZoneOf(node, chosen) << Byte.SIZE | (full ? chosen.length : strangers);
+      long rank =
+          (long) cluster.inZoneOf(node, chosen) << Byte.SIZE | (full ? chosen.length : strangers);
       long cost = rank << Integer.SIZE | lanesHeld[node];
       if (cost < bestCost && !Nodes.contains(chosen, node)) {
         best = node;

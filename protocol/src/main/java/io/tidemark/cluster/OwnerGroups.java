@@ -132,15 +132,29 @@ final class OwnerGroups {
 
   private int[][] assignNodes(List<List<Integer>> chosen) {
     BitSet taken = new BitSet();
-    return chosen.stream().map(mix -> assignNodes(mix, taken)).toArray(int[][]::new);
+    int[][] queues = Arrays.stream(nodesByRegion).map(this::withZonesInTurn).toArray(int[][]::new);
+    return chosen.stream().map(mix -> assignNodes(mix, queues, taken)).toArray(int[][]::new);
+  }
+
+  /** So that the last groups are not left with the nodes of one zone. */
+  private int[] withZonesInTurn(int[] nodes) {
+    int[] turn = new int[cluster.size()];
+    for (int rank = 0; rank < nodes.length; rank++) {
+      turn[nodes[rank]] = cluster.inZoneOf(nodes[rank], Arrays.copyOf(nodes, rank));
+    }
+    return IntStream.of(nodes)
+        .boxed()
+        .sorted(Comparator.comparingInt(node -> turn[node]))
+        .mapToInt(node -> node)
+        .toArray();
   }
 
   /** From each region, the first free node in a zone with the fewest of the group. */
-  private int[] assignNodes(List<Integer> mix, BitSet taken) {
+  private int[] assignNodes(List<Integer> mix, int[][] queues, BitSet taken) {
     int[] group = {};
     for (int region : mix) {
       int best = -1;
-      for (int node : nodesByRegion[region]) {
+      for (int node : queues[region]) {
         if (!taken.get(node)
             && (best < 0 || cluster.inZoneOf(node, group) < cluster.inZoneOf(best, group))) {
           best = node;

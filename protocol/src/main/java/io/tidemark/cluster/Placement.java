@@ -53,6 +53,11 @@ public record Placement(Survive survive, List<List<Integer>> hubs) {
     return choice.mayStay(hubs) ? this : new Placement(survive, choice.choose());
   }
 
+  /** Five replicas are spread over however many regions there are, and so promise less. */
+  Survive promised(Cluster cluster) {
+    return cluster.replicas() == Survive.TWO_REGIONS.holders() ? Survive.TWO_NODES : survive;
+  }
+
   public boolean hasHubs() {
     return !hubs.isEmpty();
   }

@@ -58,7 +58,7 @@ class PlacementTest {
           12  | ''                                  | 5 | 3 | TWO_NODES   | 3
           400 | ''                                  | 5 | 3 | TWO_NODES   | 3
           12  | replicas=3                          | 3 | 3 | ONE         | 6
-          12  | replicas=5                          | 5 | 5 | TWO_REGIONS | 6
+          30  | replicas=5                          | 5 | 5 | TWO_REGIONS | 6
           12  | survive=one                         | 3 | 3 | ONE         | 3
           12  | survive=two-regions                 | 5 | 3 | TWO_REGIONS | 3
           12  | owner_regions=all                   | 5 | 3 | TWO_NODES   | 6

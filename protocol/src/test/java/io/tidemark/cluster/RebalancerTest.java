@@ -48,7 +48,8 @@ class RebalancerTest {
   }
 
   private static Layout founded(int nodes, int partitions) {
-    return new Layout(Cluster.standard(nodes, Settings.of(Map.of("partitions", "" + partitions))));
+    return new Layout(
+        Cluster.standard(nodes, Layouts.settings("replicas=3 partitions=" + partitions)));
   }
 
   private Layout add(Layout layout, int... regions) {
