@@ -37,7 +37,15 @@ final class HistoryCluster {
 
   HistoryCluster(String keep, int copyRate) {
     Map<String, String> settings =
-        Map.of("copy_delay", "30s", "copy_mb_per_s", String.valueOf(copyRate), "keep", keep);
+        Map.of(
+            "copy_delay",
+            "30s",
+            "copy_mb_per_s",
+            String.valueOf(copyRate),
+            "keep",
+            keep,
+            "replicas",
+            "3");
     world = new World(1, Cluster.standard(12, Settings.of(settings)));
     world.machines().forEach(machine -> machine.setTuning(HistoryCluster::size));
     world.network().drop((from, to, message) -> away.contains(from) || away.contains(to));

@@ -8,6 +8,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
+import io.tidemark.cluster.Survival;
 import io.tidemark.lane.fenced.LaneMembership;
 import io.tidemark.lane.fenced.LogPosition;
 import io.tidemark.lane.fenced.StoredLane;
@@ -16,12 +17,13 @@ import io.tidemark.loss.PartitionTimes;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RedundancyTest {
-  private final Layout layout = new Layout(Cluster.standard(12, Settings.DEFAULTS));
+  private Layout layout = new Layout(Cluster.standard(12, Settings.of(Map.of("replicas", "3"))));
 
   @Test
   void aClusterWithAllItsCopiesHasNoSinglePointOfFailure() {
@@ -30,6 +32,18 @@ class RedundancyTest {
     assertThat(all.missingCopies()).isEmpty();
     assertThat(all.stalls()).isEmpty();
     assertThat(all.singlePointsOfFailure()).isEmpty();
+  }
+
+  @Test
+  void whatFiveHoldersSurviveFallsWithEachThatIsDown() {
+    layout = new Layout(Cluster.standard(12, Settings.DEFAULTS));
+    int[] holders = layout.holders(0);
+
+    assertThat(without().survival()).isEqualTo(new Survival(2, 1));
+    assertThat(without(holders[0]).survival().nodes()).isEqualTo(1);
+    assertThat(without(holders[0]).singlePointsOfFailure()).isEmpty();
+    assertThat(without(holders[0], holders[1]).survival()).isEqualTo(new Survival(0, 0));
+    assertThat(without(holders[0], holders[1]).stalls()).isEmpty();
   }
 
   /** The claim is checked against what the failure of each further node really leaves. */
