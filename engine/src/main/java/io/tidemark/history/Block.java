@@ -1,6 +1,7 @@
 package io.tidemark.history;
 
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -44,19 +45,21 @@ public record Block(Span span, List<HistoryRecord> records) {
   }
 
   /** Each record is written as its differences from the one before, and then its body. */
-  ByteBuffer encode() {
-    WireWriter out = new WireWriter(records.stream().mapToInt(one -> one.body().length + 32).sum());
+  Slices encode() {
+    Slices content = new Slices();
     long next = span.start().position();
     long frontierMicros = span.start().frontierMicros();
     long reachMicros = span.start().reachMicros();
     for (HistoryRecord record : records) {
+      WireWriter out = new WireWriter(40);
       out.varint(record.position() - next).zigzag(record.frontierMicros() - frontierMicros);
-      out.zigzag(record.reachMicros() - reachMicros).bytes(record.body());
+      out.zigzag(record.reachMicros() - reachMicros).varint(record.content().sizeBytes());
+      content.add(out).add(record.content());
       next = record.position() + 1;
       frontierMicros = record.frontierMicros();
       reachMicros = record.reachMicros();
     }
-    return ByteBuffer.wrap(out.array(), 0, out.size());
+    return content;
   }
 
   /** For a position within the span, or at its end. */

@@ -1,6 +1,7 @@
 package io.tidemark.history;
 
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Slices;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,8 +14,10 @@ enum Codec {
   NONE,
   DEFLATE;
 
-  ByteBuffer encode(ByteBuffer content) {
-    return this == NONE ? content : read(new DeflaterInputStream(open(content)), Integer.MAX_VALUE);
+  Slices encode(Slices content) {
+    return this == NONE
+        ? content
+        : Slices.of(read(new DeflaterInputStream(open(content.toBuffer())), Integer.MAX_VALUE));
   }
 
   ByteBuffer decode(ByteBuffer stored, int contentBytes) {

@@ -58,7 +58,8 @@ public final class Hash {
     head.int64(next.frontierMicros()).int64(next.reachMicros());
     MessageDigest digest = DIGEST.get();
     digest.update(head.array(), 0, head.size());
-    return new Hash(digest.digest(next.body()));
+    next.content().forEach(digest::update);
+    return new Hash(digest.digest());
   }
 
   private static MessageDigest sha256() {

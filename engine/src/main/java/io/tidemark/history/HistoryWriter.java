@@ -3,14 +3,11 @@ package io.tidemark.history;
 import io.tidemark.history.FileIndex.Location;
 import io.tidemark.host.Disk;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.WireWriter;
+import io.tidemark.wire.Slices;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.LinkedBlockingDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +22,6 @@ public final class HistoryWriter implements Appender {
   private static final int RECORD_OVERHEAD_BYTES = 32;
 
   private static final int WRITE_BYTES = 1 << 20;
-
-  /** Spare buffers in which blocks are gathered, as many as were ever in use at once. */
-  private static final Deque<WireWriter> BUFFERS = new LinkedBlockingDeque<>(32);
 
   private final Disk disk;
   private final SeriesId series;
@@ -103,7 +97,7 @@ public final class HistoryWriter implements Appender {
   private static int endOfBlock(List<HistoryRecord> records, int first) {
     int next = first;
     for (long bytes = 0; next < records.size() && bytes < BLOCK_BYTES; next++) {
-      bytes += records.get(next).body().length + RECORD_OVERHEAD_BYTES;
+      bytes += records.get(next).content().sizeBytes() + RECORD_OVERHEAD_BYTES;
     }
     return next;
   }
@@ -245,21 +239,18 @@ public final class HistoryWriter implements Appender {
     attachments = attachments.subList(0, keptAttachments);
     Disk.File open = prepare();
     List<Location> added = new ArrayList<>(attachments);
-    WireWriter buffer = Objects.requireNonNullElseGet(BUFFERS.pollFirst(), WireWriter::new);
+    Slices gathered = new Slices();
     long offset = bytes();
     for (int i = 0; i < blocks.size(); i++) {
       StoredBlock block = blocks.get(i);
-      buffer.raw(block.header().frame());
-      added.add(new Location(block.header(), offset + buffer.size()));
-      block.writeStoredTo(buffer);
-      if (buffer.size() >= WRITE_BYTES || i == blocks.size() - 1) {
-        open.writeOnce(offset, buffer.array(), 0, buffer.size());
-        offset += buffer.size();
-        buffer.clear();
+      gathered.add(block.header().frame());
+      added.add(new Location(block.header(), offset + gathered.sizeBytes()));
+      gathered.add(block.bytes());
+      if (gathered.sizeBytes() >= WRITE_BYTES || i == blocks.size() - 1) {
+        open.writeOnce(offset, gathered);
+        offset += gathered.sizeBytes();
+        gathered = new Slices();
       }
-    }
-    if (buffer.array().length <= 4 * WRITE_BYTES) {
-      BUFFERS.offerFirst(buffer);
     }
     index = index.with(added);
     attachments = added.stream().filter(one -> one.endOffset() > index.bytes()).toList();

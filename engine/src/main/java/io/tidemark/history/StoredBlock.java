@@ -1,25 +1,25 @@
 package io.tidemark.history;
 
-import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/**
- * A block as it lies in a file and travels between nodes, which copy it without recoding it.
- *
- * @param stored a view of an array, whose position stays at 0
- */
-record StoredBlock(BlockHeader header, ByteBuffer stored) {
+/** A block as it lies in a file and travels between nodes, which copy it without recoding it. */
+record StoredBlock(BlockHeader header, Slices bytes) {
   /** The entries of an idle lane are no larger, and are so alike that they compress well. */
   private static final int TINY_RECORD_BYTES = 32;
 
+  StoredBlock(BlockHeader header, ByteBuffer stored) {
+    this(header, Slices.of(stored));
+  }
+
   static StoredBlock of(SeriesId series, Block block, int attachments) {
-    ByteBuffer content = block.encode();
+    Slices content = block.encode();
     int count = block.records().size();
-    boolean tiny = count > TINY_RECORD_BYTES && content.remaining() / count <= TINY_RECORD_BYTES;
+    boolean tiny = count > TINY_RECORD_BYTES && content.sizeBytes() / count <= TINY_RECORD_BYTES;
     return of(series, block.span(), attachments, tiny ? Codec.DEFLATE : Codec.NONE, content);
   }
 
@@ -28,7 +28,7 @@ record StoredBlock(BlockHeader header, ByteBuffer stored) {
         content.hasArray()
             ? content.slice()
             : ByteBuffer.allocate(content.remaining()).put(content.duplicate()).flip();
-    return of(series, Span.at(Boundary.ofTime(position)), index, Codec.NONE, onHeap);
+    return of(series, Span.at(Boundary.ofTime(position)), index, Codec.NONE, Slices.of(onHeap));
   }
 
   /** For a series whose positions are times. */
@@ -37,18 +37,17 @@ record StoredBlock(BlockHeader header, ByteBuffer stored) {
   }
 
   private static StoredBlock of(
-      SeriesId series, Span span, int attachmentsBefore, Codec codec, ByteBuffer content) {
-    ByteBuffer stored = codec.encode(content);
-    int checksum = checksum(stored);
+      SeriesId series, Span span, int attachmentsBefore, Codec codec, Slices content) {
+    Slices stored = codec.encode(content);
     return new StoredBlock(
         new BlockHeader(
             series,
             span,
             attachmentsBefore,
             codec,
-            content.remaining(),
-            stored.remaining(),
-            checksum),
+            content.sizeBytes(),
+            stored.sizeBytes(),
+            stored.checksum()),
         stored);
   }
 
@@ -59,23 +58,25 @@ record StoredBlock(BlockHeader header, ByteBuffer stored) {
   }
 
   WireWriter writeTo(WireWriter out) {
-    return writeStoredTo(header.writeTo(out));
+    ByteBuffer stored = stored();
+    return header.writeTo(out).raw(stored.array(), stored.arrayOffset(), stored.remaining());
   }
 
-  WireWriter writeStoredTo(WireWriter out) {
-    return out.raw(stored.array(), stored.arrayOffset(), stored.remaining());
+  /** A view of an array, whose position is 0. */
+  ByteBuffer stored() {
+    return bytes.toBuffer();
   }
 
   /** Returns this block, or throws {@link MalformedException} if its bytes are damaged. */
   StoredBlock checked() {
-    if (stored.remaining() != header.storedBytes() || checksum(stored) != header.checksum()) {
+    if (bytes.sizeBytes() != header.storedBytes() || bytes.checksum() != header.checksum()) {
       throw new MalformedException("A block's checksum is wrong.");
     }
     return this;
   }
 
   ByteBuffer content() {
-    return header.codec().decode(stored, header.contentBytes());
+    return header.codec().decode(stored(), header.contentBytes());
   }
 
   Block decode() {
@@ -89,9 +90,5 @@ record StoredBlock(BlockHeader header, ByteBuffer stored) {
     }
     Block part = decode().within(bounds);
     return of(header.series(), part, part.records().isEmpty() ? 0 : header.attachmentsBefore());
-  }
-
-  private static int checksum(ByteBuffer bytes) {
-    return Checksums.of(bytes.array(), bytes.arrayOffset(), bytes.remaining());
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.host;
 
+import io.tidemark.wire.Slices;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -74,9 +75,21 @@ public interface Disk {
 
     void write(long position, byte[] from, int offset, int length) throws IOException;
 
-    /** As {@link #write}, for bytes that are not worth caching: they will seldom be read. */
+    /** As {@link #write}, for bytes that will seldom be read, and that no receipt waits for. */
+    default void writeOnce(long position, Slices bytes) throws IOException {
+      write(position, bytes.toBytes(), 0, bytes.sizeBytes());
+    }
+
     default void writeOnce(long position, byte[] from, int offset, int length) throws IOException {
-      write(position, from, offset, length);
+      writeOnce(position, new Slices().add(from, offset, length));
+    }
+
+    /**
+     * As {@link #write}, for the end of a log that is about to be synced. It waits for no other
+     * write. Only zeros may lie beyond, and it may add some. One thread at a time may call it.
+     */
+    default void appendToLog(long position, Slices bytes) throws IOException {
+      writeOnce(position, bytes);
     }
 
     void truncate(long sizeBytes) throws IOException;

@@ -25,6 +25,12 @@ public final class Slices {
     return new Slices().add(whole);
   }
 
+  /** What remains of a buffer that has an array. */
+  public static Slices of(ByteBuffer buffer) {
+    return new Slices()
+        .add(buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.remaining());
+  }
+
   public static Slices of(WireWriter finished) {
     return new Slices().add(finished);
   }
@@ -96,6 +102,13 @@ public final class Slices {
       }
       start += part.length;
     }
+  }
+
+  /** As {@link #toBytes}, but a single part is never copied. */
+  public ByteBuffer toBuffer() {
+    return parts.size() == 1
+        ? ByteBuffer.wrap(parts.get(0).array).slice(parts.get(0).offset, sizeBytes)
+        : ByteBuffer.wrap(toBytes());
   }
 
   /** All in one array, which must not be changed: it is a copy only if it has to be. */

@@ -2,6 +2,7 @@ package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.List;
@@ -19,7 +20,7 @@ final class SegmentWriter {
 
   private final Disk disk;
   private final int bufferBytes;
-  private final WireWriter buffer = new WireWriter();
+
   private final HeldFile clusterFile;
   private final Map<Integer, TermEnd> ends = new TreeMap<>();
   private final Optional<OuterMark> outerMark;
@@ -61,12 +62,12 @@ final class SegmentWriter {
       previous.file().close();
     }
     Disk.File file = held.file();
-    buffer.clear();
+    Slices gathered = new Slices();
     for (JournalRecord record : batch) {
-      record.writeTo(buffer);
-      if (buffer.size() >= bufferBytes || record.header().end() == last.end()) {
-        file.writeOnce(record.header().end() - buffer.size(), buffer.array(), 0, buffer.size());
-        buffer.clear();
+      gathered.add(record.header().writeTo(new WireWriter(RecordHeader.BYTES))).add(record.body());
+      if (gathered.sizeBytes() >= bufferBytes || record.header().end() == last.end()) {
+        file.appendToLog(record.header().end() - gathered.sizeBytes(), gathered);
+        gathered = new Slices();
       }
     }
     meanBatchBytes += (last.end() - first.offset() - meanBatchBytes) / BATCHES_IN_MEAN;

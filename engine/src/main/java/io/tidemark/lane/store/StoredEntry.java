@@ -2,9 +2,9 @@ package io.tidemark.lane.store;
 
 import io.tidemark.history.HistoryRecord;
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
-import java.util.Arrays;
 
 /**
  * An entry, with its number and the term in which it was appended. In a chunk it is the record at
@@ -30,9 +30,7 @@ public record StoredEntry(long number, long term, LaneEntry entry) {
   public HistoryRecord toRecord() {
     WireWriter head = new WireWriter(20);
     head.varint(term).zigzag(entry.writtenAfterMicros() - entry.frontier());
-    int headStart = LaneEntry.HEADER_BYTES - head.size();
-    byte[] body = Arrays.copyOfRange(entry.bytes(), headStart, sizeBytes());
-    System.arraycopy(head.array(), 0, body, 0, head.size());
+    Slices body = Slices.of(head).add(entry.bytes(), LaneEntry.HEADER_BYTES, sectionBytes());
     return new HistoryRecord(number - 1, entry.frontier(), entry.reachMicros(), body);
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.server.runtime;
 
 import io.tidemark.host.Disk;
+import io.tidemark.wire.Slices;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,8 +31,9 @@ final class OpenFile implements Disk.File {
   private static final int DIRECT_BUFFER_BYTES = 1 << 20;
 
   /**
-   * Those that are free, of at most {@link #MAX_DIRECT_WRITES}. Left to itself, the JDK makes an
-   * aligned buffer for each write, whose fresh pages cost as much as the cache's.
+   * Those that are free, of at most {@link #MAX_DIRECT_WRITES} and one for each journal. Left to
+   * itself, the JDK makes an aligned buffer for each write, whose fresh pages cost as much as the
+   * cache's.
    */
   private static final Deque<ByteBuffer> ALIGNED = new ConcurrentLinkedDeque<>();
 
@@ -40,10 +42,20 @@ final class OpenFile implements Disk.File {
 
   private static final Semaphore DIRECT_WRITES = new Semaphore(MAX_DIRECT_WRITES);
 
+  /** The nodes of one process share a disk. */
+  private static final BackgroundTurns TURNS = new BackgroundTurns();
+
+  private static final byte[] ZEROS = new byte[BLOCK_BYTES];
+
   private final Path path;
   private final FileChannel channel;
   private final DiskCalls calls;
   private @Nullable FileChannel direct;
+
+  /** Where the last {@link #appendToLog} ended, and what it left in a block that is not full. */
+  private long logEnd = -1;
+
+  private byte[] logTail = {};
 
   OpenFile(Path path, FileChannel channel, DiskCalls calls) {
     this.calls = calls;
@@ -81,21 +93,80 @@ final class OpenFile implements Disk.File {
     }
   }
 
-  /** Whole blocks go straight to the disk, and the ragged ends through the cache. */
+  /** Whole blocks go straight to the disk, in their turn, and the ragged ends through the cache. */
   @Override
-  public void writeOnce(long position, byte[] from, int offset, int length) throws IOException {
-    if (length < MIN_DIRECT_BYTES || !DIRECT_WRITES.tryAcquire()) {
-      write(position, from, offset, length);
+  public void writeOnce(long position, Slices bytes) throws IOException {
+    int length = bytes.sizeBytes();
+    if (length < MIN_DIRECT_BYTES) {
+      writeCached(position, bytes, 0, length);
       return;
     }
+    int head = (int) (-position & BLOCK_BYTES - 1);
+    int tail = length - (length - head) % BLOCK_BYTES;
+    writeCached(position, bytes, 0, head);
+    for (int done = head; done < tail; done += DIRECT_BUFFER_BYTES) {
+      int from = done;
+      TURNS.run(
+          () ->
+              writeBlocks(
+                  position + from, bytes, from, Math.min(tail - from, DIRECT_BUFFER_BYTES)));
+    }
+    writeCached(position + tail, bytes, tail, length - tail);
+  }
+
+  private void writeBlocks(long position, Slices bytes, int from, int length) throws IOException {
+    if (!DIRECT_WRITES.tryAcquire()) {
+      writeCached(position, bytes, from, length);
+      return;
+    }
+    ByteBuffer buffer = takeAligned();
     try {
-      int head = (int) (-position & BLOCK_BYTES - 1);
-      int tail = length - (length - head) % BLOCK_BYTES;
-      write(position, from, offset, head);
-      calls.run(() -> writeBlocks(position + head, from, offset + head, tail - head));
-      write(position + tail, from, offset + tail, length - tail);
+      bytes.copyTo(buffer, from, length);
+      writeDirect(position, buffer.flip());
     } finally {
+      ALIGNED.addFirst(buffer);
       DIRECT_WRITES.release();
+    }
+  }
+
+  private void writeCached(long position, Slices bytes, int from, int length) throws IOException {
+    for (int done = 0; done < length; done += TRANSFER_BYTES) {
+      ByteBuffer part = ByteBuffer.allocate(Math.min(length - done, TRANSFER_BYTES));
+      bytes.copyTo(part, from + done, part.capacity());
+      write(position + done, part.array(), 0, part.capacity());
+    }
+  }
+
+  /**
+   * One request, which leaves the sync no page to write. It begins with what the last block already
+   * has, and ends with zeros.
+   */
+  @Override
+  public void appendToLog(long position, Slices bytes) throws IOException {
+    int kept = (int) (position % BLOCK_BYTES);
+    if (logTail.length != kept || logEnd != position) {
+      logTail = new byte[kept];
+      read(position - kept, logTail, 0, kept);
+    }
+    logEnd = -1;
+    ByteBuffer buffer = takeAligned();
+    try {
+      buffer.put(logTail);
+      long at = position - kept;
+      for (int done = 0; done < bytes.sizeBytes(); at += DIRECT_BUFFER_BYTES) {
+        int length = Math.min(bytes.sizeBytes() - done, DIRECT_BUFFER_BYTES - buffer.position());
+        bytes.copyTo(buffer, done, length);
+        done += length;
+        logTail = new byte[buffer.position() % BLOCK_BYTES];
+        buffer
+            .get(buffer.position() - logTail.length, logTail)
+            .put(ZEROS, 0, -logTail.length & BLOCK_BYTES - 1);
+        writeDirect(at, buffer.flip());
+        buffer.clear();
+      }
+      logEnd = position + bytes.sizeBytes();
+    } finally {
+      ALIGNED.addFirst(buffer);
     }
   }
 
@@ -121,19 +192,16 @@ final class OpenFile implements Disk.File {
         Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
   }
 
-  private void writeBlocks(long position, byte[] from, int offset, int length) throws IOException {
-    ByteBuffer buffer = ALIGNED.pollFirst();
-    if (buffer == null) {
-      buffer =
-          ByteBuffer.allocateDirect(DIRECT_BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
-    }
-    try {
-      for (int done = 0; done < length; ) {
-        buffer.clear().put(from, offset + done, Math.min(length - done, DIRECT_BUFFER_BYTES));
-        done += direct().write(buffer.flip(), position + done);
-      }
-    } finally {
-      ALIGNED.addFirst(buffer);
+  private static ByteBuffer takeAligned() {
+    ByteBuffer free = ALIGNED.pollFirst();
+    return free != null
+        ? free.clear()
+        : ByteBuffer.allocateDirect(DIRECT_BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
+  }
+
+  private void writeDirect(long position, ByteBuffer blocks) throws IOException {
+    while (blocks.hasRemaining()) {
+      calls.run(() -> direct().write(blocks, position + blocks.position()));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.wire.Slices;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,6 +122,36 @@ class FolderDiskTest {
       assertThat(read).isEqualTo(written);
       assertThatThrownBy(() -> file.read(11, read, 0, read.length))
           .isInstanceOf(EOFException.class);
+    }
+  }
+
+  @Test
+  void aLogKeepsWhatItHasAndHasOnlyZerosBeyondItsEnd() throws IOException {
+    byte[] written = new byte[8 << 20];
+    new Random(3).nextBytes(written);
+    var disk = new FolderDisk(folder);
+    int end = 0;
+    for (int start = 0; start < 2; start++) {
+      try (Disk.File file = disk.open("log")) {
+        for (int length : new int[] {46, 4_050, 1, 1 << 20, 4_095, 2_500_000, 70}) {
+          Slices batch =
+              new Slices()
+                  .add(written, end, 1)
+                  .add(Arrays.copyOfRange(written, end + 1, end + length));
+          file.appendToLog(end, batch);
+          if (length % 2 == 1) {
+            // A job may be repeated.
+            file.appendToLog(end, batch);
+            file.write(end + length, new byte[10_000], 0, 10_000);
+          }
+          end += length;
+          byte[] read = Files.readAllBytes(folder.resolve("log"));
+          assertThat(
+                  Arrays.mismatch(
+                      read, Arrays.copyOf(Arrays.copyOf(written, end), Math.max(end, read.length))))
+              .isEqualTo(-1);
+        }
+      }
     }
   }
 
