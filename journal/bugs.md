@@ -348,6 +348,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [java-lookup-denies-old-event](bugs/java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
 - [joined-files-swap-columns](bugs/joined-files-swap-columns.md): A pipe of two CSV files saved rows with their columns swapped
 - [joiner-loses-most-holders](bugs/joiner-loses-most-holders.md): A node stays joining if most holders of its new lane are removed
+- [joiners-lane-has-two-lives](bugs/joiners-lane-has-two-lives.md): A joining node began its lane again beside a member that knew the first
 - [joiners-blind-failure-detector](bugs/joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
 - [joiners-never-join-after-accepted-loss](bugs/joiners-never-join-after-accepted-loss.md): After `--accept-loss`, added nodes never became active
 - [journal-grows-without-inodes](bugs/journal-grows-without-inodes.md): The journal's segment grew while no file could be created
@@ -391,7 +392,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [lookup-gives-another-event](bugs/lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
 - [look-up-reads-beyond-the-archive-after-a-loss](bugs/look-up-reads-beyond-the-archive-after-a-loss.md): A look-up among lost times took the end of the archive for damage
 - [loss-withholds-windows-before-it](bugs/loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names
-- [lost-disk-brings-back-members](bugs/lost-disk-brings-back-members.md): A disk that was given up brings back a change to the members
+- [lost-disk-brings-back-members](bugs/lost-disk-brings-back-members.md): A disk that was given up brought back a change to the members
 - [lost-event-read-as-zero-in-open-window](bugs/lost-event-read-as-zero-in-open-window.md): After an accepted loss, a key whose event was lost was a final zero if its window was still open
 - [lost-lane-read-as-final-zeros](bugs/lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
 - [lost-signal-pairs-on-one-owner](bugs/lost-signal-pairs-on-one-owner.md): After `--accept-loss`, a lost signal paired with later events on some owners only
@@ -413,7 +414,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [one-batch-ends-node-with-small-heap](bugs/one-batch-ends-node-with-small-heap.md): One allowed batch ended a node with a small heap
 - [one-clock-outvotes-all](bugs/one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
 - [one-id-many-copies-exhausts-heap](bugs/one-id-many-copies-exhausts-heap.md): Many small copies of one id ran an owner out of memory
-- [one-loss-takes-two-runs](bugs/one-loss-takes-two-runs.md): One loss can take two runs of the command (open)
+- [one-loss-takes-two-runs](bugs/one-loss-takes-two-runs.md): One loss could take two runs of the command
 - [one-node-refuses-its-backup](bugs/one-node-refuses-its-backup.md): A cluster of one refused a backup that was taken while it ran
 - [one-page-of-pairs-blocks-reads](bugs/one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes
 - [only-witness-of-rollback-is-away](bugs/only-witness-of-rollback-is-away.md): A lane that went back gives finals while the only node that knows is away

@@ -221,7 +221,7 @@ Six forgeries of one record were all caught. It does not judge the values of a k
 | The first `loss3`: the oracle stopped at a stream's span, and then rejected an incomplete look-up in a window whose totals were final | An authorization's status includes its pairs, which were incomplete | The oracle was corrected, and the same record held |
 | Nodes that only waited for `adopt` logged that their disks were lost, and named `members remove` | The lane's message knew no copies | It names both cases, and sends the reader to `status` |
 
-One flaw is left. If the power fails during `--accept-loss` and the nodes finish by themselves, the command, run again, exits with 1 and says that the node "still has its data". It does not name the record.
+One flaw is left. If the power fails during `--accept-loss` and the nodes finish by themselves, the command, run again, exits with 1 and says that the node "still has its data". It did not name the record, and now does.
 
 ## Each promise
 

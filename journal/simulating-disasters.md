@@ -38,7 +38,7 @@ At 3deaa83b the engine still handled losses as 926ea8bf did. `./tidemark simulat
 
 Seeds found eight bugs in [the record](one-record-for-a-loss.md), none of them a wrong final: [a halt](bugs/healthy-node-halts-after-a-loss.md), [a node that stayed away](bugs/cut-off-node-never-gossips-again.md), stalls of [a feed](bugs/feed-stuck-at-two-lost-entries.md), [a lane](bugs/learner-hides-a-stranded-lane.md), [another](bugs/damage-takes-a-lane-behind-its-record.md) and [a join](bugs/restored-joiner-stays-joining.md),
 and surviving events that were left out in [one way](bugs/salvage-skips-owner-without-frontier.md) and [another](bugs/owner-begins-before-the-salvage.md). A story found [a wrong final](bugs/slow-clocks-end-a-loss-too-early.md).
-[One stall](bugs/one-loss-takes-two-runs.md) is still open. The stories are `FinalsAfterLossTest` and `InterruptedLossTest`.
+[One stall](bugs/one-loss-takes-two-runs.md) was traced later. The stories are `FinalsAfterLossTest` and `InterruptedLossTest`.
 
 ## Wrong guesses
 

@@ -1,6 +1,4 @@
-# A disk that was given up brings back a change to the members
-
-**Open.** `ReturningMembersTest` is expected to fail.
+# A disk that was given up brought back a change to the members
 
 **How it showed.** One node was killed, and the members were changed without it. Then all other nodes lost their folders. With the cluster file from before the change,
 `--accept-loss` went on from the one old disk, and all nodes became whole. When one node was then started on the folder that had been given up, all took the change from it, with its original time.
@@ -19,9 +17,14 @@ Each way out took a second record, and so made more windows incomplete. No wrong
 - The greeting passes the list before any message, and has no epoch (`PeerNetwork.learn`). So does the request of a starting node (`NodeIdentity.askPeers`).
 - Installing a record cuts lanes and archives, but leaves `members/layout`. The returning node then spreads its list in the new epoch.
 
-**Options, none of them built.**
+**Fix.** The greeting carries the number of records, and no list is taken from a node that has fewer. A frozen node takes lists only from participants, since only theirs are in the record.
+The records now come with their sender's list. A node whose own list is not a start of that one installs nothing. It stays in its old epoch, where all ignore it, and says that it must be emptied.
 
-- `ChangeLog` could count a list as differing if its further change is earlier than `knownBeforeMicros`. Finals would stop until that disk is emptied, with no second loss.
-  But a node whose engine is not open yet takes a greeting's list unchecked.
-- The greeting could carry the number of records, so that no list is taken from a node that has fewer. A node that hears of a record which lacks one of its changes must then refuse its folder,
-  since a process's layout can't shrink. The record must tell such a change from one that was saved in a surviving lane and judged later.
+That verdict is not saved, which spares the record from telling a lost change from one that a surviving lane still has. Once the cluster has judged such a change, the next notice has it, and the node goes on.
+
+**Not built.**
+
+- `ChangeLog` could count a list as differing if its further change is earlier than `knownBeforeMicros`. All finals would stop until that disk is emptied.
+- The node could cut its saved list, and restart. Its lanes would still name the lost joiner's number, which the next joiner gets.
+
+**Tests.** `ReturningMembersTest`, and `PeerNetworkTest.noChangeOfMembersIsTakenFromAPeerThatKnowsOfFewerLosses`.

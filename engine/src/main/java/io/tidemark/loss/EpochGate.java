@@ -69,7 +69,7 @@ public final class EpochGate implements Network {
     if (from < host.layout().cluster().size()
         && nowMicros - toldAtMicros.getOrDefault(from, Micros.BEGINNING) >= Timing.RETRY_MICROS) {
       toldAtMicros.put(from, nowMicros);
-      send(from, store.records().writeTo(MessageTopic.LOSS_RECORDS.message()));
+      send(from, new RecordsNotice(store.records(), host.layout().history()).toMessage());
     }
     return topic == MessageTopic.LOSS_RECORDS;
   }

@@ -22,6 +22,9 @@ public final class LossAgreement {
   private static final Calls.Kind[] KINDS = Calls.Kind.values();
   private static final Logger LOG = LoggerFactory.getLogger(LossAgreement.class);
 
+  private static final String LOST_CHANGE =
+      "Its data folder has a change to the members that the cluster has gone on without, after an accepted loss. So the others ignore it. Stop it, move the folder away, and start it empty.";
+
   private final NodeParts node;
   private final Host host;
   private final LossStore store;
@@ -33,6 +36,7 @@ public final class LossAgreement {
 
   private Optional<Attempt> attempt = Optional.empty();
   private int highestRound;
+  private boolean hasLostChange;
 
   public LossAgreement(NodeParts node, LossStore store) {
     this.node = node;
@@ -61,6 +65,24 @@ public final class LossAgreement {
     Map<Integer, Holdings> all = new TreeMap<>(surveyed);
     all.put(host.self(), participant.holdings());
     return new Remains(host.layout(), records(), all, named);
+  }
+
+  /** How many records are in force, without those of format 8. */
+  public int lossCount() {
+    return store.newestCount();
+  }
+
+  /**
+   * Once this node has reported, only the participants' changes to the members are sure to be in
+   * the record. {@code peer} is negative if it is not known here.
+   */
+  public boolean takesChangesFrom(int peer) {
+    return !store.isInstalling()
+        && store
+            .frozen()
+            .map(
+                own -> own.ballot().word().participants(host.layout()).anyMatch(one -> one == peer))
+            .orElse(true);
   }
 
   /** For a survey. */
@@ -105,6 +127,9 @@ public final class LossAgreement {
 
   /** Names the running nodes that this one ignores for their records, in words for an operator. */
   public Optional<String> conflict() {
+    if (hasLostChange) {
+      return Optional.of(LOST_CHANGE);
+    }
     long sinceMicros = host.loop().nowMicros() - Timing.GIVE_UP_MICROS;
     List<Integer> others =
         conflictAtMicros.entrySet().stream()
@@ -177,14 +202,16 @@ public final class LossAgreement {
 
   /** Whoever misses this is told when it next sends a message to a node that has restarted. */
   private void announce(LossRecord record) {
-    byte[] message = records().with(record).writeTo(MessageTopic.LOSS_RECORDS.message()).toBytes();
+    byte[] message =
+        new RecordsNotice(records().with(record), host.layout().history()).toMessage().toBytes();
     IntStream.of(host.layout().members())
         .forEach(member -> host.network().send(member, message, 0));
   }
 
   /** Takes a message of {@link MessageTopic#LOSS_RECORDS}, from any epoch. */
   public void receiveRecords(int from, WireReader in) {
-    LossRecords theirs = LossRecords.read(in);
+    RecordsNotice notice = RecordsNotice.read(in);
+    LossRecords theirs = notice.records();
     if (!records().fits(theirs) && conflictAtMicros.put(from, host.loop().nowMicros()) == null) {
       LOG.error("{}", describeConflictWith(List.of(from)));
     }
@@ -199,6 +226,13 @@ public final class LossAgreement {
       String reason =
           "An operator has accepted the loss of this node's disk while it ran, so this process is no longer listened to.";
       host.halt(reason, new ReplacedException(reason));
+    } else if (merged.agreed().size() > records().agreed().size()
+        && !notice.includes(host.layout().history())) {
+      // A layout can't shrink. The sender may only lag, so the next notice is judged afresh.
+      if (!hasLostChange) {
+        LOG.error("{}", LOST_CHANGE);
+      }
+      hasLostChange = true;
     } else {
       store.adopt(merged, lane -> node.lanes().stored(lane).generation());
     }

@@ -82,6 +82,13 @@ final class LossPlan {
     Map<Integer, Holdings> holdings = new TreeMap<>();
     reports.forEach((node, report) -> holdings.put(node, report.holdings()));
     remains = new Remains(layout, records, holdings, Set.copyOf(ballot.word().named()));
+    for (LaneRemains lane : remains.lanes()) {
+      lane.holdAgainst(
+          reports.values().stream()
+              .filter(report -> lane.lane() < report.seen().size())
+              .flatMap(report -> report.seen().get(lane.lane()).stream())
+              .toList());
+    }
     lostEarlier = records.lostEntries();
     owned = PartitionTimes.union(reports.values().stream().map(Report::owned));
     changes =

@@ -63,6 +63,11 @@ public final class LossStore {
     return records;
   }
 
+  /** With those that it is about to restart into. */
+  int newestCount() {
+    return state.records().agreed().size();
+  }
+
   /** Whether the node's lanes and feeds must stand still. */
   public boolean isFrozen() {
     return !(state.stage() instanceof LossState.Running

@@ -129,6 +129,9 @@ final class Participant {
             frozen.disk(),
             frozen.vote(),
             holdings(),
+            IntStream.range(0, host.layout().cluster().size())
+                .mapToObj(node.lanes()::evidence)
+                .toList(),
             owned().orElseThrow(),
             node.changes().known(),
             node.progress().storedBeforeMicros(),

@@ -1,9 +1,11 @@
 package io.tidemark.loss;
 
+import io.tidemark.lane.CommitPoint;
 import io.tidemark.membership.KnownChanges;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -12,6 +14,7 @@ import java.util.Optional;
  * @param token must come with every later request of the attempt. A node that has restarted no
  *     longer knows it, since it may no longer have what it reported
  * @param disk as {@link LossState.Frozen#disk}
+ * @param seen by lane, the committed entries that it knows of
  * @param owned the times of which its owners have every saved event
  * @param storedBeforeMicros how far all partitions have been stored, as far as it has heard
  * @param finalBeforeMicros how far any owner has come, as far as it has heard
@@ -21,6 +24,7 @@ record Report(
     long disk,
     Optional<Ballot.Vote> vote,
     Holdings holdings,
+    List<List<CommitPoint>> seen,
     PartitionTimes owned,
     KnownChanges changes,
     long storedBeforeMicros,
@@ -32,6 +36,7 @@ record Report(
         in.int64(),
         Ballot.Vote.read(in),
         Holdings.read(in),
+        in.list(ofLane -> ofLane.list(CommitPoint::read)),
         PartitionTimes.read(in),
         KnownChanges.read(in),
         Micros.read(in),
@@ -40,6 +45,7 @@ record Report(
 
   WireWriter writeTo(WireWriter out) {
     holdings.writeTo(Ballot.Vote.write(out.int64(token).int64(disk), vote));
+    out.list(seen, (to, ofLane) -> to.list(ofLane, (one, entry) -> entry.writeTo(one)));
     return changes.writeTo(owned.writeTo(out)).int64(storedBeforeMicros).int64(finalBeforeMicros);
   }
 }

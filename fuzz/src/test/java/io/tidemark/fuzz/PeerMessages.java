@@ -4,6 +4,7 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.event.Kind;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.loss.LossRecords;
+import io.tidemark.loss.RecordsNotice;
 import io.tidemark.node.MessageTrailer;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.world.World;
@@ -93,7 +94,7 @@ final class PeerMessages implements FuzzTarget {
     // No loss is accepted, so a node is asked for a log that it never reported, and sent no
     // records.
     forge(cluster, MessageTopic.LOSS.message().varint(5).int64(1).int64(1).raw(new byte[3]));
-    forge(cluster, LossRecords.NONE.writeTo(MessageTopic.LOSS_RECORDS.message()));
+    forge(cluster, new RecordsNotice(LossRecords.NONE, List.of()).toMessage());
     // A look-up of an absent event has every lane asked for its read index.
     Query find =
         new Query.FindEvent(world.layout().partitionOf("k"), "k", Kind.SIGNAL, "none", null);

@@ -75,6 +75,31 @@ class LossAgreementTest extends LossStories {
     assertOneRecordAndTheEventIn(window);
   }
 
+  /** Lane 0 keeps a quorum, but can hold no election before the word, so none has compared it. */
+  @Test
+  void theOneRecordAlsoEndsALaneThatLacksAnEntryWhichANodeHasSeen() {
+    boot(6);
+    assertThat(world.layout().holders(0)).containsExactly(0, 1, 2);
+    var snapshots = List.of(world.machine(1).disk().snapshot(), world.machine(2).disk().snapshot());
+    world.runFor(2 * SECOND);
+    List.of(0, 1, 2, 3).forEach(node -> world.machine(node).crash());
+    for (int node = 1; node <= 2; node++) {
+      world.machine(node).disk().rollBackTo(snapshots.get(node - 1));
+      world.machine(node).start();
+    }
+    world.runFor(5 * SECOND);
+    assertThat(nodes[1].lanes().get(0).stranded()).isFalse();
+    long sinceMicros = world.nowMicros();
+
+    for (int turn = 0; turn < 10; turn++) {
+      acceptTheLossOf(Set.of(0, 3), 7, Set.of());
+      world.runFor(2 * SECOND);
+    }
+
+    assertThat(nodes[1].lossRecords().list()).hasSize(1);
+    assertThat(nodes[1].status().frontier()).isGreaterThan(sinceMicros);
+  }
+
   @Test
   void twoCommandsAtOnceMakeOneRecord() {
     long window = loseAnEventThatOneOwnerHas();

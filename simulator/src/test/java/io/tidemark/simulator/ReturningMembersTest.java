@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.node.DiskLoss.Declaration;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import java.util.List;
 import java.util.Set;
@@ -52,8 +51,13 @@ class ReturningMembersTest {
     world.machine(0).start();
     world.runFor(10 * SECOND);
 
-    KnownBug.expectFailure(
-        "lost-disk-brings-back-members", () -> assertThat(survivorsChanges()).isEmpty());
+    assertThat(survivorsChanges()).isEmpty();
+    assertThat(cluster.node(SURVIVOR).status().frontier())
+        .isGreaterThan(world.nowMicros() - 2 * SECOND);
+    assertThat(cluster.node(0).status().notReady().get(0)).contains("start it empty");
+    cluster.empty(Set.of(0));
+    cluster.awaitWhole();
+    assertThat(cluster.node(0).lossRecords().list()).hasSize(1);
   }
 
   private List<Proposal> survivorsChanges() {

@@ -196,8 +196,8 @@ public final class FencedLanes {
     }
   }
 
-  /** A stand-in or a former holder may have entries that no relay has read. */
-  private List<CommitPoint> evidence(int lane) {
+  /** Committed entries. A stand-in or a former holder may have some that no relay has read. */
+  public List<CommitPoint> evidence(int lane) {
     List<CommitPoint> entries = seen.all(lane);
     find(lane).flatMap(open -> open.replica.newestCommitted()).ifPresent(entries::add);
     return entries;

@@ -60,8 +60,9 @@ final class HolderDiscovery {
   /**
    * The home founds its lane once all who would know of an earlier life have denied one. The usual
    * holders must answer, and for a founder's lane so must every node, since each has a directory. A
-   * joining node's lane has saved no event, so it waits for stand-ins only until they count as
-   * away.
+   * joining node's lane has saved no event, so it waits for the others only until they count as
+   * away. It asks them all the same, since a second life would use the first one's terms and
+   * incarnations again.
    *
    * @param own why this node has no copy
    */
@@ -74,6 +75,8 @@ final class HolderDiscovery {
     }
     if (joining
         ? holders.firstStandIns().stream().allMatch(node -> hasAnswered(node) || isAway(node))
+            && unheardFounders()
+                .allMatch(node -> isAway(node) || !shared.available().isAvailable(node))
         : unheardFounders().findAny().isEmpty() && askToBegin()) {
       holders.adopt(LaneConfiguration.founding(holders.usual()));
     }
@@ -133,7 +136,9 @@ final class HolderDiscovery {
    */
   private void askFounders() {
     long nowMicros = shared.clock().nowMicros();
-    if (asksFounders() && nowMicros - foundersAskedAtMicros >= HolderReporter.PERIOD_MICROS) {
+    boolean joins = isUnfoundedHome() && host.layout().state(holders.lane) == MemberState.JOINING;
+    if ((asksFounders() || joins)
+        && nowMicros - foundersAskedAtMicros >= HolderReporter.PERIOD_MICROS) {
       foundersAskedAtMicros = nowMicros;
       ask(
           unheardFounders()

@@ -4,9 +4,11 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
+import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +40,8 @@ public final class LaneRemains {
   private final NavigableMap<Integer, StoredLane> copies;
   private final Set<Integer> heard;
   private final Set<Integer> named;
-  private final LaneMembership membership;
   private final LaneConfiguration configuration;
+  private LaneMembership membership;
 
   /**
    * @param copies by node. One that has answered and is not among them has nothing
@@ -65,6 +67,32 @@ public final class LaneRemains {
             .reduce(LaneMembership.NONE, LaneMembership::merge)
             .with(last.map(LaneEnding::configuration).orElse(LaneConfiguration.NONE));
     configuration = membership.configuration().orFounding(layout.holders(lane));
+  }
+
+  /**
+   * Finds now what the lane's next election would find: that it lacks an entry which some node has
+   * seen committed. Only for the copies of frozen nodes, since any other may merely lag.
+   */
+  public void holdAgainst(Collection<CommitPoint> seen) {
+    LogPosition best = bestOfVoters();
+    boolean lacksOne =
+        seen.stream()
+            .filter(entry -> entry.generation() == configuration.generation())
+            .anyMatch(entry -> !best.covers(new LogPosition(entry.term(), entry.number())));
+    if (lacksOne && membership.configuration().exists() && !isStranded()) {
+      StoredLane furthest =
+          configuration.voters().stream()
+              .map(this::copy)
+              .max(Comparator.comparingLong(StoredLane::committed))
+              .orElseThrow();
+      membership =
+          membership.with(
+              LaneRollback.after(
+                  configuration.generation(),
+                  Math.max(1, furthest.committed()),
+                  furthest.frontierMicros(),
+                  configuration.doubt()));
+    }
   }
 
   public int lane() {
@@ -220,10 +248,15 @@ public final class LaneRemains {
   /** Only a voter's log can end that wait, since no other node can lead. */
   private boolean awaitsWhatWasSetAside() {
     List<Integer> voters = configuration.voters();
-    LogPosition best =
-        voters.stream().map(node -> copy(node).last()).reduce(LogPosition.START, LogPosition::max);
+    LogPosition best = bestOfVoters();
     return voters.stream().allMatch(node -> heard.contains(node) || isGone(node))
         && voters.stream().anyMatch(node -> !best.covers(copy(node).setAside()));
+  }
+
+  private LogPosition bestOfVoters() {
+    return configuration.voters().stream()
+        .map(node -> copy(node).last())
+        .reduce(LogPosition.START, LogPosition::max);
   }
 
   private StoredLane copy(int node) {

@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -14,6 +15,18 @@ import io.tidemark.wire.WireWriter;
  */
 record LaneRollback(int generation, long keptEntries, long fromMicros) {
   static final LaneRollback NONE = new LaneRollback(-1, 0, Micros.NEVER);
+
+  /**
+   * For a lane that has its usual entries up to one with that frontier. The last of those may be a
+   * leader's that was cut off, which took the place of lost ones. Such a leader gives up within
+   * seconds, so the loss may begin that much earlier.
+   */
+  static LaneRollback after(int generation, long kept, long frontierMicros, LaneDoubt doubt) {
+    long soundMicros = Math.min(frontierMicros, doubt.frontierMicros());
+    long fromMicros = Math.max(Micros.BEGINNING, soundMicros - Timing.GIVE_UP_MICROS);
+    return new LaneRollback(
+        generation, Math.min(kept, Math.max(1, doubt.soundEntries())), fromMicros);
+  }
 
   static LaneRollback read(WireReader in) {
     return in.bool()

@@ -291,15 +291,9 @@ final class RollbackCheck {
         });
   }
 
-  /**
-   * The last entries that are kept may be those of a leader that was cut off, which took the place
-   * of lost ones. Such a leader gives up within seconds, so the loss may begin that much earlier.
-   */
   private void stop(int generation, long kept, long frontierMicros) {
     LaneDoubt doubt = lane.holders.configuration().doubt();
-    long soundMicros = Math.min(frontierMicros, doubt.frontierMicros());
-    long fromMicros = Math.max(Micros.BEGINNING, soundMicros - Timing.GIVE_UP_MICROS);
-    long sound = Math.min(kept, Math.max(1, doubt.soundEntries()));
-    lane.learn(LaneMembership.NONE.with(new LaneRollback(generation, sound, fromMicros)));
+    lane.learn(
+        LaneMembership.NONE.with(LaneRollback.after(generation, kept, frontierMicros, doubt)));
   }
 }

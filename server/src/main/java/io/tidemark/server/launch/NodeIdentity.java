@@ -8,6 +8,7 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.store.SavedCluster;
+import io.tidemark.loss.LossRecords;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.node.BadSectors;
 import io.tidemark.server.runtime.ClockSpec;
@@ -50,8 +51,9 @@ import org.slf4j.LoggerFactory;
  * new.
  *
  * @param cluster the identity of the cluster whose layout that is, or {@link SavedIdentity#NONE}
+ * @param losses how many accepted losses that layout has come through
  */
-record NodeIdentity(Layout layout, int cluster, int self, NodeEntry entry) {
+record NodeIdentity(Layout layout, int cluster, int losses, int self, NodeEntry entry) {
   private static final Logger LOG = LoggerFactory.getLogger("Node");
   private static final int ASKED_AT_ONCE = 8;
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
@@ -69,7 +71,9 @@ record NodeIdentity(Layout layout, int cluster, int self, NodeEntry entry) {
     boolean listed = file.entry(name).isPresent();
     Optional<Layout> saved = saved(file, shared.founding(), name);
     Layout layout = saved.orElse(shared.founding());
-    var known = new Shown(layout, savedIdentity(file, name));
+    var known =
+        new Shown(
+            layout, savedIdentity(file, name), saved.isPresent() ? savedLosses(file, name) : 0);
     if (layout.cluster().numberOf(name) < 0) {
       LOG.info("{}: Asking its peers for its place in the cluster.", name);
       known = awaitMembership(shared, name, known, listed);
@@ -92,6 +96,7 @@ record NodeIdentity(Layout layout, int cluster, int self, NodeEntry entry) {
     return new NodeIdentity(
         layout,
         known.identity(),
+        known.losses(),
         self,
         listed ? file.entry(name).orElseThrow() : unlistedEntry(file, name, layout.details(self)));
   }
@@ -138,6 +143,20 @@ record NodeIdentity(Layout layout, int cluster, int self, NodeEntry entry) {
           ? SavedIdentity.read(disk).number()
           : SavedIdentity.NONE;
     } catch (IOException | DiskUnavailableException e) {
+      throw failedStart(folder, e);
+    }
+  }
+
+  private static int savedLosses(ClusterFile file, String name) {
+    Path folder = file.dataFolderFor(name);
+    try {
+      return LossRecords.savedOn(FolderDisk.forReading(folder), file.cluster().settings())
+          .agreed()
+          .size();
+    } catch (DiskUnavailableException e) {
+      mendForNextStart(folder, file.cluster());
+      throw failedStart(folder, e);
+    } catch (IOException | UnusableFolderException e) {
       throw failedStart(folder, e);
     }
   }
@@ -236,15 +255,24 @@ record NodeIdentity(Layout layout, int cluster, int self, NodeEntry entry) {
     return Optional.empty();
   }
 
-  /** Peers may have folders of different clusters. Only one that most of them share is believed. */
+  /**
+   * Peers may have folders of different clusters. Only one that most of them share is believed, and
+   * no folder from before an accepted loss.
+   */
   private static Shown newest(Shown known, List<Shown> shown) {
     List<Integer> identities =
         shown.stream().map(Shown::identity).filter(one -> one != SavedIdentity.NONE).toList();
-    return shown.stream()
-        .filter(one -> 2 * Collections.frequency(identities, one.identity()) > identities.size())
+    List<Shown> ours =
+        shown.stream()
+            .filter(
+                one -> 2 * Collections.frequency(identities, one.identity()) > identities.size())
+            .toList();
+    int losses = ours.stream().mapToInt(Shown::losses).reduce(known.losses(), Math::max);
+    return ours.stream()
+        .filter(one -> one.losses() == losses)
         .filter(one -> one.layout().version() > known.layout().version())
         .max(Comparator.comparingInt(one -> one.layout().version()))
-        .map(one -> new Shown(known.layout().upTo(one.layout().history()), one.identity()))
+        .map(one -> new Shown(known.layout().upTo(one.layout().history()), one.identity(), losses))
         .orElse(known);
   }
 

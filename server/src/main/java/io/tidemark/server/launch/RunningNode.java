@@ -121,7 +121,7 @@ final class RunningNode implements NodeContext {
         new PeerSetup(
             file, layout, self, thread, loop, threads.blocking(), tls, addresses, counters, halt);
     network = new PeerNetwork(setup);
-    network.greetAs(identity::cluster);
+    network.greetAs(identity::cluster, identity::losses);
     clients = new DefaultChannelGroup(thread);
     // Without credentials, bindAddress has insisted on loopback or on --insecure.
     tokens = file.security() == null ? Tokens.NOT_REQUIRED : Tokens.of(file.security());
@@ -254,7 +254,7 @@ final class RunningNode implements NodeContext {
     engine = null;
     network.deliverTo((from, message) -> {});
     network.reportLostConnectionsTo(peer -> {});
-    network.showLayoutsTo(setup.layout()::adopt);
+    network.showLayoutsTo(setup.layout()::adopt, peer -> true);
     network.tellDuplicates(peer -> List.of());
   }
 
@@ -320,9 +320,9 @@ final class RunningNode implements NodeContext {
       Node node = Node.open(host);
       network.deliverTo((from, message) -> host.network().receive(from, message, node::receive));
       network.reportLostConnectionsTo(node::connectionLost);
-      network.greetAs(node::identity);
+      network.greetAs(node::identity, node::lossCount);
       network.reportGreetingsTo(node::greetedBy);
-      network.showLayoutsTo(node::learn);
+      network.showLayoutsTo(node::learn, node::takesChangesFrom);
       network.tellDuplicates(node::incarnationNotices);
       engine = node;
       FolderPlaces.add(entry.data());

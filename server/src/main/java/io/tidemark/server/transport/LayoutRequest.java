@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class LayoutRequest extends ChannelInboundHandlerAdapter {
   private static final int TIMEOUT_MILLIS = 3_000;
 
-  /** A layout, and the identity of the cluster that has it. */
-  public record Shown(Layout layout, int identity) {}
+  /** A layout, the identity of the cluster that has it, and how many losses that has accepted. */
+  public record Shown(Layout layout, int identity, int losses) {}
 
   private final ClusterFile file;
   private final Tls tls;
@@ -43,6 +43,7 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
         new PeerHello(
             file.id(),
             identity,
+            0,
             self,
             file.listed().name(peer),
             PeerHello.termsOf(file.cluster()),
@@ -97,7 +98,7 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
       for (byte[] message; !answer.isDone() && (message = frames.read(bytes)) != null; ) {
         if (greeting != null) {
           Layout layout = PeerHello.withHistory(new Layout(file.cluster()), message);
-          answer.complete(new Shown(layout, greeting.identity()));
+          answer.complete(new Shown(layout, greeting.identity(), greeting.losses()));
         } else {
           check(PeerHello.decode(message), context.channel());
         }

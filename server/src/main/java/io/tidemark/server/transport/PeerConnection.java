@@ -119,7 +119,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         } else if (theirs == null) {
           greet(PeerHello.decode(message));
         } else {
-          network.learn(message);
+          network.learn(theirs, message);
           admit(theirs);
         }
       }

@@ -77,6 +77,7 @@ final class PeerHandshake {
     return new PeerHello(
         setup.file().id(),
         network.identity(),
+        network.losses(),
         setup.name(),
         to,
         terms,

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * What each end of a connection says first.
  *
  * @param identity that of the sender's cluster, or {@link SavedIdentity#NONE}
+ * @param losses how many accepted losses the sender knows of
  * @param terms all that nodes must agree on
  * @param settled whether the sender has found that its peers share its terms
  * @param duplicateRuns whether the sender turns the receiver away, since it hears another process
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public record PeerHello(
     String clusterId,
     int identity,
+    int losses,
     String from,
     String to,
     Map<String, String> terms,
@@ -101,9 +103,11 @@ public record PeerHello(
     HostPort yourAddress = address(in);
     // A greeting grows only at its end, so that any two releases can say why they don't talk.
     int identity = in.remaining() > 0 ? in.int32() : SavedIdentity.NONE;
+    int losses = in.remaining() > 0 ? in.int32() : 0;
     return new PeerHello(
         clusterId,
         identity,
+        losses,
         from,
         to,
         terms,
@@ -131,6 +135,7 @@ public record PeerHello(
         .string(client.toString())
         .string(yourAddress.toString())
         .int32(identity)
+        .int32(losses)
         .toBytes();
   }
 

@@ -29,6 +29,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,8 @@ public final class PeerNetwork implements Network {
   private Receiver receiver = (from, message) -> {};
   private IntConsumer onConnectionLost = peer -> {};
   private Consumer<Layout> learner;
+  private Predicate<String> takesLayoutOf = peer -> true;
+  private IntSupplier losses = () -> 0;
   private IntSupplier identity = () -> SavedIdentity.NONE;
   private ObjIntConsumer<String> onGreeting = (peer, theirs) -> {};
   private @Nullable Channel listener;
@@ -106,8 +109,9 @@ public final class PeerNetwork implements Network {
     onConnectionLost = listener;
   }
 
-  /** Gives the cluster's identity for greetings. */
-  public void greetAs(IntSupplier identity) {
+  /** Gives the cluster's identity for greetings, and how many losses it has accepted. */
+  public void greetAs(IntSupplier identity, IntSupplier losses) {
+    this.losses = losses;
     this.identity = identity;
   }
 
@@ -117,7 +121,8 @@ public final class PeerNetwork implements Network {
   }
 
   /** Who takes a newer layout that a peer shows. Until this is called, it is adopted directly. */
-  public void showLayoutsTo(Consumer<Layout> engine) {
+  public void showLayoutsTo(Consumer<Layout> engine, Predicate<String> ofPeer) {
+    takesLayoutOf = ofPeer;
     learner = engine;
   }
 
@@ -186,6 +191,10 @@ public final class PeerNetwork implements Network {
     return identity.getAsInt();
   }
 
+  int losses() {
+    return losses.getAsInt();
+  }
+
   void greeted(PeerHello hello) {
     int peer = setup.cluster().numberOf(hello.from());
     if (peer < 0 || talksTo(peer)) {
@@ -223,7 +232,11 @@ public final class PeerNetwork implements Network {
     return PeerHello.encodeHistory(setup.layout().get());
   }
 
-  void learn(byte[] history) {
+  /** A disk from before an accepted loss may have a change that was lost with it. */
+  void learn(PeerHello sender, byte[] history) {
+    if (sender.losses() < losses() || !takesLayoutOf.test(sender.from())) {
+      return;
+    }
     Layout newer = PeerHello.withHistory(setup.layout().get(), history);
     try {
       learner.accept(newer);

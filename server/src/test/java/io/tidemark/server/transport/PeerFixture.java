@@ -74,7 +74,7 @@ final class PeerFixture implements AutoCloseable {
                   addresses,
                   counters,
                   halt));
-      network.greetAs(() -> identity);
+      network.greetAs(() -> identity, () -> 0);
       network.deliverTo(
           (from, message) ->
               received.add(from + ":" + new String(message, StandardCharsets.UTF_8)));

@@ -315,6 +315,18 @@ class PeerNetworkTest {
     }
   }
 
+  @Test
+  void noChangeOfMembersIsTakenFromAPeerThatKnowsOfFewerLosses() throws Exception {
+    Peer survivor = fixture.start(file, new Layout(file.cluster()), 1, 5);
+    survivor.network.greetAs(() -> 5, () -> 1);
+    Peer givenUp = fixture.start(file, withNewNode(), 0, 5);
+
+    givenUp.send(1, "hear me");
+
+    assertThat(survivor.next()).endsWith("hear me");
+    assertThat(survivor.layout.get().version()).isZero();
+  }
+
   private Layout withNewNode() {
     var joiner = new MemberChange.Joiner("new", 0, fixture.entry("new").addresses().toDetails());
     return new Layout(file.cluster())

@@ -149,6 +149,7 @@ class UnauthenticatedPeerTest {
         new PeerHello(
             file.id(),
             SavedIdentity.NONE,
+            0,
             "us-west-0",
             "virginia-0",
             PeerHello.termsOf(file.cluster()),

@@ -23,6 +23,10 @@ final class RewrittenHistory {
   private record EntryId(long term, long number) {}
 
   private final Map<EntryId, byte[]> entries = new HashMap<>();
+
+  /** What the lane had each time that it was begun again. A backup may bring one back. */
+  private final List<Map<EntryId, byte[]>> earlierLives = new ArrayList<>();
+
   private final Map<Event, Long> savedAt = new LinkedHashMap<>();
 
   /** When each frontier was committed that was higher than all before it. */
@@ -51,9 +55,15 @@ final class RewrittenHistory {
         }
       }
       promised(entry.frontier());
+      if (first == null
+          || earlierLives.stream().anyMatch(life -> Arrays.equals(life.get(id), entry.bytes()))) {
+        return;
+      }
       if (isJoining) {
+        earlierLives.add(Map.copyOf(entries));
+        entries.clear();
         entries.put(id, entry.bytes().clone());
-      } else if (first != null && id.term() != Lane.NO_TERM) {
+      } else if (id.term() != Lane.NO_TERM) {
         conflicts.add("lane %d has two entries %s".formatted(copy.id(), id));
       }
     }

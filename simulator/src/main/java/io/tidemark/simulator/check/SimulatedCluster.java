@@ -503,7 +503,10 @@ public final class SimulatedCluster {
   private void greet(Node node, int caller) {
     int theirs = nodes.containsKey(caller) ? process(caller).identity() : SavedIdentity.NONE;
     node.greetedBy(world.layout().cluster().name(caller), theirs);
-    if (theirs == node.identity() || node.identity() == SavedIdentity.NONE) {
+    int theirLosses = nodes.containsKey(caller) ? process(caller).lossCount() : 0;
+    if ((theirs == node.identity() || node.identity() == SavedIdentity.NONE)
+        && theirLosses >= node.lossCount()
+        && node.takesChangesFrom(world.layout().cluster().name(caller))) {
       node.learn(world.machine(caller).host().layout());
     }
   }
@@ -544,7 +547,9 @@ public final class SimulatedCluster {
           error.getMessage());
       return;
     }
-    if (cause instanceof ReplacedException && allowances.wasMislaid(node)) {
+    if (cause instanceof ReplacedException
+        && allowances.wasMislaid(node)
+        && reason.startsWith("An operator has")) {
       return;
     }
     if (starting && saysThatNothingIsReadable(cause) && mayHaveNothingReadable(node)) {

@@ -98,12 +98,21 @@ public final class MemberCalls {
         .thenApply(
             loss -> {
               if (!loss.intact().isEmpty()) {
-                throw objection(
-                    "%s answers and still has its data, so its disk is not gone. To remove a node that runs, leave out --gone."
-                        .formatted(name(loss.intact().get(0))));
+                throw objection(describeIntact(loss));
               }
               return HttpReply.json(toJson(loss).put("declared", loss.allows(word)));
             });
+  }
+
+  /** The nodes may have finished an earlier run of the same command by themselves. */
+  private String describeIntact(DiskLoss loss) {
+    String node = name(loss.intact().get(0));
+    int records = loss.accepted().list().size();
+    return records == 0 || loss.needsRecord()
+        ? "%s answers and still has its data, so its disk is not gone. To remove a node that runs, leave out --gone."
+            .formatted(node)
+        : "The last loss that was accepted is complete, as record number %d, and `tidemark status` names its incomplete windows. No further events are lost, and %s runs and has caught up, so nothing was changed. If another named node is still gone, run this again without %s."
+            .formatted(records, node, node);
   }
 
   private DiskLoss.Telling tellingOf(JsonNode body) {

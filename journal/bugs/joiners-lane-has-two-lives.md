@@ -1,0 +1,13 @@
+# A joining node began its lane again beside a member that knew the first
+
+**How it showed.** A joining node and the other holders of its lane were emptied together. It began the lane again, with term 1 and the first incarnations. Another member still knew higher ones from the first life.
+A holder heard its own earlier incarnation, took itself for replaced, and exited with 78.
+
+**Found by.** `./tidemark simulate --seeds 42002000` at 004cedb4.
+
+**Cause.** A joining node asked only its lane's holders and first stand-ins, though every member has a directory.
+
+**Fix.** It asks every member that is not away, as a founder does. If one knows the lane, that is stranded, and an accepted loss gives it a new generation.
+
+**Two false alarms.** If nobody knows the first life, the lane rightly begins again. Seeds 42000944 and 42005080 then failed `LOGS_AGREE`, because the check forgot the first life only entry by entry, and only while the node was joining.
+It now keeps each life apart. An entry that differs from the present life's, and is in no earlier one, still fails.
