@@ -427,6 +427,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [passing-read-error-ruins-files](bugs/passing-read-error-ruins-files.md): A read error that passed left garbage in the place of sound files
 - [pause-loses-hold](bugs/pause-loses-hold.md): A live node lost its hold in a short pause
 - [peer-port-lockout](bugs/peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting
+- [piped-files-with-other-columns](bugs/piped-files-with-other-columns.md): `send` took a second file's fees for amounts
 - [planned-restart-outlier](bugs/planned-restart-outlier.md): A planned stop just before a final made that final late
 - [position-hangs-after-close](bugs/position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed
 - [power-cut-drops-pooled-change](bugs/power-cut-drops-pooled-change.md): A power cut after an accepted loss dropped a change of members, on some nodes or on all

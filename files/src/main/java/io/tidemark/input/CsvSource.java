@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows below a CSV header. */
@@ -19,6 +20,7 @@ final class CsvSource implements RawRow.Source {
   private final ColumnMap columns;
   private final CsvHeader header;
   private final int[] cellByColumn;
+  private final long cellsRead;
   private final RowBuilder builder = new RowBuilder();
   private Iterator<RawRow> rows;
   private boolean columnsMoved;
@@ -34,6 +36,7 @@ final class CsvSource implements RawRow.Source {
     this.columns = columns;
     this.header = header;
     this.cellByColumn = cellByColumn;
+    cellsRead = IntStream.of(cellByColumn).filter(cell -> cell >= 0).count();
     rows = parse(live ? in : in.rest());
   }
 
@@ -113,12 +116,12 @@ final class CsvSource implements RawRow.Source {
 
     @Override
     protected @Nullable RawRow buildRecord() {
-      boolean isHeader = !blank && isHeader(false);
-      if (blank || (isHeader && isHeader(true))) {
+      boolean isHeader = !blank && isHeader();
+      if (blank || (isHeader && repeatsHeader())) {
         return null;
       } else if (isHeader) {
         columnsMoved = true;
-        fault = "This is a header with the columns in another order. The rest was not read.";
+        fault = "This is a header with other columns, or in another order. The rest was not read.";
       } else if (getFieldCount() != cellByColumn.length) {
         String wording =
             getFieldCount() > cellByColumn.length
@@ -132,18 +135,24 @@ final class CsvSource implements RawRow.Source {
       return new RawRow(line(), cells, fault);
     }
 
-    /** Whether every cell that is read has a column's name, as in files that were joined. */
-    private boolean isHeader(boolean inOrder) {
-      int alike = 0;
-      for (int column = 0; column < cellByColumn.length; column++) {
-        int cell = cellByColumn[column];
-        int named = cell < 0 ? column : header.columnNamed(cells[cell]);
-        if (inOrder ? named != column : named < 0) {
-          return false;
+    /** Whether most cells that are read have a column's name, as in files that were joined. */
+    private boolean isHeader() {
+      int named = 0;
+      int others = 0;
+      for (int column = 0; column < cellByColumn.length && 2 * others < cellsRead; column++) {
+        if (cellByColumn[column] >= 0 && header.columnNamed(cells[cellByColumn[column]]) >= 0) {
+          named++;
+        } else if (cellByColumn[column] >= 0) {
+          others++;
         }
-        alike += cell >= 0 ? 1 : 0;
       }
-      return alike > 1;
+      return named > 1 && 2 * named > cellsRead;
+    }
+
+    private boolean repeatsHeader() {
+      return IntStream.range(0, cellByColumn.length)
+          .filter(column -> cellByColumn[column] >= 0)
+          .allMatch(column -> header.columnNamed(cells[cellByColumn[column]]) == column);
     }
   }
 

@@ -228,6 +228,15 @@ class EventReaderTest {
   }
 
   @Test
+  void rowsBelowAHeaderWithAnotherColumnAreNotRead() throws IOException {
+    modes.add(Mode.LIVE);
+
+    read("id,key,kind,amount\na,m,authorization,900\nid,key,kind,fee\nb,m,authorization,3\n");
+
+    assertLines("2: a", "3: .*other columns");
+  }
+
+  @Test
   void twoPrefixesNeverGiveTheSameId() {
     assertThatThrownBy(() -> new InputMapping(null, 0, Map.of(), Map.of(), "part1", null, Set.of()))
         .hasMessageContaining("part1-");

@@ -75,6 +75,9 @@ class LostDisksTest {
           .containsPattern(RECORDED);
       cluster.awaitReady();
       String node = cluster.address(0);
+      until(() -> calls.get(node + "/v1/members").get("whole").asBoolean());
+      assertThat(gone("virginia-0", "us-west-0", "--accept-loss").err())
+          .contains("is complete, as record number 1", "nothing was changed");
       calls.awaitFinalSum(node, before, 7);
       long endMicros =
           calls.get(node + "/v1/status").findValues("until").stream()

@@ -423,6 +423,11 @@ public final class ReplicationChecker {
     };
   }
 
+  /** If every disk is lost, the nodes' own layouts may go back to before the node had joined. */
+  private static boolean isJoining(Layout layout, Lane lane) {
+    return lane.id() < layout.cluster().size() && layout.state(lane.id()) == MemberState.JOINING;
+  }
+
   private long removed(Lane lane) {
     return world.layout().settings().keepMicros() == 0 ? 0 : lane.oldest().after();
   }
@@ -446,7 +451,7 @@ public final class ReplicationChecker {
                   lane,
                   number,
                   entry,
-                  world.layout().state(lane.id()) == MemberState.JOINING,
+                  isJoining(world.layout(), lane) || isJoining(host.layout(), lane),
                   world.nowMicros());
             } else if (history.read(host.self(), number, entry)) {
               requireSynced(lane.id(), number, entry);

@@ -59,7 +59,7 @@ final class RewrittenHistory {
           || earlierLives.stream().anyMatch(life -> Arrays.equals(life.get(id), entry.bytes()))) {
         return;
       }
-      if (isJoining) {
+      if (isJoining && LaneHistory.eventsOf(entry).isEmpty()) {
         earlierLives.add(Map.copyOf(entries));
         entries.clear();
         entries.put(id, entry.bytes().clone());
