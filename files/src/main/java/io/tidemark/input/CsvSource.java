@@ -20,7 +20,7 @@ final class CsvSource implements RawRow.Source {
   private final ColumnMap columns;
   private final CsvHeader header;
   private final int[] cellByColumn;
-  private final long cellsRead;
+  private final int cellsRead;
   private final RowBuilder builder = new RowBuilder();
   private Iterator<RawRow> rows;
   private boolean columnsMoved;
@@ -36,7 +36,7 @@ final class CsvSource implements RawRow.Source {
     this.columns = columns;
     this.header = header;
     this.cellByColumn = cellByColumn;
-    cellsRead = IntStream.of(cellByColumn).filter(cell -> cell >= 0).count();
+    cellsRead = (int) IntStream.of(cellByColumn).filter(cell -> cell >= 0).count();
     rows = parse(live ? in : in.rest());
   }
 
