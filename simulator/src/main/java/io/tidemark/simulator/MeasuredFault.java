@@ -1,6 +1,7 @@
 package io.tidemark.simulator;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.host.SimulatedClock;
 import io.tidemark.simulator.check.FaultAllowances;
@@ -42,6 +43,15 @@ enum MeasuredFault {
   /** No node fails, but 0.05% of all packets are lost, and TCP sends them again. */
   PACKET_LOSS,
   REGION_KILL,
+  /** The node and the next holder of its lane die. This and the next four need five holders. */
+  TWO_KILLED,
+  TWO_PAUSED,
+  /** All that those two send takes 500 ms longer. */
+  TWO_SLOW,
+  /** The node's region loses power, and so does the nearest holder of its lane elsewhere. */
+  REGION_AND_NODE,
+  /** The node's region is cut off, and so is that holder's. */
+  TWO_REGIONS,
   /** A region is killed, and then one node in each of four other regions, 12 s apart. */
   ATTRITION,
   /** Eight nodes join at once. They stay when the strike is over. */
@@ -50,6 +60,7 @@ enum MeasuredFault {
   NO_PRODUCERS;
 
   private static final long SLOWNESS_MICROS = 200 * Micros.MILLI;
+  private static final long SLOWNESS_OF_TWO_MICROS = 500 * Micros.MILLI;
   private static final long BACKUP_AGE_MICROS = 10 * Micros.SECOND;
   private static final long JUMP_MICROS = 3 * Micros.SECOND;
   private static final int DRIFT_PPM = -100_000;
@@ -66,7 +77,14 @@ enum MeasuredFault {
     SimulatedMachine machine = world.machine(victim);
     SimulatedNetwork network = world.network();
     int[] region = world.layout().nodesIn(world.layout().cluster().region(victim));
+    Layout layout = world.layout();
+    IntStream hit = IntStream.of(layout.members()).filter(node -> hits(layout, victim, node));
     switch (this) {
+      case TWO_KILLED -> hit.mapToObj(world::machine).forEach(SimulatedMachine::kill);
+      case TWO_PAUSED -> hit.mapToObj(world::machine).forEach(SimulatedMachine::pause);
+      case TWO_SLOW -> hit.forEach(node -> network.slowSending(node, SLOWNESS_OF_TWO_MICROS));
+      case REGION_AND_NODE -> hit.mapToObj(world::machine).forEach(SimulatedMachine::crash);
+      case TWO_REGIONS -> network.isolate(hit.toArray());
       case KILL -> machine.kill();
       case SHUTDOWN -> nodes.shutDown(machine);
       case POWER_CUT -> machine.crash();
@@ -100,7 +118,7 @@ enum MeasuredFault {
     }
     return () -> {
       network.heal();
-      machine.resume();
+      world.machines().forEach(SimulatedMachine::resume);
       world.machines().forEach(SimulatedMachine::start);
     };
   }
@@ -117,13 +135,27 @@ enum MeasuredFault {
   }
 
   /** Whether a client that sits on that node suffers the fault itself. */
-  boolean hits(Cluster cluster, int victim, int node) {
+  boolean hits(Layout layout, int victim, int node) {
+    Cluster cluster = layout.cluster();
+    boolean isNear = cluster.region(node) == cluster.region(victim);
     return switch (this) {
+      case TWO_KILLED, TWO_PAUSED, TWO_SLOW -> node == victim || node == layout.holders(victim)[1];
+      case REGION_AND_NODE -> isNear || node == holderElsewhere(layout, victim);
+      case TWO_REGIONS ->
+          isNear || cluster.region(node) == cluster.region(holderElsewhere(layout, victim));
       case KILL, SHUTDOWN, POWER_CUT, PAUSE, SLOW, WIPE, ROLLBACK -> node == victim;
       case CLOCK_JUMP, CLOCK_FREEZE, CLOCK_DRIFT, CLOCK_WIDEN -> false;
-      case REGION_CUT, GRADUAL_CUT -> cluster.region(node) == cluster.region(victim);
+      case REGION_CUT, GRADUAL_CUT -> isNear;
       case PACKET_LOSS, REGION_KILL, ATTRITION, ADD_NODES, NO_PRODUCERS -> false;
     };
+  }
+
+  private static int holderElsewhere(Layout layout, int lane) {
+    Cluster cluster = layout.cluster();
+    return IntStream.of(layout.holders(lane))
+        .filter(node -> cluster.region(node) != cluster.region(lane))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** From a moment of its own, no message to or from a node crosses the region's border. */

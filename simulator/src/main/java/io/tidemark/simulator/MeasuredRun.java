@@ -3,6 +3,7 @@ package io.tidemark.simulator;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
@@ -286,8 +287,8 @@ final class MeasuredRun {
   /** The last of the phases is the one after the strike has ended. */
   private List<MeasuredPhase> strike(MeasuredFault fault, int victim, int windows) {
     String name = fault.name().toLowerCase(Locale.ROOT);
-    Cluster cluster = world.layout().cluster();
-    IntPredicate spared = node -> !fault.hits(cluster, victim, node);
+    Layout layout = world.layout();
+    IntPredicate spared = node -> !fault.hits(layout, victim, node);
     List<MeasuredPhase> phases = new ArrayList<>();
     withoutProducers.set(victim, fault == MeasuredFault.NO_PRODUCERS);
     Runnable repair = fault.begin(nodes, victim);

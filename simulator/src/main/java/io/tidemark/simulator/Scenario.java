@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  * all of them at once is down for too much of the time to reach any deep state.
  *
  * @param sequence if there is one, the faults are brief and the run ends when it does
- * @param tolerable whether the faults come one at a time in one region, so that finals must go on
+ * @param tolerable whether no more fails at a time than the cluster outlives, so that finals must
+ *     go on
  * @param memoryBudget of each node's owner
  * @param batchGapMicros the mean time between batches, over the whole cluster
  */
@@ -216,6 +217,14 @@ record Scenario(
         segmentBytes,
         merchants,
         batchGapMicros);
+  }
+
+  /** Those of the outages that strike just one node. Five holders outlive any two of them. */
+  List<Fault> outagesOfOneNode() {
+    return faults.stream()
+        .filter(OUTAGES::contains)
+        .filter(fault -> fault != Fault.REGION_CRASH && fault != Fault.REGION_CUT)
+        .toList();
   }
 
   /** Whether the faults come at random, so that nothing is promised about time until they end. */

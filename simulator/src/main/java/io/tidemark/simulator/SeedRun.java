@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -46,6 +47,9 @@ import org.slf4j.LoggerFactory;
 final class SeedRun {
   private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
   private static final long MAX_HOLD_UP_MICROS = 2 * Micros.SECOND;
+
+  /** A lane asks all members for evidence then, and waits until the missing one counts as away. */
+  private static final long MAX_RESTART_MICROS = 20 * Micros.SECOND;
 
   private static final int SEEDS_PER_OVERLOAD = 5;
   private static final int SEEDS_PER_RECOVERY_READER = 8;
@@ -130,7 +134,7 @@ final class SeedRun {
     Optional<Cancellable> probing = recoveryReader.map(RecoveryReader::start);
     addRoamingSubscriber();
     if (scenario.tolerable()) {
-      endureSingleFaults();
+      endureFaults();
     } else if (scenario.sequence() != FaultSequence.NONE) {
       recovery.awaitReady();
       world.runFor(draws.between(0, 2 * Micros.SECOND));
@@ -207,21 +211,51 @@ final class SeedRun {
     world.loop().every(stay, () -> subscriber.moveTo(anyReads()));
   }
 
-  /** A subscriber outside the stricken region must get every window, neither early nor late. */
-  private void endureSingleFaults() {
+  /** A subscriber that is spared must get every window, neither early nor late. */
+  private void endureFaults() {
     recovery.awaitReady();
     world.runFor(Micros.SECOND);
-    Cluster cluster = scenario.cluster();
-    int region = cluster.region(anyNode());
-    int[] spared =
-        IntStream.range(0, nodes.size()).filter(n -> cluster.region(n) != region).toArray();
-    long start = settings.windowOf(world.nowMicros());
+    int victim = anyNode();
+    List<Integer> holders = IntStream.of(world.layout().holders(victim)).boxed().toList();
+    boolean hasFive = holders.size() == 5;
+    FaultSchedule schedule = new FaultSchedule(world, nemesis, draws.split());
+    if (hasFive && !scenario.outagesOfOneNode().isEmpty() && !draws.oneIn(4)) {
+      List<Integer> struck =
+          draws.oneIn(2) ? holders.subList(0, 2) : draws.shuffled(holders).subList(0, 3);
+      schedule.inPairs(scenario.outagesOfOneNode(), struck, scenario.durationMicros());
+      requireFinalsOnTime(node -> !struck.contains(node));
+    } else if (hasFive && draws.oneIn(2)) {
+      nemesis.restartAllBut(victim);
+      requireFinalsSoon(node -> node != victim);
+    } else {
+      Cluster cluster = scenario.cluster();
+      schedule.singly(scenario.faults(), cluster.region(victim), scenario.durationMicros());
+      requireFinalsOnTime(node -> cluster.region(node) != cluster.region(victim));
+    }
+  }
+
+  private SimulatedSubscriber addWitness(long startMicros, IntPredicate spared) {
+    int node = draws.pick(IntStream.range(0, nodes.size()).filter(spared).toArray());
     Interest totals = new Interest(Stage.TOTALS_FINAL, KeyFilter.ALL, false);
     SimulatedSubscriber witness =
-        new SimulatedSubscriber(nodes, totals, start, nodes.reads(draws.pick(spared), false));
+        new SimulatedSubscriber(nodes, totals, startMicros, nodes.reads(node, false));
     subscribers.add(witness);
-    new FaultSchedule(world, nemesis, draws.split())
-        .singly(scenario.faults(), region, scenario.durationMicros());
+    return witness;
+  }
+
+  private void requireFinalsSoon(IntPredicate spared) {
+    long start = settings.windowOf(world.nowMicros()) + settings.windowMicros();
+    SimulatedSubscriber witness = addWitness(start, spared);
+    world.runFor(MAX_RESTART_MICROS);
+    Promise.FINALS_GO_ON.require(
+        witness.lagMicros(start + settings.windowMicros())
+            < MAX_RESTART_MICROS - 2 * settings.windowMicros(),
+        "finals wait for the node that has not started");
+  }
+
+  private void requireFinalsOnTime(IntPredicate spared) {
+    long start = settings.windowOf(world.nowMicros());
+    SimulatedSubscriber witness = addWitness(start, spared);
     world.runFor(scenario.durationMicros());
     for (long end = start + settings.windowMicros();
         end <= world.nowMicros();

@@ -17,7 +17,10 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Destroys synced data, within the stated limit: one disk of a lane, until it is whole again. */
+/**
+ * Destroys synced data, within the stated limit: one disk of a lane, until it is whole again. Of
+ * five holders, a second may be emptied meanwhile.
+ */
 final class DiskDamage {
   private static final Logger LOG = LoggerFactory.getLogger(DiskDamage.class);
 
@@ -51,7 +54,13 @@ final class DiskDamage {
   }
 
   Runnable wipe(int node) {
-    return damage(node, SimulatedDisk::wipe);
+    boolean hasFive = !allowances.membersMayChange() && world.layout().holders(node).length == 5;
+    return damage(node, hasFive ? 1 : 0, SimulatedDisk::wipe);
+  }
+
+  /** Puts a block snapshot back. The machine must have no mark_dir, which would show that. */
+  Runnable revert(int node, SimulatedDisk snapshot) {
+    return damage(node, disk -> disk.rollBackTo(snapshot));
   }
 
   /** Restores the node's latest backup, or one of any age. */
@@ -140,7 +149,11 @@ final class DiskDamage {
   }
 
   private Runnable damage(int node, Consumer<SimulatedDisk> harm) {
-    if (!mayDamage(node)) {
+    return damage(node, 0, harm);
+  }
+
+  private Runnable damage(int node, int othersLost, Consumer<SimulatedDisk> harm) {
+    if (!mayDamage(node, othersLost)) {
       LOG.info("Spared: its lanes have no disk to lose");
       return () -> {};
     }
@@ -151,12 +164,19 @@ final class DiskDamage {
   }
 
   boolean mayDamage(int node) {
+    return mayDamage(node, 0);
+  }
+
+  private boolean mayDamage(int node, int othersLost) {
     Layout layout = world.layout();
     return layout.cluster().size() > 1
         && IntStream.range(0, layout.cluster().size())
-            .mapToObj(replication::everHolders)
-            .filter(holders -> Arrays.stream(holders).anyMatch(holder -> holder == node))
-            .flatMapToInt(Arrays::stream)
-            .noneMatch(holder -> holder != node && allowances.countsAsLost(holder));
+                .mapToObj(replication::everHolders)
+                .filter(holders -> Arrays.stream(holders).anyMatch(holder -> holder == node))
+                .flatMapToInt(Arrays::stream)
+                .filter(holder -> holder != node && allowances.countsAsLost(holder))
+                .distinct()
+                .count()
+            <= othersLost;
   }
 }

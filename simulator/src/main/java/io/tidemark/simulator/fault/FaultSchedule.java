@@ -64,6 +64,20 @@ public final class FaultSchedule {
     }
   }
 
+  /** Two faults at a time, one on each of two nodes, at once or within the time of a takeover. */
+  public void inPairs(List<Fault> faults, List<Integer> nodes, long durationMicros) {
+    long at = draws.between(0, Micros.SECOND);
+    while (at < durationMicros) {
+      long lasting = draws.between(200 * Micros.MILLI, 6 * Micros.SECOND);
+      for (int node : draws.shuffled(nodes).subList(0, 2)) {
+        Fault fault = draws.pick(faults);
+        world.loop().schedule(at, () -> nemesis.strike(fault, node, lasting));
+        at += draws.oneIn(2) ? 0 : draws.between(0, 600 * Micros.MILLI);
+      }
+      at += lasting + draws.between(4 * Micros.SECOND, 5 * Micros.SECOND);
+    }
+  }
+
   /** One fault at a time in one region, each after the last has been got over. */
   public void singly(List<Fault> faults, int region, long durationMicros) {
     long at = draws.between(0, Micros.SECOND);

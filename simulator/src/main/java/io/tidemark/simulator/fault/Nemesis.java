@@ -92,6 +92,14 @@ public final class Nemesis {
     }
   }
 
+  /**
+   * Cuts the power of all nodes, and starts them again but for one, which stays away until healed.
+   */
+  public void restartAllBut(int missing) {
+    strikes++;
+    heals.add(new OneStaysAway(world, power, damage, draws).strike(missing));
+  }
+
   /** Ends all faults, and calls off those that are still to come. */
   public void heal() {
     healed = true;
