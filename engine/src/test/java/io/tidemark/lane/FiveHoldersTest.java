@@ -76,16 +76,27 @@ class FiveHoldersTest {
     fixture.assertRecovers();
   }
 
-  /** Each seed cuts the power at another moment, and so tears other writes. */
+  /**
+   * Each seed cuts the power at another moment, and so tears other entries that only their leaders
+   * had.
+   */
   @Test
   void afterAPowerCutFourGoOnWithoutTheFifth() {
     for (int seed = 0; seed < 15; seed++) {
       start(seed);
       int missing = seed % 5;
-      world.machines().forEach(machine -> machine.disk().setDelay(50 * MILLI));
-      world.runFor(SECOND + world.random().nextLong(100 * MILLI));
+      world.machines().forEach(machine -> machine.disk().setDelay(200 * MILLI));
+      world.runFor(SECOND + world.random().nextLong(200 * MILLI));
+      Cancellable cut = world.network().drop((from, to, message) -> true);
+      world.runFor(300 * MILLI);
+      world.machines().forEach(machine -> machine.disk().cutPowerAtChange(2));
+      world.runFor(500 * MILLI);
       world.machines().forEach(SimulatedMachine::crash);
-      world.machines().forEach(machine -> machine.disk().setDelay(MILLI));
+      cut.cancel();
+      for (SimulatedMachine machine : world.machines()) {
+        machine.disk().repair();
+        machine.disk().setDelay(MILLI);
+      }
 
       startNodes(IntStream.range(0, 5).filter(node -> node != missing).toArray());
 

@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Streams the leader's log to one follower, without waiting for answers, up to a window of bytes.
+ * Streams the leader's log to one follower, without waiting for answers, up to a window of bytes. A
+ * follower that no receipt waits for is sent its entries in batches, which saves it messages and
+ * syncs.
  */
 final class FollowerReplicator {
   /** Counted for each message, so that small ones fill the window too. */
@@ -21,7 +23,13 @@ final class FollowerReplicator {
 
   private static final long PROBE_AFTER_MICROS = Timing.HEARTBEAT_MICROS + Timing.TICK_MICROS / 2;
 
-  private record Sent(long upTo, int bytes) {}
+  /** A batch is sent in time to serve as a heartbeat. */
+  private static final long BATCH_MICROS = Timing.HEARTBEAT_MICROS - Timing.BATCH_MICROS;
+
+  /** Beyond this, a message costs little beside its bytes. */
+  private static final int BATCH_BYTES = 32 << 10;
+
+  private record Sent(long upTo, int bytes, long atMicros) {}
 
   final LanePeer peer;
   private final LaneReplica replica;
@@ -35,6 +43,12 @@ final class FollowerReplicator {
   private long inFlightBytes;
   private long sent;
   private long sentAtMicros;
+  private boolean batches;
+
+  /** The entries after this one wait for their batch to end. */
+  private long released;
+
+  private int batchBytes;
 
   /** The committed entry that the follower was last told to skip to. */
   private Optional<SkipPoint> skipTo = Optional.empty();
@@ -55,6 +69,7 @@ final class FollowerReplicator {
     term = log.term();
     openedAtMicros = clock.stamp();
     sent = firstGuess();
+    released = log.last();
     sentAtMicros = clock.nowMicros();
     awaited = log.last();
     awaitedSinceMicros = clock.nowMicros();
@@ -92,6 +107,40 @@ final class FollowerReplicator {
     return sent == log.last();
   }
 
+  /** Whether it acknowledges entries about as soon as its distance allows. */
+  boolean isPunctual() {
+    long limitMicros = peer.roundTripMicros() + 2 * replica.syncTimeMicros() + Timing.BATCH_MICROS;
+    return peer.current().isCaughtUp()
+        && (inFlight.isEmpty() || clock.nowMicros() - inFlight.peek().atMicros() < limitMicros);
+  }
+
+  void sendInBatches(boolean inBatches) {
+    batches = inBatches;
+    releaseIfDue();
+  }
+
+  /** The leader has appended that entry. One that finals wait for ends the batch. */
+  void onAppend(LaneEntry entry, boolean finalsWait) {
+    batchBytes += entry.bytes().length;
+    if (finalsWait) {
+      release();
+    } else {
+      releaseIfDue();
+    }
+  }
+
+  private void releaseIfDue() {
+    if (!batches || batchBytes >= BATCH_BYTES || clock.nowMicros() - sentAtMicros >= BATCH_MICROS) {
+      release();
+    }
+  }
+
+  private void release() {
+    released = log.last();
+    batchBytes = 0;
+    pump();
+  }
+
   void onReport(HolderReport report) {
     while (!inFlight.isEmpty() && inFlight.peek().upTo() <= synced()) {
       inFlightBytes -= inFlight.poll().bytes();
@@ -118,18 +167,26 @@ final class FollowerReplicator {
 
   /** An empty message shows that the leader lives, and lets the follower notice what was lost. */
   void tick() {
+    releaseIfDue();
     pump();
     if (clock.nowMicros() - sentAtMicros > PROBE_AFTER_MICROS) {
       send(List.of());
     }
   }
 
-  /** Lets the follower commit without waiting for its acknowledgement to go there and back. */
+  /**
+   * Lets the follower commit without waiting for its acknowledgement to go there and back. The
+   * notice goes with the batch, if one waits.
+   */
   void announceSync() {
-    send(List.of());
+    long before = sent;
+    release();
+    if (sent == before) {
+      send(List.of());
+    }
   }
 
-  void pump() {
+  private void pump() {
     if (pumping) {
       return;
     }
@@ -137,7 +194,7 @@ final class FollowerReplicator {
     for (long before = -1;
         sent != before
             && !reading
-            && sent < log.last()
+            && sent < released
             && inFlightBytes < tuning.get(SizeLimit.REPLICATION_WINDOW_BYTES); ) {
       before = sent;
       read();
@@ -192,7 +249,7 @@ final class FollowerReplicator {
     sent = after + entries.size();
     sentAtMicros = clock.nowMicros();
     if (!entries.isEmpty()) {
-      inFlight.add(new Sent(sent, append.entryBytes() + MESSAGE_BYTES));
+      inFlight.add(new Sent(sent, append.entryBytes() + MESSAGE_BYTES, sentAtMicros));
       inFlightBytes += inFlight.getLast().bytes();
     }
     peer.send(append);

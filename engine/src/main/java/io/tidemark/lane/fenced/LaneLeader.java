@@ -8,6 +8,7 @@ import io.tidemark.host.Milestone;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,9 @@ final class LaneLeader extends LaneRole {
       Timing.ROUND_TRIP_MICROS + Timing.HEARTBEAT_MICROS;
 
   private static final long AFTER_WINDOW_END_MICROS = Timing.ROUND_TRIP_MICROS - Timing.TICK_MICROS;
+
+  /** They make a majority of five with the leader. Of three, either makes up for the other. */
+  private static final int PROMPT_FOLLOWERS = 2;
 
   private record WindowEnd(long number, long windowMicros) {}
 
@@ -77,12 +81,12 @@ final class LaneLeader extends LaneRole {
     Settings settings = host.layout().settings();
     long before = replica.frontier();
     replica.append(entry);
-    replicators.values().forEach(FollowerReplicator::pump);
+    boolean finalsWait = notices.noteEntries(replica.log.last(), before, entry.frontier());
+    replicators.values().forEach(replicator -> replicator.onAppend(entry, finalsWait));
     if (settings.endsWindow(before, entry.frontier())) {
       windowEnd = new WindowEnd(replica.log.last(), settings.windowOf(entry.frontier()));
       host.reached(Milestone.PROMISED, windowEnd.windowMicros());
     }
-    notices.noteEntries(replica.log.last(), before, entry.frontier());
   }
 
   /** Nobody appends to a closed lane, but each of its leaders needs one entry of its own. */
@@ -138,6 +142,7 @@ final class LaneLeader extends LaneRole {
 
   /** The vote follows the last entries down the same way, so the successor can lead on arrival. */
   boolean handOverIfDue() {
+    chooseBatched();
     Optional<Integer> successor = successor();
     successor.ifPresent(
         node -> {
@@ -147,6 +152,27 @@ final class LaneLeader extends LaneRole {
           lane.fenceFor(node);
         });
     return successor.isPresent();
+  }
+
+  /**
+   * Receipts wait only for the nearest two followers that are punctual, so any others get their
+   * entries in batches. Only the home has enough entries for that, and a successor must have them
+   * all.
+   */
+  private void chooseBatched() {
+    LaneConfiguration configuration = holders.configuration();
+    boolean stays =
+        holders.self == holders.lane
+            && holders.isVoter()
+            && !configuration.isJoint()
+            && !lane.reporter.hints(HolderReport.STOPPING);
+    List<FollowerReplicator> nearestFirst = new ArrayList<>(replicators.values());
+    nearestFirst.sort(Comparator.comparingLong(replicator -> replicator.peer.roundTripMicros()));
+    int punctual = 0;
+    for (FollowerReplicator replicator : nearestFirst) {
+      replicator.sendInBatches(stays && punctual >= PROMPT_FOLLOWERS);
+      punctual += configuration.hasVoter(replicator.peer.node) && replicator.isPunctual() ? 1 : 0;
+    }
   }
 
   /**

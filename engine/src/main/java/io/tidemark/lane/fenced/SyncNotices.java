@@ -40,14 +40,20 @@ final class SyncNotices {
     this.holders = holders;
   }
 
-  /** The log has grown up to that entry, and its frontier has moved between those times. */
-  void noteEntries(long number, long fromMicros, long toMicros) {
+  /**
+   * The log has grown up to that entry, and its frontier has moved between those times. Returns
+   * whether finals wait for it.
+   */
+  boolean noteEntries(long number, long fromMicros, long toMicros) {
     Layout layout = host.layout();
+    boolean finalsWait = false;
     if (FrontierSteps.passes(layout, fromMicros, toMicros)
         || clock.nowMicros() - grewAtMicros > IDLE_GAP_MICROS) {
-      due.add(new Due(number, FrontierSteps.nextAwaitedMicros(layout, fromMicros) <= toMicros));
+      finalsWait = FrontierSteps.nextAwaitedMicros(layout, fromMicros) <= toMicros;
+      due.add(new Due(number, finalsWait));
     }
     grewAtMicros = clock.nowMicros();
+    return finalsWait;
   }
 
   void clear() {
