@@ -76,12 +76,16 @@ final class SteadyLoad implements AutoCloseable {
   }
 
   void assertEveryNodeCountsWhatWasSaved(LocalCluster local) throws Exception {
+    assertCountedAt(local, local.nodes());
+  }
+
+  void assertCountedAt(LocalCluster local, List<Integer> nodes) throws Exception {
     assertThat(unsaved)
         .filteredOn(event -> !wasAgedByAPause(event))
         .as("unsaved events; the test's own process paused at %s", pauses)
         .isEmpty();
     OperatorCalls calls = new OperatorCalls(local.sslContext(), local.token());
-    for (String node : local.addresses()) {
+    for (String node : nodes.stream().map(local::address).toList()) {
       for (Map.Entry<Long, Map<String, Long>> window : sumsByWindow.entrySet()) {
         HttpResponse<String> response =
             calls.call("GET", node + "/v1/windows/" + window.getKey() + "?wait=60s", "");
