@@ -489,7 +489,7 @@ inline findSettled(p) {
 /* Admission. Any node but a voter needs only a quorum. */
 inline admitIfHeard(p) {
   set = lost(p);
-#ifdef WITHOUT_HEARING_ALL
+#ifdef WITHOUT_HEARING_ENOUGH
   n = quorum(p, P[p].heard | self(p));
 #else
   n = (isVoter(p) -> hasHeardEnough(p) : quorum(p, P[p].heard));
@@ -763,7 +763,7 @@ inline loseDisk(p) {
 #define FENCES(t) FENCE(t, 0) FENCE(t, 1) FENCE(t, 2) FENCE(t, 3) FENCE(t, 4)
 
 /* A change begins. The leader may name any learner that has reported, whether it has caught up or not. */
-#ifdef WITHOUT_CONSTANT_SIZE
+#ifdef WITHOUT_LEAST_SIZE
 #define keepsSize(s) true
 #else
 #define keepsSize(s) (count(s) >= 3)
