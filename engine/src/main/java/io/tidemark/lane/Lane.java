@@ -113,6 +113,9 @@ public interface Lane {
   /** Whether this node leads, but the reports of a quorum of holders are overdue. */
   boolean isCutOff();
 
+  /** Says whether relays read from this copy. The other holders then help it to commit sooner. */
+  void setFeeding(boolean feeds);
+
   /** Calls the listener whenever {@link #committed} has grown. */
   void onCommit(Runnable listener);
 

@@ -49,6 +49,7 @@ final class LaneFeeds {
   LaneFeed open(StreamRequest request, StreamSender sender) {
     LaneFeed laneFeed = new LaneFeed(host, this, lane, request, sender);
     laneFeeds.add(laneFeed);
+    lane.setFeeding(true);
     laneFeed.pump();
     alarm.ringBy(host.loop().nowMicros() + Timing.HEARTBEAT_MICROS);
     return laneFeed;
@@ -129,5 +130,6 @@ final class LaneFeeds {
 
   void remove(LaneFeed laneFeed) {
     laneFeeds.remove(laneFeed);
+    lane.setFeeding(!laneFeeds.isEmpty());
   }
 }

@@ -257,6 +257,12 @@ final class FencedLane implements Lane {
   }
 
   @Override
+  public void setFeeding(boolean feeds) {
+    reporter.hint(HolderReport.FEEDS, feeds);
+    settleSoon();
+  }
+
+  @Override
   public void onCommit(Runnable listener) {
     replica.onCommit(listener);
   }

@@ -50,6 +50,9 @@ record HolderReport(
   /** Its floor is the end of what it has set aside itself, and not taken from another's report. */
   static final int SET_ASIDE = 512;
 
+  /** Relays read from it, so it wants {@link SyncNotices} at every step. */
+  static final int FEEDS = 1024;
+
   /** Flags that can wait for the next report that is sent anyway. */
   private static final int QUIET = GAP | RESPONSIVE | NO_TRUSTED_TIME | DEFERS;
 

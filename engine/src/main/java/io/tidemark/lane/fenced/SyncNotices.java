@@ -75,9 +75,8 @@ final class SyncNotices {
   private List<LanePeer> receivers(boolean finalsWait) {
     int leader = holders.ownerOf(holders.replica.log.term());
     return holders.otherVoters().stream()
-        .filter(to -> to.node != leader)
+        .filter(to -> to.node != leader && (finalsWait || to.current().is(HolderReport.FEEDS)))
         .filter(to -> leader == holders.self || isNeeded(leader, to.node, finalsWait ? 1 : 0))
-        .filter(to -> finalsWait || holders.feedsRelays(to.node) || holders.feedsRelays(leader))
         .toList();
   }
 
