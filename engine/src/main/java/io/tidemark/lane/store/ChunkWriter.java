@@ -29,6 +29,10 @@ final class ChunkWriter {
   private long submittedBytes;
 
   private long writtenBytes;
+
+  /** What a start has found in the journal alone, until that is written. */
+  private long replayedBytes;
+
   private boolean truncating;
 
   /** What a start finds in the chunks may not be durable either. */
@@ -52,6 +56,7 @@ final class ChunkWriter {
     submitted = written.position();
     submittedBytes = state.committedBytes();
     writtenBytes = submittedBytes;
+    replayedBytes = waiting().entries().stream().mapToLong(StoredEntry::sizeBytes).sum();
   }
 
   /** Writes the committed entries if there are more than so many bytes, and the worker is free. */
@@ -84,6 +89,7 @@ final class ChunkWriter {
         () -> Chunks.append(catalog, runs, chunkBytes, readBytes),
         end -> {
           writtenBytes = upToBytes;
+          replayedBytes = 0;
           written = isTruncating() ? written : end;
           onWritten.run();
         });
@@ -153,11 +159,11 @@ final class ChunkWriter {
 
   /** The size of the committed entries that are not written yet. */
   long unstoredBytes() {
-    return state.committedBytes() - writtenBytes;
+    return replayedBytes + state.committedBytes() - writtenBytes;
   }
 
   /** The size of the entries that have been waiting for the disk. */
   long unwrittenBytes() {
-    return writtenBytes == submittedBytes ? 0 : unstoredBytes();
+    return writtenBytes == submittedBytes ? 0 : state.committedBytes() - writtenBytes;
   }
 }

@@ -391,8 +391,9 @@ public final class Journal {
   }
 
   private boolean isCheckpointDue() {
+    // A start has the segment in memory twice.
     boolean isFull =
-        appender.segmentBytes() >= segmentBytes
+        appender.segmentBytes() >= Math.min(segmentBytes, host.memory().totalBytes() / 6)
             || appender.recordsInSegment() >= host.tuning().get(SizeLimit.JOURNAL_SEGMENT_RECORDS);
     return isFull
         && appender.canStartSegment()

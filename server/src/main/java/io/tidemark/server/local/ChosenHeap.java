@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
  * the machine or the container, so a JVM is asked what it makes of them.
  */
 record ChosenHeap(OptionalLong maxMib, OptionalLong startMib) {
-  private static final Predicate<String> SETS_MAX =
+  static final Predicate<String> SETS_MAX =
       Pattern.compile("-Xmx.*|-XX:(MaxHeapSize|MaxRAM|MaxRAMPercentage)=.*").asMatchPredicate();
   private static final Predicate<String> SETS_START =
       Pattern.compile("-Xms.*|-XX:(InitialHeapSize|MinHeapSize|InitialRAMPercentage)=.*")

@@ -83,7 +83,9 @@ public final class JvmFlags {
     if (extra.stream().anyMatch(JvmFlags::choosesCollector)) {
       flags.removeIf(JvmFlags::choosesCollector);
     }
-    flags.addAll(extra);
+    // The JVM rounds a size up, so the user's own could be less than the start that follows from
+    // it.
+    extra.stream().filter(ChosenHeap.SETS_MAX.negate()).forEach(flags::add);
     return flags;
   }
 

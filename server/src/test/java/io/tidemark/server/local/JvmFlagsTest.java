@@ -12,6 +12,7 @@ class JvmFlagsTest {
   @ParameterizedTest
   @CsvSource({
     "TIDEMARK_JAVA_OPTS, -Xmx300m, 300, 300",
+    "TIDEMARK_JAVA_OPTS, -Xmx307m, 308, 308",
     "TIDEMARK_JAVA_OPTS, -Xmx536870912, 512, 384",
     "TIDEMARK_JAVA_OPTS, -XX:MaxHeapSize=512m -Xms64m, 512, 64",
     "TIDEMARK_JAVA_OPTS, -XX:MaxRAM=2g -XX:MaxRAMPercentage=25, 512, 384",

@@ -16,8 +16,9 @@ final class MemoryMonitor {
 
   private MemoryMonitor() {}
 
+  /** A start has all of the journal's segment in memory, until its first upkeep. */
   static void watch(Host host) {
-    host.loop().every(Timing.ROUND_TRIP_MICROS, () -> look(host));
+    host.loop().every(Timing.REFRESH_MICROS, () -> look(host));
   }
 
   private static void look(Host host) {
