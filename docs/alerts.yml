@@ -116,6 +116,14 @@ groups:
           summary: "{{ $labels.instance }} refuses events because its disk is full."
           description: Add space, or shorten `keep`.
 
+      - alert: TidemarkNodeImpaired
+        expr: tidemark_impaired == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slow, starved or short of room, so other nodes do its work."
+          description: Its `tidemark_trouble` says which. It takes its work back once it is well.
+
       - alert: TidemarkOverloaded
         expr: rate(tidemark_events_refused_total{code="overloaded"}[5m]) > ignoring (code) 0.01 * rate(tidemark_events_saved_total[5m])
         for: 5m

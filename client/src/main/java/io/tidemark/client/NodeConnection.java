@@ -50,6 +50,7 @@ final class NodeConnection {
   private long withdrewAtMicros;
   private boolean closed;
   private boolean saidGoodbye;
+  private boolean impaired;
   private @Nullable String refusal;
   private IntConsumer onLayoutVersion = version -> {};
 
@@ -100,6 +101,11 @@ final class NodeConnection {
   /** Whether the node has said that it is shutting down. */
   boolean saidGoodbye() {
     return saidGoodbye;
+  }
+
+  /** Whether the node's last word on this connection was that it is in trouble. */
+  boolean isImpaired() {
+    return impaired && !closed;
   }
 
   /** Whether it failed for a reason that no later try would escape. */
@@ -215,6 +221,8 @@ final class NodeConnection {
       long id = frame.varint();
       if (type == Frame.GOODBYE) {
         saidGoodbye = true;
+      } else if (type == Frame.IMPAIRED) {
+        impaired = frame.bool();
       } else if (type == Frame.MEMBERS) {
         onLayoutVersion.accept(frame.natural());
       } else if (id == Frame.CONNECTION) {

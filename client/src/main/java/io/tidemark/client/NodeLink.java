@@ -42,6 +42,10 @@ final class NodeLink {
     return connection != null && connection.welcome().isDone() ? connection.refusal() : lastRefusal;
   }
 
+  boolean isImpaired() {
+    return connection != null && connection.isImpaired();
+  }
+
   boolean isReceiving() {
     return connection != null && connection.isReceiving();
   }

@@ -38,6 +38,11 @@ final class RemoteQuerySender implements QuerySender {
   }
 
   @Override
+  public boolean isImpaired(int node) {
+    return nodes.forReading(node).isImpaired();
+  }
+
+  @Override
   public boolean isReceivingFrom(int node) {
     return nodes.forReading(node).isReceiving();
   }

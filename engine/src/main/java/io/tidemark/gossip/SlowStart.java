@@ -10,8 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when this node takes its work on, after it has started, joined or been out of touch. As
- * in a load balancer's slow start, it does so in steps, while other nodes still do that work:
+ * Decides when this node takes its work on, after it has started, joined, been out of touch or been
+ * impaired. As in a load balancer's slow start, it does so in steps, while other nodes still do
+ * that work:
  *
  * <ol>
  *   <li>its own lane, so that it takes events;
@@ -100,7 +101,7 @@ public final class SlowStart {
     boolean activeAndInTouch =
         failureDetector.inTouchMicros() > 0
             && host.layout().state(host.self()) != MemberState.JOINING;
-    if (activeAndInTouch && !wasActiveAndInTouch) {
+    if ((activeAndInTouch && !wasActiveAndInTouch) || failureDetector.isImpaired(host.self())) {
       begin();
     }
     wasActiveAndInTouch = activeAndInTouch;
@@ -109,7 +110,7 @@ public final class SlowStart {
     }
     if (stepsTaken == 0) {
       IntStream.of(host.layout().members())
-          .filter(failureDetector::isStarting)
+          .filter(node -> failureDetector.isStarting(node) && !failureDetector.isImpaired(node))
           .forEach(cohort::set);
     }
     boolean unfit = late || (stepsTaken > 0 && !caughtUp.getAsBoolean());

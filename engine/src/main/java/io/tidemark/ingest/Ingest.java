@@ -38,7 +38,7 @@ public final class Ingest {
   private static final Receipt.Refused DISK_FULL =
       new Receipt.Refused(
           Refusal.DISK_FULL,
-          "This node's disk, or a replica's, is full. Send to another node; free some space, or set 'keep'.");
+          "This node's disk is full, or those of too many of its replicas are. Send to another node; free some space, or set 'keep'.");
   private static final Receipt.Refused FRONTIER_AHEAD =
       new Receipt.Refused(
           Refusal.UNAVAILABLE,
@@ -193,6 +193,11 @@ public final class Ingest {
       return rules.badName("name", Names.ID_RULE);
     }
     if (laneBlocker() != null) {
+      // The lane's next leader honours this node's holds, so one that stuck would stall all finals.
+      Holds.Hold old = holds.find(name);
+      if (old != null && fromMicros > old.fromMicros()) {
+        holds.place(name, fromMicros, token, clock.passedMicros());
+      }
       return laneBlocker();
     }
     if (fromMicros < home.promisedMicros()) {
@@ -255,7 +260,10 @@ public final class Ingest {
           Refusal.CLOCK_UNTRUSTED, clock.distrustReason() + ". Send to another node.");
     }
     if (laneBlocker() != null) {
-      return laneBlocker();
+      // A node whose disk is full hands its lane over.
+      return LaneWriter.NOT_LEADING.equals(laneBlocker()) && lanes.diskFull()
+          ? DISK_FULL
+          : laneBlocker();
     }
     if (writer.isBackedUp() && home.isCutOff()) {
       return LaneWriter.NOT_LEADING;

@@ -112,15 +112,20 @@ final class MemberChangeDriver {
   }
 
   /**
-   * Every active node that is up must be whole. So that a node which is down does not block a
-   * removal for ever, it is enough that most copies of each lane and partition are on those.
+   * Every active node that is well must be whole. So that one which is down or impaired does not
+   * block a removal for ever, it is enough that most copies of each lane and partition are on
+   * those.
    */
   private void retire(Layout layout, Map<Integer, ReplicaStatus> reports) {
     IntPredicate isWhole =
         node -> reports.containsKey(node) && reports.get(node).missing().isEmpty();
     boolean safe =
         IntStream.of(layout.nodes(MemberState.ACTIVE))
-                .allMatch(node -> isWhole.test(node) || failureDetector.isAway(node))
+                .allMatch(
+                    node ->
+                        isWhole.test(node)
+                            || failureDetector.isAway(node)
+                            || failureDetector.isImpaired(node))
             && IntStream.range(0, layout.cluster().size())
                 .filter(lane -> layout.countedFrom(lane) != Micros.NEVER)
                 .allMatch(lane -> isMajority(layout.holders(lane), isWhole))

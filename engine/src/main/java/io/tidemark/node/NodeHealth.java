@@ -11,6 +11,8 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
+import io.tidemark.gossip.SelfCheck;
+import io.tidemark.gossip.Trouble;
 import io.tidemark.history.History;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counter;
@@ -31,7 +33,9 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +58,7 @@ final class NodeHealth {
   private final NarrowedClock clock;
   private final ChangeLog changes;
   private final FailureDetector failureDetector;
+  private final SelfCheck selfCheck;
   private final ClusterProgress progress;
   private final History history;
   private final Journal store;
@@ -71,6 +76,7 @@ final class NodeHealth {
       NarrowedClock clock,
       ChangeLog changes,
       FailureDetector failureDetector,
+      SelfCheck selfCheck,
       ClusterProgress progress,
       History history,
       Journal store,
@@ -86,6 +92,7 @@ final class NodeHealth {
     this.clock = clock;
     this.changes = changes;
     this.failureDetector = failureDetector;
+    this.selfCheck = selfCheck;
     this.progress = progress;
     this.history = history;
     this.store = store;
@@ -119,7 +126,17 @@ final class NodeHealth {
         history.scrubProgress(SeriesKind.ARCHIVE),
         ingest.holds().byName(ingest.promisedMicros()),
         owner.incomplete().anywhere().spans(),
-        Survival.of(host.layout(), node -> !failureDetector.isAway(node)));
+        Survival.of(host.layout(), node -> !failureDetector.isAway(node)),
+        selfCheck.trouble(),
+        impaired());
+  }
+
+  private Map<String, Trouble> impaired() {
+    Map<String, Trouble> impaired = new TreeMap<>();
+    IntStream.of(host.layout().members())
+        .filter(node -> failureDetector.isImpaired(node) && !failureDetector.isAway(node))
+        .forEach(node -> impaired.put(name(node), failureDetector.impairment(node)));
+    return impaired;
   }
 
   PeerStatus peerStatus() {
@@ -189,8 +206,12 @@ final class NodeHealth {
     if (blocker != null) {
       reasons.add(blocker.detail());
     }
+    Trouble impairment = failureDetector.impairment(host.self());
     if (store.diskFull()) {
-      reasons.add("Its own disk is full.");
+      reasons.add(Trouble.DISK_FULL.description() + ".");
+    } else if (impairment != Trouble.NONE) {
+      reasons.add(
+          0, impairment.description() + ", or was until lately, so other nodes do its work.");
     }
     if (store.isStalled()) {
       reasons.add("Its own disk has stopped finishing writes.");

@@ -1,6 +1,7 @@
 package io.tidemark.node;
 
 import io.tidemark.cluster.Survival;
+import io.tidemark.gossip.Trouble;
 import io.tidemark.history.ScrubProgress;
 import io.tidemark.ingest.Holds;
 import io.tidemark.lane.UnavailableEntries;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param unavailableEntries what replays wait for in the lanes that this node holds
  * @param incomplete the windows that accepted losses have left incomplete in some partition
  * @param survival what may fail now, if stand-ins have replaced the nodes that are away
+ * @param trouble what is wrong with this node, even if all others have it too
+ * @param impaired the nodes that have asked to be replaced, by name, as far as is known here
  */
 public record NodeStatus(
     String node,
@@ -42,7 +45,9 @@ public record NodeStatus(
     ScrubProgress archiveScrub,
     Map<String, Holds.Hold> holds,
     List<IncompleteSpan> incomplete,
-    Survival survival) {
+    Survival survival,
+    Trouble trouble,
+    Map<String, Trouble> impaired) {
 
   public boolean clockTrusted() {
     return narrowed != null;

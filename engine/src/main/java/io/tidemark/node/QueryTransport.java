@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +93,7 @@ public final class QueryTransport implements QuerySender {
       new Answer.Unavailable("The link from this owner is busy. Ask another.");
 
   private final Host host;
+  private final IntPredicate isImpaired;
   private final Local local;
   private final Map<Long, Asked> asked = new LinkedHashMap<>();
   private final Map<Origin, Served> serving = new HashMap<>();
@@ -106,8 +108,9 @@ public final class QueryTransport implements QuerySender {
 
   private boolean shuttingDown;
 
-  public QueryTransport(Host host, Local local) {
+  public QueryTransport(Host host, IntPredicate isImpaired, Local local) {
     this.host = host;
+    this.isImpaired = isImpaired;
     this.local = local;
     this.nextId = host.random().nextLong();
   }
@@ -117,9 +120,15 @@ public final class QueryTransport implements QuerySender {
     return ask(node, query, NODES, waitMicros, reply);
   }
 
+  @Override
+  public boolean isImpaired(int node) {
+    return isImpaired.test(node);
+  }
+
   /** Asks for the clients of one token. */
   public QuerySender forToken(String token) {
-    return (node, query, waitMicros, reply) -> ask(node, query, token, waitMicros, reply);
+    return QuerySender.of(
+        (node, query, waitMicros, reply) -> ask(node, query, token, waitMicros, reply), isImpaired);
   }
 
   private Cancellable ask(

@@ -2,7 +2,9 @@ package io.tidemark.owner;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.cluster.Availability;
 import io.tidemark.gossip.FailureDetector;
+import io.tidemark.gossip.Trouble;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
@@ -14,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -58,9 +61,25 @@ final class OtherOwners {
     this.failureDetector = failureDetector;
   }
 
-  /** The nodes that should compute a partition now, which may include this one. */
+  /**
+   * The nodes that should compute a partition now, which may include this one. An impaired owner
+   * gets a stand-in, and goes on computing. But if most owners are starved, the cause is probably
+   * the partition itself, which would starve one stand-in after another.
+   */
   int[] placed(int partition) {
-    return host.layout().owners(partition, failureDetector);
+    int[] usual = host.layout().owners(partition);
+    long starved =
+        IntStream.of(usual)
+            .filter(node -> failureDetector.impairment(node) == Trouble.STARVED)
+            .count();
+    IntPredicate stays =
+        node ->
+            node == host.self() || 2 * starved > usual.length || !failureDetector.isImpaired(node);
+    return host.layout()
+        .owners(
+            partition,
+            Availability.of(
+                stays.and(failureDetector::isAvailable), failureDetector::hasRoomToStandIn));
   }
 
   void announce(int partition, OwnerStatus own) {

@@ -95,14 +95,16 @@ final class RowMerge {
     alarm.ringBy(openedAtMicros + Timing.HEARTBEAT_MICROS);
   }
 
+  /** But impaired nodes come last. */
   private int[] nearestFirst(int[] nodes) {
     Cluster cluster = host.layout().cluster();
     int here = cluster.region(host.self());
     return Arrays.stream(nodes)
         .boxed()
         .sorted(
-            Comparator.comparingLong(
-                node -> cluster.regions().roundTripMicros(here, cluster.region(node))))
+            Comparator.comparing(context.failureDetector()::isImpaired)
+                .thenComparingLong(
+                    node -> cluster.regions().roundTripMicros(here, cluster.region(node))))
         .mapToInt(node -> node)
         .toArray();
   }
@@ -296,11 +298,12 @@ final class RowMerge {
 
     /**
      * Whether a change of holders may drop the one that was asked first. Until the change is done,
-     * the old holders are listed beside the new. A usual holder that works is never swapped out.
+     * the old holders are listed beside the new. A usual holder that is well is never swapped out.
      */
     private boolean mayBeDropped(int[] before) {
       int first = nearestFirst(Layout.orderFeeders(before))[0];
-      return IntStream.of(holders).noneMatch(node -> node == first)
+      return IntStream.of(before).anyMatch(context.failureDetector()::isImpaired)
+          || IntStream.of(holders).noneMatch(node -> node == first)
           || IntStream.of(host.layout().holders(lane)).noneMatch(node -> node == first);
     }
 

@@ -145,8 +145,13 @@ class FencedLanesTest {
   }
 
   @Test
-  void aReplicasFullDiskStopsEventsButNotFrontiers() {
+  void aReplicasFullDiskStopsEventsOnceTheQuorumNeedsItButNeverFrontiers() {
     world.machine(2).disk().fill(100 << 20);
+    world.runFor(SECOND);
+    assertThat(fixture.lanes(2).diskFull()).isTrue();
+    assertThat(fixture.lanes(0).diskFull()).isFalse();
+
+    world.machine(1).kill();
     world.runFor(SECOND);
     assertThat(fixture.lanes(0).diskFull()).isTrue();
     assertThat(confirmsWithin(200 * MILLI)).isTrue();

@@ -49,6 +49,7 @@ class ForwardedAsksTest {
           QueryTransport queries =
               new QueryTransport(
                   withBacklog(host),
+                  other -> false,
                   (query, token, wait, reply) -> {
                     openTokens.add(token);
                     return () -> openTokens.remove(token);

@@ -124,6 +124,7 @@ class QueryFairnessTest {
           QueryTransport queries =
               new QueryTransport(
                   withBacklog(host, backlog),
+                  other -> false,
                   (query, token, wait, reply) -> {
                     tokens.add(token);
                     reply.accept(large);

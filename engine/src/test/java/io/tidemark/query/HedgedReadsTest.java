@@ -64,7 +64,8 @@ class HedgedReadsTest {
     IntStream.range(0, 6).forEach(node -> owners.add(new FakeOwner(world, node)));
     world.boot(
         host -> {
-          QueryTransport queries = new QueryTransport(host, owners.get(host.self()));
+          QueryTransport queries =
+              new QueryTransport(host, other -> false, owners.get(host.self()));
           if (host.self() == reader) {
             reads =
                 HedgedReads.at(reader, host::layout, queries, host.loop())

@@ -11,6 +11,7 @@ public enum Counter {
       "Comparisons in which this owner's finals differed from another's. Must stay 0."),
   LANE_TAKEOVERS("Times that this node began to lead a lane."),
   LANE_HOLDER_CHANGES("Times that this node, as a lane's leader, began to change its holders."),
+  IMPAIRMENTS("Times that this node asked to be replaced, being slow, starved or short of room."),
   ENTRIES_REPAIRED("Times that stored lane entries were found damaged, and were replaced."),
   DISK_ERRORS("Calls to the disk that failed, and were put off or repeated."),
   HISTORY_BYTES_COPIED("Bytes of lane entries that this node lacked, and copied from others."),

@@ -32,7 +32,9 @@ public enum Frame {
   READ_CLOCK,
   CLOCK,
   READ_LATEST,
-  LATEST;
+  LATEST,
+  /** Unasked: whether the node is in trouble, so that other owners are better asked first. */
+  IMPAIRED;
 
   /** A client's first four bytes, high byte first. Neither HTTP nor TLS can start this way. */
   public static final int MAGIC = 0xB754444D;

@@ -16,6 +16,19 @@ public interface Availability {
     return true;
   }
 
+  /**
+   * Whether a node has asked to be replaced, because it is far slower than most or short of room.
+   * It is still available, and goes on with whatever no other node has taken over.
+   */
+  default boolean isImpaired(int node) {
+    return false;
+  }
+
+  /** Whether the node that judges is impaired, and that other one is clearly better off. */
+  default boolean couldRelieve(int node) {
+    return false;
+  }
+
   static Availability of(IntPredicate available, IntPredicate roomToStandIn) {
     return new Availability() {
       @Override

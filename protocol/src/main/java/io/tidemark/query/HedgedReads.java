@@ -161,8 +161,9 @@ public final class HedgedReads {
   }
 
   /**
-   * The owners and stand-ins that could answer, quickest first, but with those to be avoided at the
-   * end. A subscription waits for news from all regions, which may reach the nearest owner last.
+   * The owners and stand-ins that could answer, quickest first, but with the impaired and those to
+   * be avoided at the end. A subscription waits for news from all regions, which may reach the
+   * nearest owner last.
    */
   List<Integer> owners(Query query, Predicate<Integer> avoided) {
     ToLongFunction<Integer> waitMicros = this::roundTripMicros;
@@ -183,7 +184,10 @@ public final class HedgedReads {
       int partition, Predicate<Integer> avoided, ToLongFunction<Integer> waitMicros) {
     return directory
         .owners(partition)
-        .sorted(Comparator.<Integer, Boolean>comparing(avoided::test).thenComparingLong(waitMicros))
+        .sorted(
+            Comparator.<Integer, Boolean>comparing(avoided::test)
+                .thenComparing(querySender::isImpaired)
+                .thenComparingLong(waitMicros))
         .toList();
   }
 }

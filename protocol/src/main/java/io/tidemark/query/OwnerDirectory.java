@@ -54,9 +54,15 @@ final class OwnerDirectory {
         : Stream.concat(usual, entry.named.stream().filter(layout::isMember)).distinct();
   }
 
-  /** Whether so many of a partition's owners are suspects that some stand-in must be unknown. */
+  /**
+   * Whether so many of a partition's owners are suspects or impaired that some stand-in must be
+   * unknown.
+   */
   boolean lacksStandIn(int partition) {
-    return owners(partition).filter(node -> !reads.backoff().contains(node)).count()
+    return owners(partition)
+            .filter(
+                node -> !reads.backoff().contains(node) && !reads.querySender().isImpaired(node))
+            .count()
         < reads.layout().owners(partition).length;
   }
 

@@ -10,11 +10,13 @@ import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedNetwork;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The one thing that goes wrong in an otherwise calm run, so that its cost can be measured. */
 enum MeasuredFault {
@@ -26,6 +28,18 @@ enum MeasuredFault {
   PAUSE,
   /** All that the node sends takes 200 ms longer. */
   SLOW,
+  /** Each of the disk's jobs takes up to a second. */
+  SLOW_DISK,
+  /**
+   * The same, also for the next holders of the node's lane, so that every quorum has such a disk.
+   */
+  SLOW_QUORUM,
+  ALL_DISKS_SLOW,
+  /** The process stands still for 200 of every 220 ms. */
+  STARVED,
+  ALL_STARVED,
+  /** The disk has 200 MB free. */
+  NEARLY_FULL_DISK,
   /** The process dies, and starts again with an empty disk. */
   WIPE,
   /** The process dies, and starts again with its disk as it was 10 s earlier. */
@@ -61,6 +75,10 @@ enum MeasuredFault {
 
   private static final long SLOWNESS_MICROS = 200 * Micros.MILLI;
   private static final long SLOWNESS_OF_TWO_MICROS = 500 * Micros.MILLI;
+  private static final long SLOW_DISK_MICROS = Micros.SECOND;
+  private static final long STOPPED_MICROS = 200 * Micros.MILLI;
+  private static final long RUNNING_MICROS = 20 * Micros.MILLI;
+  private static final long NEARLY_FULL_BYTES = 200 << 20;
   private static final long BACKUP_AGE_MICROS = 10 * Micros.SECOND;
   private static final long JUMP_MICROS = 3 * Micros.SECOND;
   private static final int DRIFT_PPM = -100_000;
@@ -90,6 +108,20 @@ enum MeasuredFault {
       case POWER_CUT -> machine.crash();
       case PAUSE -> machine.pause();
       case SLOW -> network.slowSending(victim, SLOWNESS_MICROS);
+      case SLOW_DISK, SLOW_QUORUM, ALL_DISKS_SLOW -> {
+        List<SimulatedDisk> disks = troubled(world, victim).map(SimulatedMachine::disk).toList();
+        disks.forEach(disk -> disk.setDelay(SLOW_DISK_MICROS));
+        return () -> disks.forEach(disk -> disk.setDelay(SimulatedDisk.USUAL_DELAY_MICROS));
+      }
+      case STARVED, ALL_STARVED -> {
+        List<Cancellable> cures =
+            troubled(world, victim).map(one -> one.starve(STOPPED_MICROS, RUNNING_MICROS)).toList();
+        return () -> cures.forEach(Cancellable::cancel);
+      }
+      case NEARLY_FULL_DISK -> {
+        machine.disk().fill(NEARLY_FULL_BYTES);
+        return machine.disk()::repair;
+      }
       case WIPE -> damage(nodes, machine, SimulatedDisk::wipe);
       case ROLLBACK -> {
         SimulatedDisk backup = machine.disk().snapshot();
@@ -123,6 +155,18 @@ enum MeasuredFault {
     };
   }
 
+  /** The machines that a slow disk or starvation strikes. */
+  Stream<SimulatedMachine> troubled(World world, int victim) {
+    int[] holders = world.layout().holders(victim);
+    IntStream nodes =
+        switch (this) {
+          case ALL_DISKS_SLOW, ALL_STARVED -> IntStream.of(world.layout().members());
+          case SLOW_QUORUM -> IntStream.of(holders).limit(holders.length / 2 + 1);
+          default -> IntStream.of(victim);
+        };
+    return nodes.mapToObj(world::machine);
+  }
+
   /** Plays what follows once the strike's first blow has lasted its time, if anything does. */
   void goOn(World world, int victim) {
     Cluster cluster = world.layout().cluster();
@@ -143,7 +187,8 @@ enum MeasuredFault {
       case REGION_AND_NODE -> isNear || node == holderElsewhere(layout, victim);
       case TWO_REGIONS ->
           isNear || cluster.region(node) == cluster.region(holderElsewhere(layout, victim));
-      case KILL, SHUTDOWN, POWER_CUT, PAUSE, SLOW, WIPE, ROLLBACK -> node == victim;
+      case KILL, SHUTDOWN, POWER_CUT, PAUSE, SLOW, STARVED, WIPE, ROLLBACK -> node == victim;
+      case SLOW_DISK, SLOW_QUORUM, ALL_DISKS_SLOW, ALL_STARVED, NEARLY_FULL_DISK -> false;
       case CLOCK_JUMP, CLOCK_FREEZE, CLOCK_DRIFT, CLOCK_WIDEN -> false;
       case REGION_CUT, GRADUAL_CUT -> isNear;
       case PACKET_LOSS, REGION_KILL, ATTRITION, ADD_NODES, NO_PRODUCERS -> false;

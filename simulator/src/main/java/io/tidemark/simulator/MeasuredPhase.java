@@ -34,6 +34,7 @@ final class MeasuredPhase {
   private record Reading(
       long timeMicros,
       long takeovers,
+      long holderChanges,
       long detours,
       long overloaded,
       long messages,
@@ -43,6 +44,7 @@ final class MeasuredPhase {
       return new Reading(
           world.nowMicros(),
           nodes.count(counters -> counters.get(Counter.LANE_TAKEOVERS)),
+          nodes.count(counters -> counters.get(Counter.LANE_HOLDER_CHANGES)),
           nodes.count(counters -> counters.get(Counter.FEED_FAILOVERS)),
           nodes.count(counters -> counters.get(Refusal.OVERLOADED)),
           IntStream.range(0, nodes.size())
@@ -120,6 +122,7 @@ final class MeasuredPhase {
     figures.put(
         "over_1s", (double) LongStream.of(lags(totals)).filter(lag -> lag > Micros.SECOND).count());
     figures.put("takeovers", (double) after.takeovers - before.takeovers);
+    figures.put("holder_changes", (double) after.holderChanges - before.holderChanges);
     figures.put("detours", (double) after.detours - before.detours);
     figures.put("overloaded", (double) eventWeight * (after.overloaded - before.overloaded));
     figures.put("messages_s", (after.messages - before.messages) / seconds() / after.byNode.length);

@@ -73,8 +73,12 @@ final class BareCluster {
   }
 
   void agree(MemberChange change) {
+    agreeAt(0, change);
+  }
+
+  void agreeAt(int asked, MemberChange change) {
     List<ChangeOutcome> outcome = new ArrayList<>();
-    on(0, node -> node.propose(change, outcome::add));
+    on(asked, node -> node.propose(change, outcome::add));
     await("a verdict", () -> !outcome.isEmpty());
     assertThat(outcome.get(0)).isInstanceOf(ChangeOutcome.Accepted.class);
   }

@@ -322,13 +322,14 @@ final class FencedLane implements Lane {
     return replica.membership().namesNodeBeyond(host.layout().cluster().size());
   }
 
-  /** Whether a holder that this node is sending entries to is short of room. */
-  boolean peerDiskFull() {
-    return holders.otherVoters().stream()
-        .anyMatch(
-            peer ->
-                peer.current().is(HolderReport.DISK_FULL)
-                    && peer.inTouch(timeouts.contactTimeoutMicros()));
+  /** Whether no entry can be committed without another holder that is short of room. */
+  boolean needsFullDisk() {
+    IntPredicate heard =
+        node -> node == holders.self || holders.peer(node).inTouch(timeouts.contactTimeoutMicros());
+    IntPredicate full =
+        node -> node != holders.self && holders.peer(node).current().is(HolderReport.DISK_FULL);
+    return holders.configuration().isQuorum(heard)
+        && !holders.configuration().isQuorum(heard.and(full.negate()));
   }
 
   void connectionLost(int peer) {

@@ -253,8 +253,9 @@ public final class FencedLanes {
   }
 
   /**
-   * True while there is too little room to take in events. Frontiers go on in what is left. A
-   * replica's disk counts too: this node's events would use up its reserve.
+   * True while there is too little room to take in events. Frontiers go on in what is left. Another
+   * holder's disk counts only if the lane has no quorum without it: this node's events would use up
+   * its reserve, and then stop all finals.
    */
   public boolean diskFull() {
     return store.diskFull() || replicaDiskFull;
@@ -425,6 +426,6 @@ public final class FencedLanes {
         lane.tick();
       }
     }
-    replicaDiskFull = home.peerDiskFull();
+    replicaDiskFull = home.needsFullDisk();
   }
 }

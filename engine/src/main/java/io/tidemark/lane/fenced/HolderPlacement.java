@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides which nodes a leader should have as holders: those that the layout gives, with stand-ins
- * for any that are away. Safety does not depend on anything here.
+ * for any that are away, stopping or impaired. Safety does not depend on anything here.
  *
  * <p>A lane never has fewer holders than usual. One that is away keeps its seat until its successor
  * has caught up, and the two are then swapped in one change.
@@ -45,8 +45,7 @@ final class HolderPlacement {
     if (configuration.isJoint() || !holders.isVoter()) {
       return;
     }
-    if (configuration.holders().equals(usual)
-        && usual.stream().noneMatch(node -> isAbsent(node) || isStopping(node))) {
+    if (configuration.holders().equals(usual) && usual.stream().noneMatch(this::needsStandIn)) {
       leader.setLearners(List.of());
       return;
     }
@@ -88,7 +87,7 @@ final class HolderPlacement {
     List<Integer> present = holders.configuration().holders();
     List<Integer> next = new ArrayList<>(wanted);
     next.removeIf(node -> !present.contains(node) && (isAbsent(node) || !leader.keepsUp(node)));
-    if (present.stream().noneMatch(node -> isAbsent(node) || isStopping(node))) {
+    if (present.stream().noneMatch(this::needsStandIn)) {
       next.removeIf(
           node -> !present.contains(node) && holders.peer(node).current().is(HolderReport.DEFERS));
     }
@@ -108,6 +107,7 @@ final class HolderPlacement {
         .filter(node -> !wanted.contains(node))
         .sorted(
             Comparator.comparing(this::isAbsent)
+                .thenComparing(this::asksToBeReplaced)
                 .thenComparing(node -> regions.contains(cluster.region(node)))
                 .thenComparingInt(place))
         .limit(Math.max(0, places - next.size()))
@@ -120,20 +120,26 @@ final class HolderPlacement {
     return holders.placed(
         Availability.of(
             node ->
-                !isStopping(node)
+                !asksToBeReplaced(node)
                     && (holders.configuration().hasVoter(node)
                         ? !isAbsent(node)
                         : eligible.test(node)),
             node -> holders.configuration().hasVoter(node) || available.hasRoomToStandIn(node)));
   }
 
+  private boolean needsStandIn(int holder) {
+    return isAbsent(holder) || asksToBeReplaced(holder);
+  }
+
   /**
-   * A node that is shutting down is replaced while it still votes, so that no commit waits longer.
+   * Such a node is replaced while it still votes, so that no commit waits longer. A leader first
+   * hands the lane over, and is then replaced by its successor.
    */
+  private boolean asksToBeReplaced(int node) {
+    return node != holders.self && (isStopping(node) || available.isImpaired(node));
+  }
+
   private boolean isStopping(int node) {
-    if (node == holders.self) {
-      return false;
-    }
     LanePeer peer = holders.peer(node);
     return peer.current().is(HolderReport.STOPPING)
         && peer.sinceHeardMicros() < host.layout().settings().awayAfterMicros();

@@ -293,8 +293,8 @@ final class LaneLeader extends LaneRole {
 
   /**
    * At every tick: the holder to hand the lane over to now, if any. That is the preferred leader,
-   * once it has kept up for a while and wants it; or any that keeps up, if this node is stopping or
-   * holds the lane no more.
+   * once it has kept up for a while and wants it; or any that keeps up, if this node is stopping,
+   * is impaired or holds the lane no more.
    */
   private Optional<Integer> successor() {
     boolean windowEndIsNear = isWindowEndNear();
@@ -302,9 +302,12 @@ final class LaneLeader extends LaneRole {
     if (!couldLead(preferred)) {
       preferredWellSinceMicros = clock.nowMicros();
     }
-    if ((lane.reporter.hints(HolderReport.STOPPING) && !windowEndIsNear) || !holders.isVoter()) {
+    boolean mustGo =
+        (lane.reporter.hints(HolderReport.STOPPING) && !windowEndIsNear) || !holders.isVoter();
+    if (mustGo || (!windowEndIsNear && othersWouldDoBetter())) {
       return holders.configuration().voters().stream()
-          .filter(node -> couldLead(node) && couldLeadAtOnce(node))
+          .filter(
+              node -> couldLead(node) && couldLeadAtOnce(node) && (mustGo || couldRelieve(node)))
           .min(
               Comparator.comparing(
                       (Integer node) -> holders.peer(node).current().is(HolderReport.DEFERS))
@@ -317,6 +320,18 @@ final class LaneLeader extends LaneRole {
             && couldLeadAtOnce(preferred)
             && !holders.peer(preferred).current().is(HolderReport.DEFERS);
     return ready ? Optional.of(preferred) : Optional.empty();
+  }
+
+  /**
+   * An election that needs a slow holder's vote may time out, so such holders are replaced first.
+   */
+  private boolean othersWouldDoBetter() {
+    return lane.shared.available().isImpaired(holders.self)
+        && withoutThisNode(peer -> keepsUp(peer.node) && couldRelieve(peer.node));
+  }
+
+  private boolean couldRelieve(int node) {
+    return lane.shared.available().couldRelieve(node);
   }
 
   /** Nothing waits for a closed lane, so it is not worth moving. */

@@ -27,7 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -78,6 +80,8 @@ public final class Journal {
   private final MemoryBudget.Account unstored;
   private final MemoryBudget.Account cached;
   private IntFunction<List<MissingEntries>> lostByLane = lane -> List.of();
+  private LongConsumer onWrite = delayMicros -> {};
+  private BooleanSupplier isWatchedClosely = () -> false;
   private List<String> tornPaths;
   private long cacheBytesPerLane;
   private long addedAtLastMaintenance;
@@ -347,6 +351,15 @@ public final class Journal {
     return stalls.isStalled();
   }
 
+  /**
+   * Reports by how much the disk has delayed each write. While {@code closely} holds, an idle
+   * journal writes more often, so that a slow disk's recovery soon shows.
+   */
+  public void watchWrites(LongConsumer delayMicros, BooleanSupplier closely) {
+    onWrite = delayMicros;
+    isWatchedClosely = closely;
+  }
+
   /** Frees, when it suits, the chunks that lie wholly before that time. */
   public void removeBefore(long timeMicros) {
     history.removeBefore(SeriesKind.LANE, timeMicros);
@@ -355,6 +368,7 @@ public final class Journal {
   private void afterBatch() {
     stalls.written();
     chargeMemory();
+    onWrite.accept(appender.writeDelayMicros());
     if (appender.syncedBytes() - bytesAtLastLook > LOOK_AFTER_BYTES) {
       lookAtFreeSpace();
     }
@@ -478,7 +492,9 @@ public final class Journal {
   private void probeIfIdle() {
     boolean idle = appender.added() == addedAtLastMaintenance && !appender.isBusy();
     idleMicros = idle ? idleMicros + MAINTENANCE_PERIOD_MICROS : 0;
-    if (idleMicros >= PROBE_AFTER_IDLE_MICROS && !diskFull) {
+    if (idle
+        && !diskFull
+        && (idleMicros >= PROBE_AFTER_IDLE_MICROS || isWatchedClosely.getAsBoolean())) {
       writtenLogs().stream().limit(1).forEach(LaneLog::writeMark);
     }
   }

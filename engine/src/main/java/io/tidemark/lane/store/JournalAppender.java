@@ -21,6 +21,11 @@ import org.slf4j.LoggerFactory;
 final class JournalAppender {
   private static final Logger LOG = LoggerFactory.getLogger(JournalAppender.class);
 
+  /**
+   * A write is given the time that it needs at this rate. A disk that is merely busy is not slow.
+   */
+  private static final long BYTES_PER_MICRO = 50;
+
   private record Waiter(long records, Runnable done) {}
 
   private final Host host;
@@ -40,6 +45,7 @@ final class JournalAppender {
   private long synced;
   private long addedBytes;
   private long syncedBytes;
+  private long writeDelayMicros;
   private int holds;
   private boolean flushing;
   private boolean nextExists;
@@ -245,6 +251,11 @@ final class JournalAppender {
     return syncedBytes;
   }
 
+  /** How much longer the latest write took than its size explains. */
+  long writeDelayMicros() {
+    return writeDelayMicros;
+  }
+
   private void flushSoon() {
     if (!flushing && !waiters.isEmpty()) {
       flushing = true;
@@ -264,12 +275,14 @@ final class JournalAppender {
     List<JournalRecord> records = batch;
     long upTo = added;
     long upToBytes = addedBytes;
+    long dueAtMicros = host.loop().nowMicros() + unwrittenBytes() / BYTES_PER_MICRO;
     batch = new ArrayList<>();
     RecordHeader last = records.get(records.size() - 1).header();
     writing.submit(
         () -> writer.write(records),
         isSaved -> {
           if (isSaved) {
+            writeDelayMicros = Math.max(0, host.loop().nowMicros() - dueAtMicros);
             synced = upTo;
             syncedBytes = upToBytes;
             syncedUpTo = new SyncedMark(last.segment(), last.end());

@@ -170,7 +170,19 @@ public final class SimulatedCluster {
   public HedgedReads reads(int node, boolean direct) {
     int region = world.layout().cluster().region(node);
     return new HedgedReads(
-        world::layout, region, direct ? askerIn(region) : querySender(node), world.loop());
+        world::layout,
+        region,
+        QuerySender.of(
+            direct ? askerIn(region) : querySender(node),
+            owner -> callsImpaired(direct ? owner : node, owner)),
+        world.loop());
+  }
+
+  /** A node that runs tells its clients at once. The real one does so with its next answer. */
+  private boolean callsImpaired(int judge, int node) {
+    return nodes.containsKey(judge)
+        && world.machine(judge).isUp()
+        && nodes.get(judge).failureDetector().isImpaired(node);
   }
 
   /**

@@ -126,6 +126,11 @@ public final class Nemesis {
       case PAUSE -> apply(machine::pause, machine::resume);
       case BUSY_MACHINE ->
           vary(machine::setLateness, 300 * Micros.MILLI, SimulatedMachine.USUAL_LATENESS_MICROS);
+      case STARVED_NODE ->
+          machine.starve(
+                  draws.roughly(50 * Micros.MILLI, Micros.SECOND),
+                  draws.roughly(10 * Micros.MILLI, 300 * Micros.MILLI))
+              ::cancel;
       case NODE_CUT -> world.network().isolate(node)::cancel;
       case REGION_CUT -> world.network().isolate(region)::cancel;
       case SPLIT ->

@@ -7,6 +7,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.SimulatedClock;
 import io.tidemark.host.Tuning;
+import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -175,6 +176,31 @@ public final class SimulatedMachine {
     if (isUp()) {
       process().pause();
     }
+  }
+
+  /** Freezes the process and lets it run in turn, as a host does that has too little to give. */
+  public Cancellable starve(long stoppedMicros, long runningMicros) {
+    Cancellable[] next = {Cancellable.NOTHING};
+    Runnable turn =
+        new Runnable() {
+          private boolean stopped;
+
+          @Override
+          public void run() {
+            stopped = !stopped;
+            next[0] = world.loop().schedule(stopped ? stoppedMicros : runningMicros, this);
+            if (stopped) {
+              pause();
+            } else {
+              resume();
+            }
+          }
+        };
+    next[0] = world.loop().schedule(random.nextLong(stoppedMicros + runningMicros), turn);
+    return () -> {
+      next[0].cancel();
+      resume();
+    };
   }
 
   /** As {@link #pause}, for a whole virtual machine: its monotonic clock stands still too. */

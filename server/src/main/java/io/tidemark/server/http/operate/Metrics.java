@@ -6,6 +6,7 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Refusal;
+import io.tidemark.gossip.Trouble;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.MemoryBudget;
@@ -149,6 +150,18 @@ public final class Metrics {
         "Changes to the members that this node knows of.",
         s -> s.copies().layoutVersion());
     registerCopies();
+    labelled(
+        "trouble",
+        "1 for the kind of trouble that this node is in, even if all nodes are.",
+        "kind",
+        value ->
+            Stream.of(Trouble.values())
+                .filter(kind -> kind != Trouble.NONE)
+                .forEach(kind -> value.call(kind == status.trouble() ? 1 : 0, kind.label())));
+    gauge(
+        "impaired",
+        "1 if other nodes do this one's work, because it is in trouble and they are not.",
+        s -> s.impaired().containsKey(s.node()) ? 1 : 0);
     gauge(
         "incomplete_until_timestamp_seconds",
         "The end of the last window that an accepted loss has left incomplete, which may lie ahead. 0 if there is none.",

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.clock.ClockWitnesses;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.event.Refusal;
+import io.tidemark.gossip.Trouble;
 import io.tidemark.history.ScrubProgress;
 import io.tidemark.node.NodeService;
 import io.tidemark.node.NodeStatus;
@@ -102,6 +103,7 @@ public final class StatusCalls {
             .put("zone", MembersReport.zoneOf(engine.layout(), engine.self()))
             .put("ready", status.ready())
             .put("whole", status.whole())
+            .put("trouble", status.trouble() == Trouble.NONE ? null : status.trouble().label())
             .put("folder", status.folder().name().toLowerCase(Locale.ROOT).replace('_', '-'))
             .put("adopt_code", status.adoptCode())
             .put("state", MembersReport.label(engine.layout().state(engine.self())))
@@ -115,6 +117,8 @@ public final class StatusCalls {
     json.set("held_back_by", Json.tree(status.heldBackBy()));
     json.putArray("incomplete").addAll(status.incomplete().stream().map(ResultJson::of).toList());
     json.set("not_ready", Json.tree(status.notReady()));
+    ObjectNode impaired = json.putObject("impaired");
+    status.impaired().forEach((name, trouble) -> impaired.put(name, trouble.label()));
     json.set("missing", Json.tree(status.copies().missing()));
     ObjectNode scrub = json.putObject("history_scrub");
     scrub.set("lanes", toJson(status.laneScrub()));

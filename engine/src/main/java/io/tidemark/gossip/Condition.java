@@ -1,0 +1,47 @@
+package io.tidemark.gossip;
+
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+
+/**
+ * What a node tells all others of its own health, so that each can compare itself with the rest.
+ *
+ * @param loopLevel how late its loop is, as a level of {@link RecentDelays}
+ * @param diskLevel the same for the time of its journal's writes
+ * @param impairment the trouble for which it has asked to be replaced, if any
+ */
+record Condition(int loopLevel, int diskLevel, boolean diskFull, Trouble impairment) {
+  /** Gossip leaves out the nodes of which this is true. */
+  static final Condition WELL = new Condition(0, 0, false, Trouble.NONE);
+
+  static Condition read(WireReader in) {
+    return new Condition(
+        in.below(RecentDelays.LEVELS),
+        in.below(RecentDelays.LEVELS),
+        in.bool(),
+        in.oneOf(Trouble.values()));
+  }
+
+  void writeTo(WireWriter out) {
+    out.varint(loopLevel).varint(diskLevel).bool(diskFull).int8(impairment.ordinal());
+  }
+
+  boolean isImpaired() {
+    return impairment != Trouble.NONE;
+  }
+
+  /** Whether it has that trouble over twice as badly. */
+  boolean isWorseThan(Condition other, Trouble trouble) {
+    return level(trouble) >= other.level(trouble) + 2;
+  }
+
+  /** How badly it has that trouble. A full disk has the highest level, and any other the lowest. */
+  int level(Trouble trouble) {
+    return switch (trouble) {
+      case NONE -> 0;
+      case DISK_FULL -> diskFull ? RecentDelays.LEVELS - 1 : 0;
+      case STARVED -> loopLevel;
+      case SLOW_DISK -> diskLevel;
+    };
+  }
+}

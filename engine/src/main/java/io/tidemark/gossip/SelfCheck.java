@@ -1,0 +1,215 @@
+package io.tidemark.gossip;
+
+import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
+import io.tidemark.time.Micros;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this node is <i>impaired</i>: in some {@link Trouble} that most others are free
+ * of, so that they had better do its work. Only the node can tell a slow disk from a late loop or a
+ * slow link, so it judges itself, and gossip carries the verdict. Like every verdict of the {@link
+ * FailureDetector}, this one only moves work.
+ *
+ * <pre>
+ *        in trouble, and clearly worse than all but a few
+ * well  -------------------------------------------------->  impaired
+ *   ^                                                           |
+ *   '---- {@link SlowStart} <-- for a while no worse than most, ---'
+ *                          or too many nodes are out
+ * </pre>
+ *
+ * <p>So trouble that many nodes share, such as overload, impairs none of them.
+ */
+public final class SelfCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(SelfCheck.class);
+
+  /** A delay from this level on is trouble. */
+  private static final int TROUBLE_LEVEL = RecentDelays.levelOf(Timing.HEARTBEAT_MICROS);
+
+  /** Another node is clearly better by this many levels, which is a factor of over four. */
+  private static final int CLEAR_MARGIN = 3;
+
+  /** A node judges itself by the delay that it has for this share of the time. */
+  private static final double JUDGED_SHARE = 1.0 / 3;
+
+  /** It tells others of a rarer one, so shared trouble is known before any node acts on its own. */
+  private static final double REPORTED_SHARE = JUDGED_SHARE / 2;
+
+  /** The wait before a node that has recovered returns doubles up to this many times. */
+  private static final int MAX_DOUBLINGS = 5;
+
+  /** Each stretch of this length at work undoes one doubling. */
+  private static final long BACKOFF_DECAY_MICROS = Timing.BACKGROUND_MICROS / 5;
+
+  private final Host host;
+  private final FailureDetector detector;
+  private final BooleanSupplier diskFull;
+  private final RecentDelays loop;
+  private final RecentDelays disk;
+  private final long startedAtMicros;
+  private long probedAtMicros;
+  private long troubleSinceMicros = Micros.NEVER;
+
+  /** Since when the verdict has seemed wrong, without a break. */
+  private long doubtedSinceMicros = Micros.NEVER;
+
+  private Trouble impairment = Trouble.NONE;
+  private int impairments;
+  private long forgivenAtMicros;
+
+  public SelfCheck(Host host, FailureDetector detector, BooleanSupplier diskFull) {
+    this.host = host;
+    this.detector = detector;
+    this.diskFull = diskFull;
+    startedAtMicros = host.loop().nowMicros();
+    probedAtMicros = startedAtMicros;
+    forgivenAtMicros = startedAtMicros;
+    loop = new RecentDelays(startedAtMicros);
+    disk = new RecentDelays(startedAtMicros);
+    host.loop().every(Timing.TICK_MICROS, this::probe);
+  }
+
+  /** Takes the time for which a write to the journal has waited for the disk. */
+  public void noteWrite(long delayMicros) {
+    disk.add(host.loop().nowMicros(), delayMicros / host.layout().settings().pace());
+  }
+
+  /** What is wrong with this node, whether or not others are any better. */
+  public Trouble trouble() {
+    Condition own = condition(JUDGED_SHARE);
+    return troubles().filter(kind -> has(own, kind)).findFirst().orElse(Trouble.NONE);
+  }
+
+  public boolean isImpaired() {
+    return impairment != Trouble.NONE;
+  }
+
+  private void probe() {
+    long now = host.loop().nowMicros();
+    loop.add(now, (now - probedAtMicros - Timing.TICK_MICROS) / host.layout().settings().pace());
+    probedAtMicros = now;
+    Condition reported = condition(REPORTED_SHARE);
+    if (isImpaired()) {
+      considerReturning(now);
+    } else if (reported.equals(Condition.WELL)) {
+      troubleSinceMicros = Micros.NEVER;
+      doubtedSinceMicros = Micros.NEVER;
+    } else {
+      considerSteppingAside(now);
+    }
+    detector.setCondition(host.self(), reported);
+  }
+
+  private void considerSteppingAside(long nowMicros) {
+    Condition own = condition(JUDGED_SHARE);
+    troubleSinceMicros =
+        trouble() == Trouble.NONE ? Micros.NEVER : Math.min(troubleSinceMicros, nowMicros);
+    Trouble found =
+        troubles()
+            .filter(kind -> has(own, kind) && mayJudge(kind, nowMicros))
+            .filter(kind -> hasRoomWithout(node -> !isBetter(node, own, kind, nowMicros)))
+            .findFirst()
+            .orElse(Trouble.NONE);
+    if (hasLasted(found != Trouble.NONE, Timing.SILENCE_MICROS, nowMicros)) {
+      long forgiven = (nowMicros - forgivenAtMicros) / BACKOFF_DECAY_MICROS;
+      impairments = (int) Math.min(Math.max(0, impairments - forgiven) + 1, MAX_DOUBLINGS + 1);
+      host.counters().add(Counter.IMPAIRMENTS, 1);
+      LOG.warn("{}, unlike most nodes'. Other nodes take over its work.", found.description());
+      setImpairment(found, nowMicros);
+    }
+  }
+
+  /** It takes less to stay impaired than to become so, or a node at the limit would come and go. */
+  private void considerReturning(long nowMicros) {
+    Condition own = condition(JUDGED_SHARE);
+    Trouble left =
+        Stream.concat(Stream.of(impairment), troubles())
+            .filter(kind -> own.level(kind) >= TROUBLE_LEVEL - 1 && isWorseThanMost(own, kind))
+            .findFirst()
+            .orElse(Trouble.NONE);
+    // Nodes may have stepped aside at the same moment. Those with the lowest numbers then stay out.
+    boolean isNeeded =
+        !hasRoomWithout(
+            node -> detector.isAway(node) || (node < host.self() && detector.isImpaired(node)));
+    long waitMicros = (2 * host.layout().settings().returnMicros() / 5) << (impairments - 1);
+    if (isNeeded || hasLasted(left == Trouble.NONE, waitMicros, nowMicros)) {
+      LOG.info(
+          isNeeded
+              ? "Too many nodes are out, so this one takes its work back."
+              : "This node is no worse off than most any more, and takes its work back.");
+      setImpairment(Trouble.NONE, nowMicros);
+    } else if (left != Trouble.NONE) {
+      impairment = left;
+    }
+  }
+
+  private void setImpairment(Trouble trouble, long nowMicros) {
+    impairment = trouble;
+    forgivenAtMicros = nowMicros;
+    doubtedSinceMicros = Micros.NEVER;
+  }
+
+  private boolean hasLasted(boolean doubt, long micros, long nowMicros) {
+    doubtedSinceMicros = doubt ? Math.min(doubtedSinceMicros, nowMicros) : Micros.NEVER;
+    return nowMicros - doubtedSinceMicros >= host.layout().settings().paced(micros);
+  }
+
+  /** A new process is late while it warms up, and a node must run its lane in order to join. */
+  private boolean mayJudge(Trouble kind, long nowMicros) {
+    Settings settings = host.layout().settings();
+    return host.layout().state(host.self()) != MemberState.JOINING
+        && (kind == Trouble.DISK_FULL
+            || nowMicros - startedAtMicros > settings.paced(2 * settings.returnMicros()));
+  }
+
+  /** News from before this node's trouble began says nothing: the other may have it by now. */
+  private boolean isBetter(int node, Condition own, Trouble kind, long nowMicros) {
+    long freshMicros = nowMicros - host.layout().settings().paced(Timing.EXPIRY_MICROS);
+    return detector.hasWorkedSince(node, Math.max(troubleSinceMicros, freshMicros))
+        && !detector.isAway(node)
+        && !detector.isImpaired(node)
+        && detector.condition(node).level(kind) <= own.level(kind) - CLEAR_MARGIN;
+  }
+
+  private boolean isWorseThanMost(Condition own, Trouble kind) {
+    return 2 * others().filter(node -> own.isWorseThan(detector.condition(node), kind)).count()
+        > others().count();
+  }
+
+  /**
+   * Whether the cluster can do without this node and those others. At most a third of the nodes may
+   * be out. In a large cluster it is about a sixth, which is a region's worth.
+   */
+  private boolean hasRoomWithout(IntPredicate isOut) {
+    long nodes = others().count() + 1;
+    long away = others().filter(detector::isAway).count();
+    return others().filter(isOut).count() < Math.min(nodes / 3, away + 2 + nodes / 6);
+  }
+
+  private IntStream others() {
+    return IntStream.of(host.layout().nodes(MemberState.ACTIVE))
+        .filter(node -> node != host.self());
+  }
+
+  private Condition condition(double share) {
+    return new Condition(
+        loop.levelFor(share), disk.levelFor(share), diskFull.getAsBoolean(), impairment);
+  }
+
+  private static boolean has(Condition condition, Trouble kind) {
+    return condition.level(kind) >= TROUBLE_LEVEL;
+  }
+
+  private static Stream<Trouble> troubles() {
+    return Stream.of(Trouble.values()).filter(kind -> kind != Trouble.NONE);
+  }
+}

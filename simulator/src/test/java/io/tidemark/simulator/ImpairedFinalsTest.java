@@ -1,0 +1,65 @@
+package io.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The time to final while nodes are slow or starved, under load and with every answer checked. */
+@Tag("slow")
+class ImpairedFinalsTest {
+  private static final int WINDOWS = 15;
+
+  @ParameterizedTest
+  @CsvSource({"SLOW_QUORUM, replicas, 3", "STARVED, survive, two-nodes"})
+  void finalsAreSoonBackAtTheirHealthyTime(MeasuredFault fault, String setting, String value) {
+    assertSoonNearHealthy(fault, Map.of(setting, value), 20);
+  }
+
+  static void assertSoonNearHealthy(
+      MeasuredFault fault, Map<String, String> settings, double nearMillis) {
+    Map<String, Double> figures = run(12, Settings.of(settings), fault);
+
+    String name = fault.name().toLowerCase(Locale.ROOT);
+    assertThat(figures.get(name + ".holder_changes")).isPositive();
+    assertThat(figures.get(name + "_lasts.totals_ms"))
+        .isLessThan(figures.get("before_ms") + nearMillis);
+    assertThat(figures.get(name + "_ends.holder_changes")).as("as they return").isPositive();
+    assertThat(figures.get(name + "_ends.over_1s")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ALL_DISKS_SLOW", "ALL_STARVED"})
+  void troubleThatAllNodesShareMovesNoLane(MeasuredFault fault) {
+    Map<String, Double> figures = run(6, Settings.DEFAULTS, fault);
+
+    String name = fault.name().toLowerCase(Locale.ROOT);
+    assertThat(figures.get(name + "_lasts.totals_ms")).isGreaterThan(figures.get("before_ms"));
+    for (String phase : List.of(name, name + "_lasts", name + "_ends")) {
+      assertThat(figures.get(phase + ".holder_changes")).as(phase).isZero();
+    }
+  }
+
+  private static Map<String, Double> run(int nodes, Settings settings, MeasuredFault fault) {
+    var plan =
+        new MeasuredRun.Plan(
+            Cluster.standard(nodes, settings),
+            MeasuredRun.Clocks.EVERYDAY,
+            0,
+            List.of(fault),
+            WINDOWS,
+            false,
+            Absence.NOTHING,
+            Micros.NEVER);
+    SeedResult outcome = MeasuredRun.run(1, plan, System.out::println);
+    assertThat(outcome.violation()).isNull();
+    return outcome.figures();
+  }
+}
