@@ -589,6 +589,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [tls-key-updates](bugs/tls-key-updates.md): One connection filled the heap with answers to TLS key updates
 - [token-sent-in-clear](bugs/token-sent-in-clear.md): A token went out in clear although an authority was given
 - [too-many-mappings](bugs/too-many-mappings.md): Nodes with 200 partitions used up their memory mappings
+- [torn-mark-drops-a-sound-entry](bugs/torn-mark-drops-a-sound-entry.md): A mark that was torn between its lines made a start drop a sound entry
 - [totals-never-spill](bugs/totals-never-spill.md): With short windows, one batch ran every node out of memory, at every start
 - [trysend-saves-broken-names](bugs/trysend-saves-broken-names.md): `trySend` still made one event of two
 - [two-rolled-back-drops-new-events](bugs/two-rolled-back-drops-new-events.md): After two holders were rolled back, later events were in no final

@@ -23,6 +23,8 @@ public enum Format {
   SUSPECT_FILE(Scope.STORED, 8, 8),
   SKIP_FILE(Scope.STORED, 8, 8),
   UNCONFIRMED_FILE(Scope.STORED, 8, 8),
+  /** It has no version in its bytes. Version 2 only adds to the end. */
+  MARK_FILE(Scope.STORED, 1, 2),
   SEAL_FILE(Scope.STORED, 1, 1),
   /** With the entries that are staged beside it. */
   LOSSES_FILE(Scope.STORED, 1, 1),

@@ -53,6 +53,7 @@ final class WriterOutlines {
           Map.entry("ingest/EntryBuilder|lane/LaneEntry", Format.LANE_ENTRY),
           Map.entry("lane/fenced/(LaneReplica|LaneEnding)", Format.MEMBERSHIP_RECORD),
           Map.entry("lane/store/StagedEntries", Format.LOSSES_FILE),
+          Map.entry("lane/store/SyncedMark", Format.MARK_FILE),
           Map.entry("lane/store/.*", Format.JOURNAL),
           Map.entry("history/.*", Format.HISTORY_FILE),
           Map.entry("owner/archive/.*", Format.ARCHIVE_RECORD),

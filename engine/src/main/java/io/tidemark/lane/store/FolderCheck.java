@@ -126,7 +126,7 @@ public final class FolderCheck {
         || seal.get().isBroken(disk)
         || (hasRecords && wasBackdated(disk, SyncedMark.PATH))
         || (!facts.vouchesForJournal() && isNewerThanItsEntries(disk, settings, replay))
-        || (endsBeforeOuter && outer.get().isBeyond(SyncedMark.read(disk)))) {
+        || (endsBeforeOuter && outer.get().isBeyond(SyncedMark.readEnds(disk).place()))) {
       return FolderFinding.COPY;
     }
     boolean lacksOuter =

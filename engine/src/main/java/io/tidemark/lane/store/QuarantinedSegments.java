@@ -63,7 +63,7 @@ public final class QuarantinedSegments {
       RecordHeader last = records.isEmpty() ? null : records.get(records.size() - 1).header();
       if (last != null && synced.segment() >= segment) {
         at = Math.max(at, last.end());
-        for (Map.Entry<Integer, TermEnd> end : endsByMark(disk, records, synced).entrySet()) {
+        for (Map.Entry<Integer, TermEnd> end : endsByMark(disk, records).entrySet()) {
           long offset = at + fromMark.size();
           bare(last, offset, last.batchStart(), RecordHeader.Type.END, end.getKey(), end.getValue())
               .writeTo(fromMark);
@@ -80,14 +80,15 @@ public final class QuarantinedSegments {
   }
 
   /** The mark may lag, as after a kill during a write. It then still speaks for the other lanes. */
-  private static Map<Integer, TermEnd> endsByMark(
-      Disk disk, List<JournalRecord> records, SyncedMark synced) throws IOException {
-    Map<Integer, TermEnd> ends = new TreeMap<>(SyncedMark.readEnds(disk));
+  private static Map<Integer, TermEnd> endsByMark(Disk disk, List<JournalRecord> records)
+      throws IOException {
+    SyncedMark.Ends marked = SyncedMark.readEnds(disk);
+    Map<Integer, TermEnd> ends = new TreeMap<>(marked.byLane());
     for (JournalRecord record : records) {
       RecordHeader header = record.header();
       switch (header.type()) {
         case ENTRY, TRUNCATE, SKIP -> {
-          if (!synced.isBeyond(header.segment(), header.offset())) {
+          if (!marked.place().isBeyond(header.segment(), header.offset())) {
             ends.remove(header.lane());
           }
         }

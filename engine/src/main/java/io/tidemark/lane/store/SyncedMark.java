@@ -19,10 +19,12 @@ import java.util.TreeMap;
  *
  * <pre>
  * crc32c of the next two:int32  segment:int64  offset:int64
- * length  crc32c of the rest:int32  (lane  {@link TermEnd})*
+ * length  crc32c of the rest:int32  (lane  {@link TermEnd})*  segment:int64  offset:int64
  * </pre>
  *
- * The second line says where each lane's log ended, so that a start knows what it has lost.
+ * The second line says where each lane's log ended, so that a start knows what it has lost. It
+ * names its own place, since a power cut may leave the two lines from different writes. Format 8
+ * did not.
  */
 record SyncedMark(long segment, long offset) {
   static final String PATH = JournalSegment.FOLDER + "/synced";
@@ -110,11 +112,16 @@ record SyncedMark(long segment, long offset) {
     return Checksums.prefixed(new WireWriter(BYTES).int64(segment).int64(offset).toBytes());
   }
 
-  /** By lane. None if they are torn or damaged. */
-  static Map<Integer, TermEnd> readEnds(Disk disk) throws IOException {
+  /** Where each lane's log ended when the journal had come to that place. */
+  record Ends(SyncedMark place, Map<Integer, TermEnd> byLane) {
+    static final Ends NONE = new Ends(START, Map.of());
+  }
+
+  /** None if they are torn or damaged. */
+  static Ends readEnds(Disk disk) throws IOException {
     Optional<Disk.File> found = disk.openExisting(PATH);
     if (found.isEmpty()) {
-      return Map.of();
+      return Ends.NONE;
     }
     try (Disk.File file = found.get()) {
       byte[] bytes =
@@ -127,15 +134,17 @@ record SyncedMark(long segment, long offset) {
       for (int left = in.count(); left > 0; left--) {
         ends.put(in.natural(), TermEnd.read(in));
       }
-      return ends;
+      return new Ends(
+          in.remaining() > 0 ? new SyncedMark(in.int64(), in.int64()) : read(disk), ends);
     } catch (MalformedException e) {
-      return Map.of();
+      return Ends.NONE;
     }
   }
 
   void writeTo(Disk.File file, Map<Integer, TermEnd> ends) throws IOException {
     WireWriter list = new WireWriter().varint(ends.size());
     ends.forEach((lane, end) -> end.writeTo(list.varint(lane)));
+    list.int64(segment).int64(offset);
     WireWriter out = encode().bytes(Checksums.prefixed(list.toBytes()).toBytes());
     file.write(0, out.array(), 0, out.size());
   }

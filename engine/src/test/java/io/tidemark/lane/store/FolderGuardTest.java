@@ -174,6 +174,26 @@ class FolderGuardTest {
     assertThat(log().last()).isEqualTo(2);
   }
 
+  /** A power cut has left the mark's first line from the last write, and the rest from before. */
+  @Test
+  void aMarkThatIsTornBetweenItsLinesHidesNoEntryOfADamagedJournal() throws IOException {
+    begin();
+    saveAnEntry();
+    SimulatedDisk earlier = disk.snapshot();
+    saveAnEntry();
+    machine.crash();
+    SyncedMark latest = SyncedMark.read(disk);
+    overwrite(earlier, SyncedMark.PATH);
+    latest.writeAt(disk.open(SyncedMark.PATH), 0);
+    disk.corrupt(JournalSegment.path(1), RecordHeader.BYTES + 5);
+
+    machine.start();
+
+    assertThat(QuarantinedSegments.lastSyncedEntries(disk))
+        .extracting(entry -> entry.end().number())
+        .containsExactly(3L);
+  }
+
   private void overwrite(SimulatedDisk backup, String path) throws IOException {
     byte[] bytes = new byte[(int) backup.size(path)];
     backup.open(path).read(0, bytes, 0, bytes.length);
