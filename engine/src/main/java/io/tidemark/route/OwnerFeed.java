@@ -2,6 +2,7 @@ package io.tidemark.route;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Frontier;
@@ -197,8 +198,14 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
 
   @Override
   public long windowBytes(long onTheWayBytes) {
-    // All that its merge has asked for ends up at the owner.
-    return sender.hasCredit() ? 1 + sender.creditBytes() / request.lanes().size() : 0;
+    if (!sender.hasCredit()) {
+      return 0;
+    }
+    // All that its merge has asked for ends up at the owner, beside that of each other row. The
+    // owner's budget is taken to be like this node's.
+    long allLanes = (long) host.layout().rows() * request.lanes().size();
+    long evenBytes = host.memory().ceilingBytes(MemoryBudget.Use.FEEDS) / 4 / allLanes;
+    return 1 + Math.min(evenBytes, 4 * sender.creditBytes());
   }
 
   @Override
