@@ -37,7 +37,7 @@ public final class FrontierSteps {
 
   /** The usual distance between two steps, before the {@code pace} setting stretches it. */
   public static long lengthMicros(Layout layout) {
-    int multiples = (layout.rows() + layout.columns()) / ROWS_AND_COLUMNS_PER_MULTIPLE;
+    int multiples = layout.gridSpan() / ROWS_AND_COLUMNS_PER_MULTIPLE;
     return Timing.BATCH_MICROS * Math.min(MAX_MULTIPLES, 1 + multiples);
   }
 

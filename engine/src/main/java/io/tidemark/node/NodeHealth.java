@@ -59,6 +59,8 @@ final class NodeHealth {
   private final ChangeLog changes;
   private final FailureDetector failureDetector;
   private final SelfCheck selfCheck;
+  private List<Integer> survivalVersions = List.of();
+  private Survival survival = Survival.ANYTHING;
   private final ClusterProgress progress;
   private final History history;
   private final Journal store;
@@ -126,7 +128,7 @@ final class NodeHealth {
         history.scrubProgress(SeriesKind.ARCHIVE),
         ingest.holds().byName(ingest.promisedMicros()),
         owner.incomplete().anywhere().spans(),
-        Survival.of(host.layout(), node -> !failureDetector.isAway(node)),
+        survival(),
         selfCheck.trouble(),
         impaired());
   }
@@ -137,6 +139,16 @@ final class NodeHealth {
         .filter(node -> failureDetector.isImpaired(node) && !failureDetector.isAway(node))
         .forEach(node -> impaired.put(name(node), failureDetector.impairment(node)));
     return impaired;
+  }
+
+  /** It looks at every lane, and status is asked for often. */
+  private Survival survival() {
+    List<Integer> versions = List.of(host.layout().version(), failureDetector.version());
+    if (!versions.equals(survivalVersions)) {
+      survivalVersions = versions;
+      survival = Survival.of(host.layout(), node -> !failureDetector.isAway(node));
+    }
+    return survival;
   }
 
   PeerStatus peerStatus() {

@@ -351,13 +351,13 @@ public final class Owner {
           byColumn.computeIfAbsent(column, unused -> new ArrayList<>()).add(placed);
         } else {
           // A group waits for all of its archives, so this partition must not share one.
-          groups.add(new PartitionGroup(context, column, List.of(placed), atStart));
+          groups.add(new PartitionGroup(context, List.of(placed), atStart));
         }
       }
     }
     byColumn.forEach(
         (column, fresh) -> {
-          PartitionGroup group = new PartitionGroup(context, column, fresh, atStart);
+          PartitionGroup group = new PartitionGroup(context, fresh, atStart);
           groups.add(group);
           if (!atStart) {
             LOG.info("It now computes partitions {} as well.", group.partitions());
@@ -418,7 +418,7 @@ public final class Owner {
             .feeds()
             .map(feeds -> !feeds.position().frontier().hasReached(present - Feeds.BACKLOG_MICROS))
             .orElse(groups.isEmpty())) {
-      long stored = context.progress().storedBeforeMicros(host.self() % host.layout().columns());
+      long stored = context.progress().storedBeforeMicros();
       frontierFeed.open(
           FeedPosition.at(
               Math.max(present, new InfluenceBounds(settings).firstComputedWindow(stored))));

@@ -57,8 +57,6 @@ final class PartitionGroup extends ShardGroup {
       Supplier<ShardMemoryUsage> previewUsage,
       BooleanSupplier exactShardsSpill) {}
 
-  final int column;
-
   private final Context context;
   private final InfluenceBounds influence;
   private final Clock clock;
@@ -86,12 +84,11 @@ final class PartitionGroup extends ShardGroup {
   private int heldBackSeconds;
 
   /** {@code neededForReady} is for the partitions that the node owns when it starts. */
-  PartitionGroup(Context context, int column, List<ShardContext> contexts, boolean neededForReady) {
+  PartitionGroup(Context context, List<ShardContext> contexts, boolean neededForReady) {
     super(context.host(), context.opener());
     this.context = context;
     this.influence = new InfluenceBounds(settings);
     this.clock = context.clock();
-    this.column = column;
     this.neededForReady = neededForReady;
     this.stoodStill = neededForReady;
     start(contexts);
@@ -164,7 +161,7 @@ final class PartitionGroup extends ShardGroup {
   private long neededFrom(List<Integer> partitions) {
     long stored =
         Math.max(
-            context.progress().storedBeforeMicros(column),
+            context.progress().storedBeforeMicros(partitions.stream().mapToInt(p -> p)),
             partitions.stream()
                 .mapToLong(context.others()::storedBefore)
                 .min()
@@ -341,9 +338,13 @@ final class PartitionGroup extends ShardGroup {
     super.release(partitions);
   }
 
+  private int column() {
+    return host.layout().columnOfPartition(partitions().get(0));
+  }
+
   /** Whether the two could share feeds without either waiting for the other. */
   boolean isLevelWith(PartitionGroup other) {
-    return column == other.column
+    return column() == other.column()
         && feedsCaughtUp()
         && other.feedsCaughtUp()
         && Math.abs(frontier().micros() - other.frontier().micros()) < Timing.REFRESH_MICROS / 2;

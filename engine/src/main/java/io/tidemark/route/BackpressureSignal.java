@@ -1,20 +1,21 @@
 package io.tidemark.route;
 
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The last step of back-pressure: from the holder that feeds a lane's relays to the lane's home.
+ * The last step of back-pressure: from each holder that feeds a lane's relays to the lane's home.
  */
 final class BackpressureSignal {
 
   /** A plea that is not repeated lapses, since its withdrawal may be lost. */
-  private static final long LIFE_MICROS = Timing.RETRY_MICROS;
+  static final long LIFE_MICROS = Timing.RETRY_MICROS;
 
   private final Host host;
   private final Map<Integer, Long> askedAt = new HashMap<>();
@@ -30,12 +31,17 @@ final class BackpressureSignal {
     Long last = askedAt.get(home);
     if (overloaded ? last == null || now - last >= Timing.ROUND_TRIP_MICROS / 2 : last != null) {
       askedAt.compute(home, (unused, old) -> overloaded ? Long.valueOf(now) : null);
-      host.network().send(home, MessageTopic.BACKPRESSURE.message().bool(overloaded));
+      host.network().send(home, message(PartitionSet.NONE, overloaded));
     }
   }
 
-  void receive(int from, WireReader in) {
-    heardAt.put(from, in.bool() ? host.loop().nowMicros() : Micros.BEGINNING);
+  /** With partitions it is for their other owners: see {@link OverloadVotes}. */
+  static WireWriter message(PartitionSet partitions, boolean overloaded) {
+    return partitions.writeTo(MessageTopic.BACKPRESSURE.message().bool(overloaded));
+  }
+
+  void receive(int from, boolean overloaded) {
+    heardAt.put(from, overloaded ? host.loop().nowMicros() : Micros.BEGINNING);
   }
 
   boolean isWanted() {

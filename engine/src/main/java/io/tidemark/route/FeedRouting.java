@@ -1,7 +1,6 @@
 package io.tidemark.route;
 
 import io.tidemark.clock.Clock;
-import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
@@ -15,7 +14,6 @@ import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.StreamMultiplexer;
 import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.route.stream.StreamSender;
-import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,11 +40,12 @@ public final class FeedRouting implements Feeds.Opener {
       FailureDetector failureDetector,
       EventActivity activity,
       ChangeLog changes,
+      OverloadVotes votes,
       FeedBudget budget,
       LongSupplier raisedBarrier) {}
 
   /** A relay's place in the grid. */
-  record Crossing(int row, List<Integer> lanes, int column) {}
+  record Crossing(int row, List<Integer> lanes, PartitionSet partitions) {}
 
   private final Host host;
   private final Context context;
@@ -81,6 +80,7 @@ public final class FeedRouting implements Feeds.Opener {
             failureDetector,
             activity,
             changes,
+            new OverloadVotes(host, failureDetector),
             new FeedBudget(host),
             () -> raisedBarrier);
     host.loop().every(SCAN_STEP_MICROS, this::scanForChanges);
@@ -94,8 +94,7 @@ public final class FeedRouting implements Feeds.Opener {
         changes.resume(position.changes())
             ? position
             : FeedPosition.at(position.frontier().micros());
-    int column = columnOf(partitions, host.self());
-    RowFeeds opened = new RowFeeds(context, partitions, column, start, sink);
+    RowFeeds opened = new RowFeeds(context, partitions, start, sink);
     feeds.add(opened);
     return opened;
   }
@@ -119,14 +118,6 @@ public final class FeedRouting implements Feeds.Opener {
     }
   }
 
-  /** The column whose relays feed these partitions to a node. */
-  private int columnOf(PartitionSet partitions, int node) {
-    Layout layout = host.layout();
-    return partitions.size() == 0
-        ? node % layout.columns()
-        : layout.columnOfPartition(partitions.first());
-  }
-
   /**
    * The streams take this node's messages of {@link MessageTopic#ROUTE} and {@link
    * MessageTopic#BARRIER}.
@@ -136,7 +127,13 @@ public final class FeedRouting implements Feeds.Opener {
   }
 
   public void receiveBackpressure(int from, WireReader message) {
-    backpressure.receive(from, message);
+    boolean overloaded = message.bool();
+    PartitionSet partitions = PartitionSet.read(message, host.layout().partitions());
+    if (partitions.size() == 0) {
+      backpressure.receive(from, overloaded);
+    } else {
+      context.votes().receive(from, partitions, overloaded);
+    }
   }
 
   /**
@@ -174,11 +171,9 @@ public final class FeedRouting implements Feeds.Opener {
       // This node has not yet heard that the lane exists. The consumer asks again.
       return Optional.empty();
     }
-    int column = columnOf(request.partitions(), sender.consumerNode());
-    if (request.partitions().end() > host.layout().column(column).end()) {
-      throw new MalformedException("A feed's partitions must lie in one column.");
-    }
-    Crossing crossing = new Crossing(request.source(), request.lanes(), column);
+    PartitionSet relayed =
+        host.layout().relayed(host.self(), sender.consumerNode(), request.partitions());
+    Crossing crossing = new Crossing(request.source(), request.lanes(), relayed);
     Relay relay =
         relays.computeIfAbsent(
             crossing,

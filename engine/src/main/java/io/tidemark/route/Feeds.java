@@ -21,8 +21,8 @@ public interface Feeds {
 
   interface Opener {
     /**
-     * Starts feeding a sink that has, or does not want, all events up to a position. The partitions
-     * must lie in one column.
+     * Starts feeding a sink that has, or does not want, all events up to a position. Partitions of
+     * one column share their relays with its other owners.
      */
     Feeds open(PartitionSet partitions, FeedPosition from, FeedSink sink);
   }

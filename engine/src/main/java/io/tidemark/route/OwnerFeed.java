@@ -27,6 +27,12 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
   /** How long an owner waits for a new relay to find out where in the lanes it has started. */
   private static final long MAX_WAIT_MICROS = Timing.FAILOVER_MICROS / 2;
 
+  /**
+   * Half of the nodes are outside the hubs, and only follow the frontier. No final waits for them,
+   * so they hear of it only when it passes a multiple of this.
+   */
+  private static final long BYSTANDER_STEP_MICROS = Timing.REFRESH_MICROS / 4;
+
   private sealed interface Source {}
 
   /** It is not yet known whether the backlog has what the owner needs. */
@@ -42,6 +48,10 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
   private final StreamRequest request;
   private final StreamSender sender;
   private final Barriers barriers;
+
+  /** How much longer than the relay's other feeds this one may be silent. */
+  private final long restMicros;
+
   private Source source;
   private Frontier sentFrontier = Frontier.UNKNOWN;
 
@@ -55,6 +65,8 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     this.backlog = backlog;
     this.request = request;
     this.sender = sender;
+    boolean isBystander = request.partitions().size() == 0 && host.layout().placement().hasHubs();
+    restMicros = isBystander ? BYSTANDER_STEP_MICROS : 0;
     barriers = new Barriers(relay::raiseBarrier);
     barriers.ask(sender.credit().barrier());
     boolean resumes =
@@ -69,8 +81,11 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     return Math.max(request.fromMicros(), sentFrontier.micros());
   }
 
-  /** The relay has added a batch to its backlog. The owner hears something in any case. */
+  /** The relay has added a batch to its backlog. An owner hears something in any case. */
   void batchAdded(FeedBatch batch) {
+    if (restMicros > 0 && mayRest(batch)) {
+      return;
+    }
     if (source instanceof OwnMerge own
         && !isAtLimit(batch.newest())
         && sender.hasCredit()
@@ -81,8 +96,17 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     if (!pump() && !(source instanceof OwnMerge)) {
       // A row with a stalled lane may keep it waiting for long, but owes it nothing without events.
       boolean current = batch.mark().current() && batch.reachMicros() == Micros.BEGINNING;
-      sender.offer(batch.mark().at(sentFrontier, barriers.passed(), 0, current));
+      sender.offer(
+          batch.mark().at(sentFrontier, barriers.passed(), 0, current).resting(restMicros));
     }
+  }
+
+  private boolean mayRest(FeedBatch batch) {
+    return source instanceof Cursor
+        && Math.floorDiv(batch.mark().frontier().micros(), restMicros)
+            == Math.floorDiv(sentFrontier.micros(), restMicros)
+        && batch.madeAtMicros() - sender.sentAtMicros() < restMicros
+        && barriers.passed() >= sender.credit().barrier();
   }
 
   /** Sends from the backlog all that the owner's credit allows, and says whether there was any. */
@@ -152,7 +176,9 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     sentFrontier = sentFrontier.max(mark.frontier());
     barriers.pass(mark.barrier());
     sender.send(
-        mark.at(mark.frontier(), barriers.passed(), mark.position(), mark.current()), sections);
+        mark.at(mark.frontier(), barriers.passed(), mark.position(), mark.current())
+            .resting(restMicros),
+        sections);
   }
 
   private boolean mayTakeMore() {

@@ -2,7 +2,6 @@ package io.tidemark.route;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
-import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Milestone;
@@ -16,13 +15,11 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes one row's events on to one column's owners, with the row's lowest frontier. It keeps
@@ -39,7 +36,7 @@ final class Relay implements RowMerge.Sink {
   private final FeedRouting.Context context;
   private final int row;
   private final List<Integer> lanes;
-  private final int column;
+  private final PartitionSet partitions;
   private final Consumer<Relay> onClose;
   private final long sinceMicros;
   private final RowMerge shared;
@@ -47,6 +44,8 @@ final class Relay implements RowMerge.Sink {
   private final List<OwnerFeed> feeds = new ArrayList<>();
 
   private long talliedAtMicros = Micros.BEGINNING;
+  private @Nullable Layout followed;
+  private boolean isUsual;
   private long timedEndMicros;
   private boolean overloaded;
   private long raisedBarrier;
@@ -61,7 +60,7 @@ final class Relay implements RowMerge.Sink {
     this.context = context;
     this.row = crossing.row();
     this.lanes = crossing.lanes();
-    this.column = crossing.column();
+    this.partitions = crossing.partitions();
     this.onClose = onClose;
     backlog =
         new RelayBacklog(
@@ -75,12 +74,13 @@ final class Relay implements RowMerge.Sink {
             : Math.max(
                 firstFromMicros - host.layout().settings().paced(SPREAD_MICROS),
                 passed - host.layout().settings().paced(LOOK_BACK_MICROS));
-    shared = merge(PartitionSet.of(host.layout().column(column)), sinceMicros, this);
+    shared = merge(partitions, sinceMicros, this);
   }
 
   OwnerFeed serve(StreamRequest request, StreamSender sender) {
     OwnerFeed feed = new OwnerFeed(host, this, backlog, request, sender);
-    feeds.add(feed);
+    // No final waits for a node without partitions, so it is served last.
+    feeds.add(request.partitions().size() > 0 ? 0 : feeds.size(), feed);
     if (!feed.pump()) {
       sender.offer(StreamMark.NOTHING_YET);
     }
@@ -106,6 +106,9 @@ final class Relay implements RowMerge.Sink {
   public void take(FeedBatch batch) {
     backlog.add(batch);
     feeds.forEach(feed -> feed.batchAdded(batch));
+    if (followed != host.layout()) {
+      followLayout();
+    }
     time(batch);
     if (batch.madeAtMicros() - talliedAtMicros >= 2 * Timing.HEARTBEAT_MICROS) {
       talliedAtMicros = batch.madeAtMicros();
@@ -126,59 +129,41 @@ final class Relay implements RowMerge.Sink {
 
   private void time(FeedBatch batch) {
     long windowEnd = host.layout().settings().windowOf(batch.mark().frontier().micros());
-    if (windowEnd > timedEndMicros
-        && !batch.mark().frontier().isClosed()
-        && row < host.layout().rows()) {
+    if (isUsual && windowEnd > timedEndMicros && !batch.mark().frontier().isClosed()) {
       timedEndMicros = windowEnd;
-      if (host.layout().relays(row, column)[0] == host.self()) {
-        host.reached(Milestone.RELAYED, windowEnd);
-      }
+      host.reached(Milestone.RELAYED, windowEnd);
     }
   }
 
-  /**
-   * Sums up what the owners say: how far the column has stored, and whether it needs back-pressure.
-   */
+  /** Sums up what the owners say: how far they have stored, and whether they need back-pressure. */
   private void tally() {
     Map<Integer, Long> stored = new HashMap<>();
-    Map<Integer, Set<Integer>> overloadedOwners = new HashMap<>();
+    overloaded = false;
     for (OwnerFeed feed : feeds) {
-      PartitionSet partitions = feed.request().partitions();
       StreamCredit credit = feed.sender().credit();
-      for (int i = 0; i < partitions.size(); i++) {
-        stored.merge(partitions.get(i), credit.storedBeforeMicros(), Math::max);
-        if (credit.overloaded()) {
-          overloadedOwners
-              .computeIfAbsent(partitions.get(i), unused -> new HashSet<>())
-              .add(feed.sender().consumerNode());
-        }
-      }
+      overloaded |= credit.overloaded();
+      feed.request().partitions().stream()
+          .forEach(partition -> stored.merge(partition, credit.storedBeforeMicros(), Math::max));
     }
-    overloaded =
-        overloadedOwners.entrySet().stream()
-            .anyMatch(owners -> needsBackpressure(owners.getKey(), owners.getValue()));
-    if (stored.size() == host.layout().column(column).size()) {
-      context.progress().columnStored(column, Collections.min(stored.values()));
+    if (!stored.isEmpty()) {
+      // One time for all of them keeps gossip short.
+      context
+          .progress()
+          .stored(stored.keySet().stream().mapToInt(p -> p), Collections.min(stored.values()));
     }
   }
 
-  /**
-   * Whether most of a partition's owners are overloaded. Nodes in their slow start are expected to
-   * be, so most of the other nodes that compute the partition must be overloaded too.
-   */
-  private boolean needsBackpressure(int partition, Set<Integer> overloadedOwners) {
-    Layout layout = host.layout();
-    FailureDetector failureDetector = context.failureDetector();
-    if (overloadedOwners.size() <= layout.cluster().replicas() / 2) {
-      return false;
+  /** Ends the feeds that belong to another relay now. They ask again, and get that one. */
+  private void followLayout() {
+    followed = host.layout();
+    isUsual =
+        row < followed.rows() && followed.relays(host.self(), row, partitions)[0] == host.self();
+    for (OwnerFeed feed : feeds) {
+      int reader = feed.sender().consumerNode();
+      if (!followed.relayed(host.self(), reader, feed.request().partitions()).equals(partitions)) {
+        feed.sender().end();
+      }
     }
-    long warmAndOverloaded =
-        overloadedOwners.stream().filter(node -> !failureDetector.isStarting(node)).count();
-    long warmAndWell =
-        IntStream.of(layout.owners(partition, failureDetector))
-            .filter(node -> !failureDetector.isStarting(node) && !overloadedOwners.contains(node))
-            .count();
-    return warmAndWell == 0 || warmAndOverloaded > warmAndWell;
   }
 
   RowMerge merge(PartitionSet partitions, long fromMicros, RowMerge.Sink sink) {

@@ -50,12 +50,12 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   private final FeedRouting.Context context;
   private final Host host;
   private final ChangeLog changes;
-  private final int column;
   private final PartitionSet partitions;
   private final FeedPosition start;
   private final long fromMicros;
   private final FeedSink sink;
   private final OverloadDetector overloadDetector;
+  private final OverloadVotes.Vote vote;
   private final FeedBudget.Share share;
   private final List<Row> rows = new ArrayList<>();
   private Frontier frontier = Frontier.UNKNOWN;
@@ -67,15 +67,11 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   private Frontier followedAtFrontier = Frontier.UNKNOWN;
 
   RowFeeds(
-      FeedRouting.Context context,
-      PartitionSet partitions,
-      int column,
-      FeedPosition start,
-      FeedSink sink) {
+      FeedRouting.Context context, PartitionSet partitions, FeedPosition start, FeedSink sink) {
     this.context = context;
     this.host = context.host();
     this.changes = context.changes();
-    this.column = column;
+    this.vote = context.votes().new Vote(partitions);
     this.partitions = partitions;
     this.start = start;
     this.fromMicros = start.frontier().micros();
@@ -227,7 +223,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         bytes,
         neededFromMicros() + leadMicros,
         sink.storedBeforeMicros(),
-        overloadDetector.isOverloaded(frontier.micros()) && sink.maySlowIngest(),
+        vote.cast(overloadDetector.isOverloaded(frontier.micros()) && sink.maySlowIngest()),
         context.raisedBarrier().getAsLong());
   }
 
@@ -286,7 +282,8 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
 
     @Override
     public int[] servers() {
-      return host.layout().relays(number, column, context.failureDetector().inService());
+      return host.layout()
+          .relays(host.self(), number, partitions, context.failureDetector().inService());
     }
 
     /** All events of these lanes before this have come. */

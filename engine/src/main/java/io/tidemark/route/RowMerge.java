@@ -1,6 +1,5 @@
 package io.tidemark.route;
 
-import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
@@ -95,16 +94,11 @@ final class RowMerge {
     alarm.ringBy(openedAtMicros + Timing.HEARTBEAT_MICROS);
   }
 
-  /** But impaired nodes come last. */
-  private int[] nearestFirst(int[] nodes) {
-    Cluster cluster = host.layout().cluster();
-    int here = cluster.region(host.self());
-    return Arrays.stream(nodes)
+  /** Impaired holders come last. */
+  private int[] soonestFirst(int lane, int[] holders) {
+    return Arrays.stream(host.layout().feedersOf(host.self(), lane, holders))
         .boxed()
-        .sorted(
-            Comparator.comparing(context.failureDetector()::isImpaired)
-                .thenComparingLong(
-                    node -> cluster.regions().roundTripMicros(here, cluster.region(node))))
+        .sorted(Comparator.comparing(context.failureDetector()::isImpaired))
         .mapToInt(node -> node)
         .toArray();
   }
@@ -271,7 +265,7 @@ final class RowMerge {
     /** If its holders fall silent, the lane has probably moved to where the layout puts it. */
     @Override
     public int[] servers() {
-      int[] known = nearestFirst(Layout.orderFeeders(holders));
+      int[] known = soonestFirst(lane, holders);
       if (host.loop().nowMicros() - holdersAtMicros < Timing.SILENCE_MICROS) {
         return known;
       }
@@ -301,7 +295,7 @@ final class RowMerge {
      * the old holders are listed beside the new. A usual holder that is well is never swapped out.
      */
     private boolean mayBeDropped(int[] before) {
-      int first = nearestFirst(Layout.orderFeeders(before))[0];
+      int first = soonestFirst(lane, before)[0];
       return IntStream.of(before).anyMatch(context.failureDetector()::isImpaired)
           || IntStream.of(holders).noneMatch(node -> node == first)
           || IntStream.of(host.layout().holders(lane)).noneMatch(node -> node == first);

@@ -6,6 +6,7 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.MessageTopic;
@@ -71,7 +72,8 @@ class FeedRoutingTest {
   void aStandInIsAskedSoonAfterAPunctualRelayFallsSilent() {
     start(2, 6);
     fixture.world.runFor(20 * SECOND);
-    int relay = fixture.world.layout().relays(0, 0)[0];
+    int relay =
+        fixture.world.layout().relays(0, 0, PartitionSet.of(fixture.world.layout().column(0)))[0];
     long before = detours();
     fixture.world.machine(relay).pause();
     assertThat(fixture.world.runUntil(() -> detours() > before, 260 * MILLI)).isTrue();
@@ -80,7 +82,8 @@ class FeedRoutingTest {
   @Test
   void aRelayThatReachesItsOwnersButNotItsLanesIsSoonStoodInFor() {
     start(2, 24);
-    int relay = fixture.world.layout().relays(1, 0)[0];
+    int relay =
+        fixture.world.layout().relays(0, 1, PartitionSet.of(fixture.world.layout().column(0)))[0];
     int[] owners =
         Arrays.stream(fixture.allBut(relay))
             .filter(node -> fixture.world.layout().columnOf(node) == 0)
@@ -95,7 +98,8 @@ class FeedRoutingTest {
   @Test
   void aRelayThatAnnouncesItsShutdownIsStoodInForBeforeItFallsSilent() {
     start(2, 24);
-    int relay = fixture.world.layout().relays(1, 0)[0];
+    int relay =
+        fixture.world.layout().relays(0, 1, PartitionSet.of(fixture.world.layout().column(0)))[0];
     int[] followers =
         Arrays.stream(fixture.allBut(relay))
             .filter(node -> fixture.world.layout().columnOf(node) == 0)
@@ -164,7 +168,13 @@ class FeedRoutingTest {
   void aFeedThatIsOnlyQueuedIsNotAskedForAgain() {
     start(6, 24);
     int owner = 9;
-    int relay = fixture.world.layout().relays(1, fixture.world.layout().columnOf(owner))[0];
+    int relay =
+        fixture.world.layout()
+            .relays(
+                0,
+                1,
+                PartitionSet.of(
+                    fixture.world.layout().column(fixture.world.layout().columnOf(owner))))[0];
     int[] requests = new int[24];
     fixture
         .world
@@ -268,7 +278,7 @@ class FeedRoutingTest {
   void theHolderThatARelayWouldAskNextIsKeptConnected() {
     start(10, 48);
     Layout layout = fixture.world.layout();
-    int relay = layout.relays(0, 0)[0];
+    int relay = layout.relays(0, 0, PartitionSet.of(layout.column(0)))[0];
     Set<Integer> written = new HashSet<>();
     fixture
         .world
@@ -422,7 +432,13 @@ class FeedRoutingTest {
     fixture.world.runFor(8 * SECOND);
     assertThat(feedMessagesIn(SECOND, to -> to == node)).hasSizeLessThanOrEqualTo(calm);
 
-    int relay = fixture.world.layout().relays(0, fixture.world.layout().columnOf(node))[0];
+    int relay =
+        fixture.world.layout()
+            .relays(
+                0,
+                0,
+                PartitionSet.of(
+                    fixture.world.layout().column(fixture.world.layout().columnOf(node))))[0];
     fixture.world.machine(relay).pause();
     assertThat(fixture.worstLag(10 * SECOND, node)).isLessThan(6 * SECOND);
   }
@@ -433,7 +449,14 @@ class FeedRoutingTest {
         .filter(
             node ->
                 IntStream.range(0, layout.rows())
-                    .noneMatch(row -> layout.relays(row, layout.columnOf(node))[0] == node))
+                    .noneMatch(
+                        row ->
+                            layout
+                                    .relays(
+                                        0,
+                                        row,
+                                        PartitionSet.of(layout.column(layout.columnOf(node))))[0]
+                                == node))
         .findFirst()
         .orElseThrow();
   }

@@ -111,10 +111,11 @@ class RowFeedsTest {
             failureDetector,
             new EventActivity(host),
             changes,
+            new OverloadVotes(host, null),
             new FeedBudget(host),
             () -> BARRIER);
     FeedPosition start = FeedPosition.at(fromMicros);
-    feeds = new RowFeeds(context, PartitionSet.NONE, 0, start, new FrontierFeed(null));
+    feeds = new RowFeeds(context, PartitionSet.NONE, start, new FrontierFeed(null));
     return (from, message) -> streams.receive(from, new WireReader(message, 1, message.length - 1));
   }
 }

@@ -2,7 +2,9 @@ package io.tidemark.cluster;
 
 import io.tidemark.time.Micros;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /**
@@ -107,8 +109,10 @@ final class FeedPaths {
     return swap ? new int[] {holders[0], holders[2], holders[1]} : holders;
   }
 
-  /** By region: how long after a window's end the farthest lane is heard from there. */
-  long[] fedAfterMicros(int[][] holders) {
+  /**
+   * As {@link #fedAfterMicros} estimates it for {@link OwnerGroups}, whose choices must not change.
+   */
+  long[] throughMiddleHolderMicros(int[][] holders) {
     long[] fedAfter = new long[nodesByRegion.length];
     for (int source : regions) {
       int[] lane = holders[nodesByRegion[source][0]];
@@ -118,6 +122,88 @@ final class FeedPaths {
       }
     }
     return fedAfter;
+  }
+
+  /** By region: how long after a window's end the farthest lane is heard from there. */
+  long[] fedAfterMicros(Placement placement, int[][] holders) {
+    int[][] lanes = new int[regions.length][];
+    Arrays.setAll(lanes, source -> holders[nodesByRegion[regions[source]][0]]);
+    if (placement.hasHubs()) {
+      return heardMicros(
+          placement, Arrays.stream(lanes).map(this::regionsOf).toArray(int[][]::new));
+    }
+    long[] fedAfter = new long[nodesByRegion.length];
+    for (int[] lane : lanes) {
+      int feeder = withBestFeederFirst(lane)[0];
+      Arrays.setAll(fedAfter, to -> Math.max(fedAfter[to], heardMicros(lane, feeder, to)));
+    }
+    return fedAfter;
+  }
+
+  /**
+   * A lane's holders, beginning with the one through which the farthest region hears soonest. Of
+   * three, that has been put second: see {@link #withFeederSecond}.
+   */
+  int[] withBestFeederFirst(int[] holders) {
+    int best = Math.min(1, holders.length - 1);
+    for (int seat = 2; holders.length > 3 && seat < holders.length; seat++) {
+      if (lastHeardMicros(holders, holders[seat]) < lastHeardMicros(holders, holders[best])) {
+        best = seat;
+      }
+    }
+    return best <= 0 ? holders : withFirst(holders, best);
+  }
+
+  /**
+   * A lane's holders by how soon a region hears of a commit through each. Those in that region go
+   * first in any case, since their bytes leave no region; and a follower goes before the home,
+   * whose failure its feed outlasts.
+   */
+  int[] soonestFirst(int region, int lane, int[] holders) {
+    return IntStream.of(holders)
+        .boxed()
+        .sorted(
+            Comparator.<Integer>comparingLong(
+                    node -> cluster.region(node) == region ? 0 : heardMicros(holders, node, region))
+                .thenComparing(node -> node == lane))
+        .mapToInt(node -> node)
+        .toArray();
+  }
+
+  /** For a lane without its home. Empty if it makes no known difference. */
+  OptionalInt bestLeader(Placement placement, List<Integer> holders) {
+    int[] lane = regionsOf(holders.stream().mapToInt(node -> node).toArray());
+    if (placement.hasHubs()) {
+      return IntStream.range(0, lane.length)
+          .boxed()
+          .min(Comparator.comparingLong(seat -> cost(placement, withFirst(lane, seat))))
+          .stream()
+          .mapToInt(holders::get)
+          .findFirst();
+    }
+    // The feeder of three needs a round trip as the leader, but only half of one as a follower.
+    return lane.length != 3
+        ? OptionalInt.empty()
+        : OptionalInt.of(
+            holders.get(oneWayMicros(lane[1], lane[0]) <= oneWayMicros(lane[1], lane[2]) ? 0 : 2));
+  }
+
+  private long lastHeardMicros(int[] holders, int feeder) {
+    int via = cluster.region(feeder);
+    return knownMicros(regionsOf(holders), holders.length / 2 + 1, via) + directMicros[via];
+  }
+
+  private long heardMicros(int[] holders, int feeder, int region) {
+    int via = cluster.region(feeder);
+    return knownMicros(regionsOf(holders), holders.length / 2 + 1, via) + oneWayMicros(via, region);
+  }
+
+  private int[] regionsOf(int[] nodes) {
+    return IntStream.of(nodes).map(cluster::region).toArray();
+  }
+
+  private static int[] withFirst(int[] seats, int first) {
+    return Nodes.replaced(Nodes.replaced(seats, first, seats[0]), 0, seats[first]);
   }
 
   private long toFarthestMicros(int home, int feeder) {

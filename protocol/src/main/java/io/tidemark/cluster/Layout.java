@@ -17,9 +17,9 @@ import java.util.stream.IntStream;
  * arrays that it returns are shared and must not be changed.
  *
  * <p>Events travel over a grid. A row is some lanes of one region. A column is a range of
- * partitions, and each row has one relay for it. An event goes from a holder of its lane to its
- * row's relay, then to the column's owners. The partitions and columns never change; rows grow as
- * nodes join.
+ * partitions, and each row has one relay for it, or one in each hub. An event goes from a holder of
+ * its lane to its row's relay, then to the column's owners. Rows grow as nodes join, and the
+ * columns follow the number of members. The partitions never change.
  */
 public final class Layout {
   /**
@@ -33,12 +33,16 @@ public final class Layout {
   private final LayoutTables tables;
   private final Cluster cluster;
   private final int[][] nodesByRegion;
+  private final int activeCount;
   private final StandIns standIns;
   private final long[] fedAfterMicros;
   private final int[][] rowsOfNode;
   private final int[][] lanesHeld;
   private final int[][] partitionsOwned;
-  private final RelayPlacement relayPlacement;
+  private final FeedPaths paths;
+  private final int[][] feeders;
+  private final Columns columns;
+  private final Relays relays;
 
   /** The layout of a new cluster. */
   public Layout(Cluster founding) {
@@ -51,12 +55,16 @@ public final class Layout {
     this.tables = tables;
     cluster = tables.cluster();
     nodesByRegion = LayoutTables.activeByRegion(cluster, tables.members());
+    activeCount = Placement.count(nodesByRegion);
     standIns = new StandIns(cluster, nodesByRegion);
-    fedAfterMicros = new FeedPaths(cluster, nodesByRegion).fedAfterMicros(tables.holders());
+    paths = new FeedPaths(cluster, nodesByRegion);
+    feeders = Arrays.stream(tables.holders()).map(paths::withBestFeederFirst).toArray(int[][]::new);
+    fedAfterMicros = paths.fedAfterMicros(placement(), tables.holders());
+    columns = Columns.of(tables, nodesByRegion);
     rowsOfNode = invert(tables.rows());
     lanesHeld = invert(tables.holders());
     partitionsOwned = invert(tables.owners());
-    relayPlacement = new RelayPlacement(this, tables.rows());
+    relays = placement().hasHubs() ? new HubRelays(this) : new FeederRelays(this, tables.rows());
   }
 
   /** Why this layout would reject the change, in words for an operator. */
@@ -212,8 +220,7 @@ public final class Layout {
 
   /**
    * A lane has its home node's number. Its holders when all are well: the home, unless that has
-   * left, and then the others, with the one that feeds the relays first. None if the node was
-   * removed while it was joining.
+   * left, and then the others. None if the node was removed while it was joining.
    */
   public int[] holders(int lane) {
     return tables.holders()[lane];
@@ -224,48 +231,38 @@ public final class Layout {
     return standIns.replace(holders(lane), available, absent -> lane);
   }
 
-  /** A lane's usual holders, in the order in which they are asked for its entries. */
+  /** A lane's usual holders. Without hubs, its relays are beside the first. */
   public int[] feeders(int lane) {
-    return orderFeeders(holders(lane));
+    return feeders[lane];
+  }
+
+  /** A lane's present holders, in the order in which a relay on that node asks them for entries. */
+  public int[] feedersOf(int relay, int lane, int[] holders) {
+    return paths.soonestFirst(cluster.region(relay), lane, holders);
   }
 
   /**
-   * Of up to three holders, the first follower is asked first. It knows that an entry is saved
-   * after half a round trip, and the leader only after a whole one.
+   * Whether relays read from that one of a lane's present holders, as far as those have settled.
    */
-  public static int[] orderFeeders(int[] holders) {
-    int[] order = holders.clone();
-    if (holders.length / 2 == 1) {
-      order[0] = holders[1];
-      order[1] = holders[0];
+  public boolean feeds(int lane, List<Integer> holders, int node) {
+    if (placement().hasHubs()) {
+      // Three holders don't reach every hub, so any of them may be the best for one.
+      return holders.size() <= 3 || placement().hubOf(cluster.region(node)) >= 0;
     }
-    return order;
+    for (int usual : FeederRelays.followersFirst(this, lane, holders(lane))) {
+      if (holders.stream().anyMatch(holder -> cluster.region(holder) == cluster.region(usual))) {
+        return cluster.region(node) == cluster.region(usual);
+      }
+    }
+    return holders.get(0) == node;
   }
 
   /**
    * Which of a lane's holders should lead it: the home, or while that is none of them, the one from
-   * which the first {@linkplain #orderFeeders feeder} learns soonest that an entry is saved. Of
-   * three holders, that feeder needs a round trip as the leader, but only half of one as a
-   * follower.
+   * which finals come soonest. The home also stands for "any".
    */
   public int preferredLeader(int lane, List<Integer> holders) {
-    if (holders.contains(lane) || holders.size() != 3) {
-      return lane;
-    }
-    int feeder = cluster.region(holders.get(1));
-    long first = cluster.regions().roundTripMicros(feeder, cluster.region(holders.get(0)));
-    long last = cluster.regions().roundTripMicros(feeder, cluster.region(holders.get(2)));
-    return holders.get(first <= last ? 0 : 2);
-  }
-
-  /** Which of a lane's present holders its relays read from, as far as those have settled. */
-  public int feeder(int lane, List<Integer> holders) {
-    return IntStream.of(RelayPlacement.followersFirst(holders(lane)))
-        .boxed()
-        .flatMap(
-            usual -> holders.stream().filter(node -> cluster.region(node) == cluster.region(usual)))
-        .findFirst()
-        .orElse(holders.get(0));
+    return holders.contains(lane) ? lane : paths.bestLeader(placement(), holders).orElse(lane);
   }
 
   /** No event of the lane is later than this. It is {@code NEVER} until its node is removed. */
@@ -328,15 +325,15 @@ public final class Layout {
   }
 
   public int columns() {
-    return tables.columnStarts().length - 1;
+    return columns.count();
   }
 
   public PartitionRange column(int column) {
-    return new PartitionRange(tables.columnStarts()[column], tables.columnStarts()[column + 1]);
+    return columns.get(column);
   }
 
   public int columnOfPartition(int partition) {
-    return tables.columnOfPartition(partition);
+    return columns.columnOf(partition);
   }
 
   /** The column of a node's first partition, or any column if it owns none. */
@@ -345,14 +342,45 @@ public final class Layout {
     return owned.length == 0 ? node % columns() : columnOfPartition(owned[0]);
   }
 
-  /** The relay and then its stand-ins, when all are well. */
-  public int[] relays(int row, int column) {
-    return relays(row, column, node -> true);
+  /** About how many nodes each one has feeds with, from lanes and from relays together. */
+  public int gridSpan() {
+    return rows() + (placement().hasHubs() ? activeCount / rows() : columns());
   }
 
-  /** The node that should be the relay, and then those to turn to: see {@link RelayPlacement}. */
-  public int[] relays(int row, int column, Availability available) {
-    return relayPlacement.relays(row, column, available);
+  /** The relay and then its stand-ins, when all are well. */
+  public int[] relays(int reader, int row, PartitionSet wanted) {
+    return relays(reader, row, wanted, node -> true);
+  }
+
+  /**
+   * The node that a reader should ask for a row's events in some partitions, and then those to turn
+   * to. A reader that only follows the frontier wants none.
+   */
+  public int[] relays(int reader, int row, PartitionSet wanted, Availability available) {
+    return relays.of(reader, row, columnFor(reader, wanted), wanted.size() > 0, available);
+  }
+
+  /**
+   * The partitions that a relay on that node merges for a reader. They include the wanted ones, and
+   * are the same for as many readers as can be, since those then share one relay.
+   */
+  public PartitionSet relayed(int relay, int reader, PartitionSet wanted) {
+    int first = columnFor(reader, wanted);
+    PartitionSet usual = relays.partitions(relay, first);
+    if (wanted.stream().allMatch(usual::contains)) {
+      return usual;
+    }
+    // The reader stands in for another region's owner, or has had its feeds since wider columns.
+    return PartitionSet.of(
+        new PartitionRange(
+            column(first).first(), column(columnOfPartition(wanted.end() - 1)).end()));
+  }
+
+  private int columnFor(int reader, PartitionSet wanted) {
+    // A relay may not yet have heard that the reader has joined.
+    return wanted.size() > 0
+        ? columnOfPartition(wanted.first())
+        : relays.columnOfBystander(Math.min(reader, cluster.size() - 1));
   }
 
   /** For each node, the numbers of the sets that have it. */

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * @param holders by lane; none for a node that was removed before its lane was counted
  * @param owners by partition
  * @param rows the lanes of each row, closed ones included
- * @param columnStarts the first partition of each column, and then the number of partitions
+ * @param foundingColumns those of a new cluster with owners in all regions
  */
 record LayoutTables(
     Cluster cluster,
@@ -25,7 +25,7 @@ record LayoutTables(
     int[][] holders,
     int[][] owners,
     int[][] rows,
-    int[] columnStarts) {
+    Columns foundingColumns) {
 
   /**
    * A node's state, and the times between which its lane may hold something.
@@ -69,11 +69,9 @@ record LayoutTables(
       int perGroup = owners.length / groups;
       Arrays.setAll(owners, partition -> formed[partition / perGroup]);
     }
-    int columns = Math.max(1, Math.min(groups, size / rows.length));
-    int[] columnStarts = new int[columns + 1];
-    int perGroup = owners.length / groups;
-    Arrays.setAll(columnStarts, column -> Nodes.ceilDiv(column * groups, columns) * perGroup);
-    return new LayoutTables(cluster, placement, members, holders, owners, rows, columnStarts);
+    int count = Math.max(1, Math.min(groups, size / rows.length));
+    Columns columns = new Columns(owners.length, groups, count);
+    return new LayoutTables(cluster, placement, members, holders, owners, rows, columns);
   }
 
   /** A new cluster's partitions: the same number for each group of owners. */
@@ -111,9 +109,8 @@ record LayoutTables(
         .toArray(int[][]::new);
   }
 
-  int columnOfPartition(int partition) {
-    int found = Arrays.binarySearch(columnStarts, partition);
-    return found >= 0 ? found : -found - 2;
+  boolean isActive(int node) {
+    return members.get(node).state() == MemberState.ACTIVE;
   }
 
   /** Each region's nodes are dealt to rows of about the square root of the cluster's size. */

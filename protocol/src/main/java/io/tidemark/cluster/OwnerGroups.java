@@ -52,7 +52,7 @@ final class OwnerGroups {
     this.nodesByRegion = nodesByRegion;
     regions =
         IntStream.range(0, nodesByRegion.length).filter(r -> nodesByRegion[r].length > 0).toArray();
-    fedAfter = new FeedPaths(cluster, nodesByRegion).fedAfterMicros(holders);
+    fedAfter = new FeedPaths(cluster, nodesByRegion).throughMiddleHolderMicros(holders);
   }
 
   static int[][] form(Cluster cluster, int[][] nodesByRegion, int[][] holders) {

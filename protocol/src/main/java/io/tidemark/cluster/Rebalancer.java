@@ -58,7 +58,7 @@ final class Rebalancer {
     holders = new ArrayList<>(Arrays.asList(before.holders()));
     rows = new ArrayList<>(Arrays.asList(before.rows()));
     owners = before.owners().clone();
-    columns = IntStream.range(0, owners.length).map(before::columnOfPartition).toArray();
+    columns = IntStream.range(0, owners.length).map(before.foundingColumns()::columnOf).toArray();
     count();
   }
 
@@ -82,7 +82,7 @@ final class Rebalancer {
         next.holders.toArray(int[][]::new),
         next.owners,
         next.rows.toArray(int[][]::new),
-        before.columnStarts());
+        before.foundingColumns());
   }
 
   private void join(MemberChange.Join join) {
@@ -198,7 +198,7 @@ final class Rebalancer {
     lanesHeld = new int[cluster.size()];
     holders.forEach(nodes -> IntStream.of(nodes).forEach(node -> lanesHeld[node]++));
     partitionsOwned = new int[cluster.size()];
-    ownedInColumn = new int[cluster.size()][before.columnStarts().length];
+    ownedInColumn = new int[cluster.size()][before.foundingColumns().count()];
     effects = new Effect[owners.length][cluster.regions().names().size() * cluster.replicas()];
     for (int partition = 0; partition < owners.length; partition++) {
       countOwners(partition, 1);

@@ -1,6 +1,7 @@
 package io.tidemark.simulator;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.host.Milestone;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.simulator.client.SimulatedSubscriber;
@@ -100,10 +101,13 @@ final class SlowWindows {
   private String traceOwner(
       SimulatedSubscriber.Delivery last, long endMicros, long deliveredAtMicros) {
     Layout layout = world.layout();
-    int column = layout.columnOfPartition(last.partition());
+    PartitionSet wanted = PartitionSet.of(IntStream.of(last.partition()));
     int relay =
         IntStream.range(0, layout.rows())
-            .mapToObj(row -> relayInUse(layout.relays(row, column), endMicros, deliveredAtMicros))
+            .mapToObj(
+                row ->
+                    relayInUse(
+                        layout.relays(last.owner(), row, wanted), endMicros, deliveredAtMicros))
             .max(Comparator.comparingLong(node -> passedAt(node, Milestone.RELAYED, endMicros)))
             .orElseThrow();
     return "last relay %s %s; owner %s of partition %d fed %s, computed %s; delivered %s"

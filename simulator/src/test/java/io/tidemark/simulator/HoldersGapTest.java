@@ -3,6 +3,7 @@ package io.tidemark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.host.SizeLimit;
@@ -52,7 +53,10 @@ class HoldersGapTest {
               machine.setMemoryBudget(1 << 20);
             });
     nodes.boot(Scenario.AMPLE);
-    int relay = world.layout().relays(world.layout().rowOf(BUSY_NODE), 0)[0];
+    int relay =
+        world.layout()
+            .relays(0, world.layout().rowOf(BUSY_NODE), PartitionSet.of(world.layout().column(0)))[
+            0];
     sent = 0;
     world.runFor(8 * SECOND);
     world

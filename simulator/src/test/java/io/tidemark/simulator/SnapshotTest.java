@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.EventCursor;
 import io.tidemark.host.Counter;
@@ -488,7 +489,7 @@ class SnapshotTest {
     Set<Integer> relays = new HashSet<>();
     for (int row = 0; row < layout.rows(); row++) {
       for (int column = 0; column < layout.columns(); column++) {
-        relays.add(layout.relays(row, column)[0]);
+        relays.add(layout.relays(0, row, PartitionSet.of(layout.column(column)))[0]);
       }
     }
     return IntStream.of(layout.members())

@@ -6,6 +6,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
@@ -171,7 +172,7 @@ final class FormatSamples {
     for (int row = 0; row < layout.rows(); row++) {
       tables.add(layout.row(row));
       for (int column = 0; column < layout.columns(); column++) {
-        tables.add(layout.relays(row, column));
+        tables.add(layout.relays(0, row, PartitionSet.of(layout.column(column))));
       }
     }
     return "%08x".formatted(Arrays.deepToString(tables.toArray()).hashCode());

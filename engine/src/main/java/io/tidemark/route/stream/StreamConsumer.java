@@ -333,7 +333,11 @@ public final class StreamConsumer {
       if (best.isPresent()
           && receiver.isHeard()
           && !isServerLate(receiver, nowMicros)
-          && receiver.mark().frontier().hasReached(best.get().frontier().micros() - nearMicros)) {
+          && receiver
+              .mark()
+              .frontier()
+              .hasReached(
+                  best.get().frontier().micros() - nearMicros - receiver.mark().restMicros())) {
         if (primary.isEmpty() || primary.get().receiver() != receiver) {
           primary = Optional.of(new Primary(receiver, nowMicros));
         } else if (receiver.isSendingBacklog(nowMicros)

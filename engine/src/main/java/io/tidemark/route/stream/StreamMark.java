@@ -25,7 +25,8 @@ import java.util.Arrays;
  *     operator has accepted
  * @param current the sender has no backlog for this stream
  * @param stale the sender is not itself hearing from all that it depends on
- * @param restMicros there are no events, so the next message may come this much later than usual
+ * @param restMicros the next message may come this much later than usual, since there are no events
+ *     for it
  * @param stragglers from a relay: the lanes that are silent or far behind the clock
  * @param holders from a lane: its present holders, or none if they are those of the layout
  */
@@ -87,6 +88,26 @@ public record StreamMark(
         restMicros,
         stragglers,
         holders);
+  }
+
+  /** The same, from a sender whose next message may come that much later still. */
+  public StreamMark resting(long micros) {
+    return micros == 0
+        ? this
+        : new StreamMark(
+            frontier,
+            soundUntilMicros,
+            barrier,
+            position,
+            term,
+            reachMicros,
+            removedBeforeMicros,
+            skipsLost,
+            current,
+            stale,
+            restMicros + micros,
+            stragglers,
+            holders);
   }
 
   /** Whether a lane has left out entries, as removed or lost. */

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RelayPlacementTest {
+class FeederRelaysTest {
   private final Layout layout = new Layout(Cluster.standard(400, Layouts.SPREAD));
   private final Cluster cluster = layout.cluster();
 
@@ -18,13 +18,13 @@ class RelayPlacementTest {
       int same = column;
       List<Integer> feeding =
           IntStream.range(0, layout.rows())
-              .map(row -> layout.relays(row, same)[0])
+              .map(row -> layout.relays(0, row, PartitionSet.of(layout.column(same)))[0])
               .boxed()
               .toList();
       List<Integer> regions = feeding.stream().map(cluster::region).toList();
       for (int row = 0; row < layout.rows(); row++) {
         assertThat(
-                IntStream.of(layout.relays(row, column))
+                IntStream.of(layout.relays(0, row, PartitionSet.of(layout.column(column))))
                     .filter(node -> regions.contains(cluster.region(node))))
             .hasSizeGreaterThan(2)
             .allMatch(feeding::contains);
@@ -39,8 +39,8 @@ class RelayPlacementTest {
     int[] rowsRelayed = new int[cluster.size()];
     for (int row = 0; row < layout.rows(); row++) {
       for (int column = 0; column < layout.columns(); column++) {
-        int[] before = layout.relays(row, column);
-        int relay = layout.relays(row, column, available)[0];
+        int[] before = layout.relays(0, row, PartitionSet.of(layout.column(column)));
+        int relay = layout.relays(0, row, PartitionSet.of(layout.column(column)), available)[0];
         assertThat(relay).isEqualTo(available.isAvailable(before[0]) ? before[0] : before[1]);
         rowsRelayed[relay]++;
       }
@@ -52,7 +52,13 @@ class RelayPlacementTest {
   void withTokyoAwaySingaporesLanesAreRelayedFromTheirRemainingFollower() {
     List<String> regions = cluster.regions().names();
     int row = layout.rowOf(cluster.numberOf("singapore-0"));
-    int relay = layout.relays(row, 0, node -> cluster.region(node) != regions.indexOf("tokyo"))[0];
+    int relay =
+        layout
+            .relays(
+                0,
+                row,
+                PartitionSet.of(layout.column(0)),
+                node -> cluster.region(node) != regions.indexOf("tokyo"))[0];
     assertThat(cluster.name(relay)).startsWith("us-west");
   }
 
@@ -60,8 +66,8 @@ class RelayPlacementTest {
   @ValueSource(ints = {48, 400})
   void aRelayThatAloneIsAwayIsReplacedInItsRegion(int nodes) {
     Layout sized = new Layout(Cluster.standard(nodes, Layouts.SPREAD));
-    int away = sized.relays(0, 0)[0];
-    int[] relays = sized.relays(0, 0, node -> node != away);
+    int away = sized.relays(0, 0, PartitionSet.of(sized.column(0)))[0];
+    int[] relays = sized.relays(0, 0, PartitionSet.of(sized.column(0)), node -> node != away);
     assertThat(relays).doesNotContain(away);
     assertThat(sized.cluster().region(relays[0])).isEqualTo(sized.cluster().region(away));
   }

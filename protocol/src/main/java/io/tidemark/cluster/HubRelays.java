@@ -1,0 +1,100 @@
+package io.tidemark.cluster;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Relays beside the owners. Each region that computes a column has its own relay of every row, so
+ * an event enters that region once, and no hub depends on another's relays. A region that stands in
+ * for a hub gets its own in the same way.
+ */
+final class HubRelays implements Relays {
+  private final Layout layout;
+
+  /** By region, with those that own the fewest partitions first. */
+  private final int[][] nodes;
+
+  /** By region and column. */
+  private final PartitionSet[][] owned;
+
+  private final int[][] regionsByDistance;
+
+  HubRelays(Layout layout) {
+    this.layout = layout;
+    Cluster cluster = layout.cluster();
+    int regions = cluster.regions().names().size();
+    nodes = new int[regions][];
+    owned = new PartitionSet[regions][layout.columns()];
+    regionsByDistance = new int[regions][];
+    Arrays.setAll(regionsByDistance, cluster.regions()::byDistanceFrom);
+    for (int region = 0; region < regions; region++) {
+      int[] active = layout.nodesIn(region);
+      nodes[region] =
+          IntStream.of(active)
+              .boxed()
+              .sorted(Comparator.comparingInt(node -> layout.partitionsOf(node).length))
+              .mapToInt(node -> node)
+              .toArray();
+      int[] all = IntStream.of(active).flatMap(n -> IntStream.of(layout.partitionsOf(n))).toArray();
+      Arrays.setAll(
+          owned[region],
+          column -> PartitionSet.of(IntStream.of(all).filter(layout.column(column)::contains)));
+    }
+  }
+
+  /**
+   * An owner turns to a neighbour first, which reads from the same holders, and then to another
+   * hub. A node outside the hubs uses the hubs' relays as long as it only follows the frontier.
+   */
+  @Override
+  public int[] of(int reader, int row, int column, boolean hasPartitions, Availability available) {
+    int own = layout.cluster().region(reader);
+    int place = column * layout.rows() + row;
+    IntStream elsewhere =
+        IntStream.of(regionsByDistance[own])
+            .filter(region -> region != own && owned[region][column].size() > 0)
+            .flatMap(region -> inTurn(region, place, available).limit(1));
+    int[] near = inTurn(own, place, available).limit(3).toArray();
+    near = near.length > 0 ? near : new int[] {reader};
+    int nearFirst = hasPartitions ? 2 : Math.min(1, owned[own][column].size());
+    return IntStream.concat(
+            IntStream.concat(
+                IntStream.of(near).limit(nearFirst), elsewhere.limit(hasPartitions ? 1 : 3)),
+            IntStream.of(near).skip(nearFirst).limit(1))
+        .toArray();
+  }
+
+  /** The region's relay at a place in the grid, and then its other nodes. */
+  private IntStream inTurn(int region, int place, Availability available) {
+    int[] all = nodes[region];
+    IntPredicate fits =
+        step -> step == 0 || available.hasRoomToStandIn(all[(place + step) % all.length]);
+    return IntStream.concat(
+            IntStream.range(0, all.length).filter(fits),
+            IntStream.range(0, all.length).filter(fits.negate()))
+        .map(step -> all[(place + step) % all.length])
+        .filter(available::isAvailable);
+  }
+
+  @Override
+  public PartitionSet partitions(int relay, int column) {
+    return owned[layout.cluster().region(relay)][column];
+  }
+
+  @Override
+  public int columnOfBystander(int node) {
+    for (int region : regionsByDistance[layout.cluster().region(node)]) {
+      PartitionSet[] sets = owned[region];
+      int[] columns = IntStream.range(0, sets.length).filter(c -> sets[c].size() > 0).toArray();
+      if (columns.length > 0) {
+        return columns[
+            Math.floorMod(
+                Arrays.binarySearch(layout.nodesIn(layout.cluster().region(node)), node),
+                columns.length)];
+      }
+    }
+    throw new IllegalStateException("Every partition has an owner.");
+  }
+}
