@@ -52,6 +52,10 @@ Every key's count and sum was right. These runs were made before the second mist
 | One starved node, before | 357, 285, 312 | 519, 594, 633 | 1,072, 732, 690 | 438, 701, 692 |
 | after | 426, 313, 278 | 416, 376, 403 | 506, 728, 577 | **351, 309, 268** |
 
+With that mended, one run on a busier machine gave 288 ms when healthy, at most 2,019 in the first 10 s, and then 293.
+
+With 200 MB free on one disk of twelve, four nodes had answered `disk-full`. Now only that node does, also once it has nothing free (one run each).
+
 In simulated time, by `simulate --calm --nodes 12 --clocks everyday --seeds 1 --for 15 --fault F`: the median of totals from 10 s after the onset, with the verdict switched off and on.
 
 | Fault | Holders | Healthy | Off | On |
@@ -60,7 +64,7 @@ In simulated time, by `simulate --calm --nodes 12 --clocks everyday --seeds 1 --
 | `SLOW_QUORUM` | five | 361 | 656 | 427 |
 | `STARVED` | five | 361 | 546 | 361 |
 
-The three slow disks of the second row include both nodes of a hub, so their stand-ins are in other regions. With `ALL_DISKS_SLOW` and `ALL_STARVED` on six nodes, no lane changed its holders.
+The three slow disks of the second row include both nodes of a hub, so their stand-ins are in other regions. On 48 nodes the same fault gave 272 ms, from a healthy 241. With `ALL_DISKS_SLOW` and `ALL_STARVED` on six nodes, no lane changed its holders.
 
 The floor is about 3 s until the verdict, a round of gossip, and then two joint changes in a row where both the leader and a follower are slow. Each of those waits for several syncs of the slow disks.
 A quicker verdict would have to come before the others' news does.

@@ -4,9 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.binary.Frame;
 import io.tidemark.cli.Main;
+import io.tidemark.query.Query;
+import io.tidemark.query.QueryCodec;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -124,8 +133,38 @@ class ImpairedProcessTest {
         load.awaitSavedAt(node);
       }
     }
-    Files.delete(switches.resolve(trouble));
+    try (Socket reader = askOverBinaryProtocol(cluster)) {
+      assertThat(nextWordOfImpairment(reader)).isTrue();
+      Files.delete(switches.resolve(trouble));
+      assertThat(nextWordOfImpairment(reader)).isFalse();
+    }
     awaitReturn(cluster, load);
+  }
+
+  private static Socket askOverBinaryProtocol(LocalCluster cluster) throws IOException {
+    URI address = URI.create(cluster.address(VICTIM));
+    byte[] hello = new WireWriter().varint(Frame.VERSION).optional(null).toBytes();
+    byte[] ask =
+        QueryCodec.write(new WireWriter().varint(VICTIM).varint(0), new Query.Locate(0)).toBytes();
+    WireWriter frames =
+        new WireWriter().raw(ByteBuffer.allocate(Integer.BYTES).putInt(Frame.MAGIC).array());
+    frames.raw(Frame.HELLO.header(Frame.CONNECTION, hello.length)).raw(hello);
+    frames.raw(Frame.ASK.header(1, ask.length)).raw(ask);
+    Socket socket = new Socket(address.getHost(), address.getPort());
+    socket.setSoTimeout(120_000);
+    socket.getOutputStream().write(frames.toBytes());
+    return socket;
+  }
+
+  private static boolean nextWordOfImpairment(Socket socket) throws IOException {
+    while (true) {
+      int length = new WireReader(socket.getInputStream().readNBytes(Integer.BYTES)).int32();
+      WireReader frame = new WireReader(socket.getInputStream().readNBytes(length));
+      if (frame.oneOf(Frame.values()) == Frame.IMPAIRED) {
+        assertThat(frame.varint()).isEqualTo(Frame.CONNECTION);
+        return frame.bool();
+      }
+    }
   }
 
   /** Whether all others name the trouble, and vote in no lane together with the victim. */
