@@ -76,6 +76,39 @@ class FiveHoldersTest {
     fixture.assertRecovers();
   }
 
+  @Test
+  void aHolderThatDiesJustAfterTheLeaderIsNotWaitedForAsItsSuccessor() {
+    // Its report that it has no leader is then the first to arrive, and so is the end of its
+    // process.
+    IntStream.of(2, 3).forEach(node -> world.network().slowSending(node, 80 * MILLI));
+    world.machine(0).kill();
+    world.runFor(50 * MILLI);
+    world.machine(1).kill();
+
+    assertThat(microsUntilAnotherLeads()).isLessThan(600 * MILLI);
+  }
+
+  @Test
+  void norIsOneThatHangsOnceItHasBeenChosen() {
+    world.machine(0).kill();
+    world.runFor(50 * MILLI);
+    world.machine(1).pause();
+
+    assertThat(microsUntilAnotherLeads()).isLessThan(850 * MILLI);
+  }
+
+  /** The slow leader's entries go on arriving while the others choose. */
+  @Test
+  void twoThatTurnSlowAreReplacedInOneElection() {
+    for (int delay = 250; delay <= 500; delay += 50) {
+      start(delay);
+      world.network().slowSending(0, delay * MILLI);
+      world.network().slowSending(1, delay * MILLI);
+
+      assertThat(microsUntilAnotherLeads()).as("delay %d", delay).isLessThan(600 * MILLI);
+    }
+  }
+
   /**
    * Each seed cuts the power at another moment, and so tears other entries that only their leaders
    * had.
@@ -188,6 +221,14 @@ class FiveHoldersTest {
           .execute(() -> fixture.lanes(2).receive(MessageTopic.of(in.int8()), 0, in));
     }
     world.runFor(100 * MILLI);
+  }
+
+  private long microsUntilAnotherLeads() {
+    long start = world.nowMicros();
+    world.runUntil(
+        () -> IntStream.of(2, 3, 4).anyMatch(node -> fixture.lane(node, 0).leads()), 5 * SECOND);
+
+    return world.nowMicros() - start;
   }
 
   private void startNodes(int... nodes) {

@@ -333,6 +333,7 @@ final class FencedLane implements Lane {
   }
 
   void connectionLost(int peer) {
+    holders.otherVoters().stream().filter(voter -> voter.node == peer).forEach(LanePeer::suspect);
     if (holders.ownerOf(log.term()) == peer) {
       if (role instanceof LaneFollower follower) {
         follower.suspectLeader();

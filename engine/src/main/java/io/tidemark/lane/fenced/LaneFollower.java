@@ -58,6 +58,12 @@ final class LaneFollower extends LaneRole {
         lane.becomeLeader();
         return;
       }
+    } else if (holders.ownsTerm() && term > spentTerm && holders.isVoter()) {
+      Optional<Integer> better = holders.betterCandidate(own, timeouts.homeLagMicros());
+      if (better.isPresent()) {
+        lane.fenceFor(better.get());
+        return;
+      }
     }
     if (own.is(HolderReport.LEADERLESS) && holders.isVoter() && givesUp(takeOverAtMicros)) {
       long slackMicros = timeouts.contactTimeoutMicros() + holders.delayMicros();
@@ -174,7 +180,8 @@ final class LaneFollower extends LaneRole {
   /** Whether the term's owner will not lead in it, or has been waited for until that deadline. */
   private boolean givesUp(long deadlineMicros) {
     long term = replica.log.term();
-    return (holders.ownsTerm() ? term <= spentTerm : holders.ownerGaveUp(term))
+    long silenceMicros = timeouts.silenceTimeoutMicros() + 2 * holders.delayMicros();
+    return (holders.ownsTerm() ? term <= spentTerm : holders.ownerIsOut(term, silenceMicros))
         || clock.nowMicros() >= deadlineMicros;
   }
 }

@@ -28,6 +28,7 @@ final class LanePeer {
   private long startKnownAtMicros = Micros.BEGINNING;
   private long delayMicros;
   private boolean newest;
+  private boolean suspected;
   private @Nullable LaneHello helloReply;
   private HolderReport current = HolderReport.NONE;
   private HolderReport lastKnown = HolderReport.NONE;
@@ -99,6 +100,7 @@ final class LanePeer {
    */
   boolean open(SessionHeader envelope) {
     heardAtMicros = clock.nowMicros();
+    suspected = false;
     newest = envelope.stamp() > theirStamp;
     theirStamp = Math.max(theirStamp, envelope.stamp());
     if (!envelope.receiver().equals(holders.own())) {
@@ -220,6 +222,15 @@ final class LanePeer {
   /** For how long it has been sent messages and has not answered; 0 if none was sent lately. */
   long unansweredForMicros() {
     return isSilenceExpired() ? 0 : Math.max(0, clock.nowMicros() - unansweredSinceMicros);
+  }
+
+  /** Takes the hint that it has probably died. Its next message undoes that. */
+  void suspect() {
+    suspected = true;
+  }
+
+  boolean isSuspected() {
+    return suspected;
   }
 
   long sinceHeardMicros() {
