@@ -58,12 +58,6 @@ final class LaneFollower extends LaneRole {
         lane.becomeLeader();
         return;
       }
-    } else if (holders.ownsTerm() && term > spentTerm && holders.isVoter()) {
-      Optional<Integer> better = holders.betterCandidate(own, timeouts.homeLagMicros());
-      if (better.isPresent()) {
-        lane.fenceFor(better.get());
-        return;
-      }
     }
     if (own.is(HolderReport.LEADERLESS) && holders.isVoter() && givesUp(takeOverAtMicros)) {
       long slackMicros = timeouts.contactTimeoutMicros() + holders.delayMicros();
