@@ -41,7 +41,16 @@ class ChunkCopyingTest {
           1,
           Cluster.standard(
               NODES,
-              Settings.of(Map.of("copy_mb_per_s", "1", "copy_delay", "20s", "keep", "100s"))));
+              Settings.of(
+                  Map.of(
+                      "replicas",
+                      "3",
+                      "copy_mb_per_s",
+                      "1",
+                      "copy_delay",
+                      "20s",
+                      "keep",
+                      "100s"))));
   private final Journal[] journals = new Journal[NODES];
   private final int[] holders = world.layout().holders(0);
   private final int first = holders[0];

@@ -165,7 +165,8 @@ final class LaneLeader extends LaneRole {
         holders.self == holders.lane
             && holders.isVoter()
             && !configuration.isJoint()
-            && !lane.reporter.hints(HolderReport.STOPPING);
+            && !lane.reporter.hints(HolderReport.STOPPING)
+            && !lane.shared.available().isImpaired(holders.self);
     List<FollowerReplicator> nearestFirst = new ArrayList<>(replicators.values());
     nearestFirst.sort(Comparator.comparingLong(replicator -> replicator.peer.roundTripMicros()));
     int punctual = 0;
