@@ -60,6 +60,53 @@
         <scope>import</scope>
       </dependency>
       <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.59.7</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.gaul</groupId>
+        <artifactId>s3proxy</artifactId>
+        <version>4.4.0</version>
+        <!-- The tests keep its objects in memory, and need none of the clouds behind it. -->
+        <exclusions>
+          <exclusion>
+            <groupId>com.azure</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>com.google.cloud</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>io.grpc</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>com.github.openstack4j.core</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>com.github.openstack4j.core.connectors</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>org.apache.sshd</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>ch.qos.logback</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>software.amazon.awssdk</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
         <groupId>org.junit</groupId>
         <artifactId>junit-bom</artifactId>
         <version>5.14.5</version>
@@ -147,6 +194,10 @@
             <!-- On a virtual machine, the first touch of one huge page can stop a node for a second. See journal/tests-and-luck.md. -->
             <TIDEMARK_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages</TIDEMARK_JAVA_OPTS>
             <TIDEMARK_PORTS>${test.ports}</TIDEMARK_PORTS>
+            <!-- For the S3 server that the tests start. With these, the SDK asks no other address. -->
+            <AWS_ACCESS_KEY_ID>tidemark-tests</AWS_ACCESS_KEY_ID>
+            <AWS_SECRET_ACCESS_KEY>opens-nothing-but-the-tests-server</AWS_SECRET_ACCESS_KEY>
+            <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
           </environmentVariables>
           <properties>
             <configurationParameters>

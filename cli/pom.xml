@@ -62,5 +62,10 @@
       <version>9.10.1</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.gaul</groupId>
+      <artifactId>s3proxy</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -168,6 +168,29 @@ groups:
           summary: "{{ $labels.instance }} had damaged log entries, and fetched them from a replica."
           description: Nothing was lost, but the disk may be failing.
 
+      - alert: TidemarkColdStoreBehind
+        expr: tidemark_cold_lag_seconds > 300
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has history that has waited over five minutes for the cold store."
+          description: The store is slow, down or full, or no second owner confirms some finals. Nothing is lost, but the disks fill. See docs/cold-store.md.
+
+      - alert: TidemarkColdStoreFailing
+        expr: tidemark_cold_failing == 1 or increase(tidemark_cold_errors_total[5m]) > 3
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can't use the cold store."
+          description: "'cold' in its /v1/status has the reason. Reads of history that only the store has get 503."
+
+      - alert: TidemarkColdStoreDamaged
+        expr: increase(tidemark_cold_damaged_reads_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The cold store has given {{ $labels.instance }} damaged bytes, or lacks an object."
+          description: No answer was made from them. Run 'tidemark audit --cold', since the store may have the only copy.
+
       - alert: TidemarkClientsTurnedAway
         expr: rate(tidemark_client_refusals_total[5m]) > 0 or rate(tidemark_client_evictions_total[5m]) > 0
         for: 10m

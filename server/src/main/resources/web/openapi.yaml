@@ -461,6 +461,20 @@ paths:
                   accepted_jump: {type: integer, format: int64, description: "Microseconds ahead, or 0 if this node sees no jump."}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/cold/upload:
+    post:
+      operationId: uploadNow
+      x-right: administer
+      summary: Have this node upload what the cold store lacks now, and not within minutes.
+      description: It answers at once. Repeat it on every node until `stored_before` has passed the time that you need.
+      responses:
+        "200":
+          description: How far this node's history was in the store before the call.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ColdStatus"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/adopt:
     post:
       operationId: adoptFolder
@@ -579,6 +593,14 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   schemas:
+    ColdStatus:
+      type: object
+      required: [stored_before, lag, problems]
+      properties:
+        stored_before: {type: [integer, "null"], format: int64, description: The cold store has all that this node's disk has of earlier times.}
+        lag: {type: integer, format: int64, description: How many microseconds the oldest of the rest has been waiting.}
+        problems: {type: array, items: {type: string}, description: Why the last attempts have failed.}
+
     Time: {type: integer, format: int64}
     Name: {type: string, pattern: "^[ -~]{1,64}$"}
     Key: {type: string, minLength: 1, maxLength: 256, description: "Up to 256 bytes of UTF-8, with no control character."}
@@ -711,6 +733,7 @@ components:
             Whether its data folder is the one that it last wrote. With `copy` or `old-copy`, one of its lanes waits for
             other holders or for an operator. Only a `copy` can be adopted.
         adopt_code: {type: [string, "null"], description: "What `POST /v1/adopt` needs. Null unless `folder` is `copy`."}
+        cold: {oneOf: [{$ref: "#/components/schemas/ColdStatus"}, {type: "null"}], description: Null unless the setting `cold` is set.}
         history_scrub:
           description: How far the reading of all history files has come, for `lanes` and for `archives`.
           type: object

@@ -78,7 +78,7 @@ public record Block(Span span, List<HistoryRecord> records) {
   }
 
   /** Whether the records really lead from the start of the span to its end. */
-  boolean isConsistent() {
+  public boolean isConsistent() {
     return of(span.start(), records, span.end().position()).span.equals(span);
   }
 

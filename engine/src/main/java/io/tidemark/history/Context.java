@@ -3,6 +3,7 @@ package io.tidemark.history;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -18,7 +19,8 @@ record Context(
     Supplier<NodeConditions> node,
     Worker writer,
     Throttle throttle,
-    Set<SeriesId> archivesUnderWay) {
+    Set<SeriesId> archivesUnderWay,
+    Optional<ColdContext> cold) {
   /** How long a peer may take to answer, beside the time on the wire. */
   static final long ANSWER_MICROS = 2 * Timing.RETRY_MICROS;
 

@@ -8,48 +8,75 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * What one disk has of a series: every position from {@link #removed} up to {@link #end}, but for
- * the gaps. It is immutable, and its size depends only on the number of gaps.
+ * What one node has of a series: every position from {@link #removed} up to {@link #end}, but for
+ * the gaps. Some of that may be {@link #cold}, and the rest is on its disk. It is immutable, and
+ * its size depends only on the number of gaps and of cold stretches.
  */
 public final class Coverage {
+  /** The first version of the file that has cold stretches. */
+  private static final int WITH_COLD = 9;
+
   private final Boundary removed;
   private final Boundary furthestRemoval;
   private final Boundary end;
   private final Ranges gaps;
+  private final Ranges cold;
   private final List<Span> gapSpans;
+  private final List<Span> coldSpans;
 
-  /** Each end of a gap must be {@code removed}, {@code end} or among the known boundaries. */
+  /**
+   * Each end of a gap or a cold stretch must be {@code removed}, {@code end} or among the known
+   * boundaries. What is named as both is a gap.
+   */
   private Coverage(
-      Boundary removed, Boundary furthestRemoval, Boundary end, Ranges gaps, List<Span> known) {
+      Boundary removed,
+      Boundary furthestRemoval,
+      Boundary end,
+      Ranges gaps,
+      Ranges cold,
+      List<Span> known) {
     this.removed = removed;
     this.furthestRemoval = furthestRemoval.orLater(removed);
     this.end = end.orLater(removed);
     this.gaps = gaps.within(removed.position(), end.position());
-    gapSpans =
-        this.gaps.list().stream()
-            .map(
-                gap ->
-                    new Span(
-                        find(gap.from(), known).orElseThrow(),
-                        find(gap.until(), known).orElseThrow()))
-            .toList();
+    this.cold = cold.within(removed.position(), end.position()).without(gaps);
+    gapSpans = spans(this.gaps, known);
+    coldSpans = spans(this.cold, known);
   }
 
   static Coverage empty(SeriesKind kind) {
-    return new Coverage(kind.origin(), kind.origin(), kind.origin(), Ranges.NONE, List.of());
+    Boundary origin = kind.origin();
+    return new Coverage(origin, origin, origin, Ranges.NONE, Ranges.NONE, List.of());
   }
 
-  static Coverage read(WireReader in) {
+  static Coverage read(WireReader in, int version) {
     Span kept = Span.read(in);
     Boundary furthestRemoval = Boundary.read(in);
     List<Span> gapSpans = in.list(Span::read);
-    Ranges gaps = new Ranges(gapSpans.stream().map(Span::range).toList());
-    return new Coverage(kept.start(), furthestRemoval, kept.end(), gaps, gapSpans);
+    List<Span> coldSpans = version < WITH_COLD ? List.of() : in.list(Span::read);
+    List<Span> known = Stream.concat(gapSpans.stream(), coldSpans.stream()).toList();
+    return new Coverage(
+        kept.start(), furthestRemoval, kept.end(), ranges(gapSpans), ranges(coldSpans), known);
   }
 
   WireWriter writeTo(WireWriter out) {
     furthestRemoval.writeTo(new Span(removed, end).writeTo(out));
-    return out.list(gapSpans, (to, gap) -> gap.writeTo(to));
+    out.list(gapSpans, (to, gap) -> gap.writeTo(to));
+    return out.list(coldSpans, (to, stretch) -> stretch.writeTo(to));
+  }
+
+  private static Ranges ranges(List<Span> spans) {
+    return new Ranges(spans.stream().map(Span::range).toList());
+  }
+
+  private List<Span> spans(Ranges ranges, List<Span> known) {
+    return ranges.list().stream()
+        .map(
+            range ->
+                new Span(
+                    find(range.from(), known).orElseThrow(),
+                    find(range.until(), known).orElseThrow()))
+        .toList();
   }
 
   /** All before this has been given up for good, as a rule because {@code keep} passed it. */
@@ -93,6 +120,32 @@ public final class Coverage {
     return Ranges.of(range()).without(gaps);
   }
 
+  /** The part of {@link #present} that only the cold store has. */
+  public Ranges cold() {
+    return cold;
+  }
+
+  /** The part of {@link #present} that is on this disk. */
+  public Ranges local() {
+    return present().without(cold);
+  }
+
+  List<Span> coldSpans() {
+    return coldSpans;
+  }
+
+  /** Whether a reader that starts at that time starts within a cold stretch. */
+  public boolean isColdAt(long micros) {
+    return coldSpans.stream()
+        .anyMatch(
+            span -> span.start().reachMicros() < micros && micros <= span.end().reachMicros());
+  }
+
+  /** The cold stretch that has that position. */
+  Optional<Span> coldAt(long position) {
+    return coldSpans.stream().filter(span -> span.range().contains(position)).findFirst();
+  }
+
   /** Whether a piece fits into one of the gaps. */
   boolean admits(Span piece) {
     return !piece.range().isEmpty()
@@ -103,9 +156,9 @@ public final class Coverage {
     return removed.position() <= position && position < end.position() && !gaps.contains(position);
   }
 
-  /** The boundary at that position, if the series or one of its gaps begins or ends there. */
+  /** The boundary at that position, if the series, a gap or a cold stretch has an end there. */
   Optional<Boundary> edgeAt(long position) {
-    return find(position, gapSpans);
+    return find(position, edges());
   }
 
   /** With a span that files now cover. If it starts beyond the end, that leaves a gap. */
@@ -117,21 +170,31 @@ public final class Coverage {
         isAllBack ? removed : furthestRemoval,
         end.orLater(held.end()),
         newGaps,
+        cold.without(held.range()),
         edgesAnd(held));
   }
 
+  /** As {@link #with}, for a span that the cold store has. */
+  Coverage withCold(Span stored) {
+    Coverage all = with(stored);
+    Ranges newCold = cold.with(stored.range());
+    return new Coverage(removed, all.furthestRemoval, all.end, all.gaps, newCold, edgesAnd(stored));
+  }
+
   Coverage withGap(Span lost) {
-    return new Coverage(removed, furthestRemoval, end, gaps.with(lost.range()), edgesAnd(lost));
+    return new Coverage(
+        removed, furthestRemoval, end, gaps.with(lost.range()), cold, edgesAnd(lost));
   }
 
   Coverage removedBefore(Boundary first) {
-    return new Coverage(removed.orLater(first), furthestRemoval, end, gaps, gapSpans);
+    return new Coverage(removed.orLater(first), furthestRemoval, end, gaps, cold, edges());
   }
 
   /** What was removed is a gap again. */
   Coverage restoredFrom(Boundary origin) {
     Ranges newGaps = gaps.with(origin.position(), removed.position());
-    return new Coverage(origin, furthestRemoval, end, newGaps, edgesAnd(new Span(origin, removed)));
+    return new Coverage(
+        origin, furthestRemoval, end, newGaps, cold, edgesAnd(new Span(origin, removed)));
   }
 
   /** Positions beyond the new end may be used again, so they no longer count as removed either. */
@@ -141,11 +204,16 @@ public final class Coverage {
         furthestRemoval.orEarlier(newEnd),
         end.orEarlier(newEnd),
         gaps,
-        gapSpans);
+        cold,
+        edges());
+  }
+
+  private List<Span> edges() {
+    return Stream.concat(gapSpans.stream(), coldSpans.stream()).toList();
   }
 
   private List<Span> edgesAnd(Span more) {
-    return Stream.concat(gapSpans.stream(), Stream.of(new Span(removed, end), more)).toList();
+    return Stream.concat(edges().stream(), Stream.of(new Span(removed, end), more)).toList();
   }
 
   /** A boundary with a hash is exact, so it goes before one that was only estimated. */
@@ -158,6 +226,6 @@ public final class Coverage {
 
   @Override
   public String toString() {
-    return range() + ", without " + gaps;
+    return range() + ", without " + gaps + (cold.isEmpty() ? "" : ", and cold " + cold);
   }
 }

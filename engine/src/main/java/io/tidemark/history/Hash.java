@@ -29,6 +29,13 @@ public final class Hash {
     this.bytes = bytes;
   }
 
+  /** The hash of some bytes, outside any chain. */
+  static Hash of(byte[] bytes, int offset, int length) {
+    MessageDigest digest = DIGEST.get();
+    digest.update(bytes, offset, length);
+    return new Hash(digest.digest());
+  }
+
   static Hash read(WireReader in) {
     byte[] bytes = in.bytes();
     if (bytes.length != 0 && bytes.length != BYTES) {

@@ -1,5 +1,7 @@
 package io.tidemark.history;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.history.Message.Excerpt;
 import io.tidemark.history.Message.Fetch;
 import io.tidemark.history.Message.Inventory;
@@ -21,6 +23,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +65,7 @@ public final class History {
   /** As {@link #restoreRemoved} has found it, for the catalogs that are loaded after that. */
   private long keptFromMicros = Micros.NEVER;
 
-  private History(Host host) {
+  private History(Host host, Optional<ColdContext> cold) {
     this.host = host;
     reader = host.worker("history-reads", host.loop());
     scrubber = new Scrubber(host, reader, catalogs.values());
@@ -72,14 +77,25 @@ public final class History {
             (long) (host.layout().settings().copyBytesPerSecond() / (double) (1 << 20) * megabyte),
             () -> host.counters().add(Counter.COPY_THROTTLE_WAITS, 1));
     Worker writer = host.worker("history-writes", host.loop());
-    context = new Context(host, () -> conditions, writer, throttle, new HashSet<>());
+    context = new Context(host, () -> conditions, writer, throttle, new HashSet<>(), cold);
   }
 
-  /** Loads every catalog that the disk lets it read just now. It blocks. */
+  /** Loads every catalog that the disk lets it read just now. It blocks, and uses no cold store. */
   public static History open(Host host) throws IOException {
-    History history = new History(host);
+    return load(new History(host, Optional.empty()));
+  }
+
+  /**
+   * The same with the host's cold store, if it has one. No call goes there before {@link #enter}.
+   */
+  public static History open(Host host, Supplier<ColdStore.Description> cluster)
+      throws IOException {
+    return load(new History(host, ColdContext.of(host, cluster)));
+  }
+
+  private static History load(History history) throws IOException {
     try {
-      history.addCatalogs(Catalog.list(host.disk()));
+      history.addCatalogs(Catalog.list(history.host.disk()));
     } catch (DiskUnavailableException e) {
       warnUnreadable(SeriesId.ROOT, e);
     }
@@ -108,7 +124,8 @@ public final class History {
   }
 
   private void addCatalogs(List<SeriesId> onDisk) {
-    onDisk.forEach(id -> catalogs.putIfAbsent(id, Catalog.unloaded(host.disk(), id)));
+    onDisk.forEach(
+        id -> catalogs.putIfAbsent(id, Catalog.unloaded(host.disk(), id, coldSeries(id))));
     isListed = true;
   }
 
@@ -187,7 +204,18 @@ public final class History {
   }
 
   private Catalog newCatalog(SeriesId id) {
-    return isListed ? new Catalog(host.disk(), id) : Catalog.unloaded(host.disk(), id);
+    return isListed
+        ? new Catalog(host.disk(), id, coldSeries(id))
+        : Catalog.unloaded(host.disk(), id, coldSeries(id));
+  }
+
+  private Optional<ColdSeries> coldSeries(SeriesId id) {
+    return context.cold().map(cold -> cold.series(id));
+  }
+
+  /** As {@link #catalog}, but a question about a series does not make the node keep one. */
+  private Catalog catalogOrEmpty(SeriesId id) {
+    return catalogs.containsKey(id) ? catalog(id) : new Catalog(host.disk(), id);
   }
 
   private boolean isLoaded(SeriesId id) {
@@ -209,6 +237,61 @@ public final class History {
     for (int number : numbers(kind)) {
       series(new SeriesId(kind, number)).ifPresent(one -> one.policy().keepFrom(micros));
     }
+  }
+
+  /** Applies {@code keep_local}: files that lie wholly before that time go once they are cold. */
+  public void keepLocalFrom(SeriesKind kind, long micros) {
+    for (int number : numbers(kind)) {
+      series(new SeriesId(kind, number)).ifPresent(one -> one.policy().keepLocalFrom(micros));
+    }
+  }
+
+  /** Begins to use the cold store, once it is confirmed which cluster this node belongs to. */
+  public void enter(int identity) {
+    context.cold().ifPresent(cold -> cold.store().enter(identity));
+  }
+
+  /** Uploads what the cold store lacks now, and not at the end of the period. */
+  public void hurryUploads() {
+    coldSyncs().forEach(ColdSync::hurry);
+  }
+
+  /** Empty without a cold store. */
+  public Optional<ColdStatus> coldStatus() {
+    long latestMicros =
+        catalogs.values().stream()
+            .mapToLong(one -> one.coverage().end().latestMicros())
+            .max()
+            .orElse(Micros.BEGINNING);
+    return context
+        .cold()
+        .map(
+            cold ->
+                coldSyncs()
+                    .map(ColdSync::status)
+                    .reduce(new ColdStatus(latestMicros, 0, List.of()), ColdStatus::and));
+  }
+
+  private Stream<ColdSync> coldSyncs() {
+    return List.copyOf(catalogs.keySet()).stream()
+        .flatMap(id -> series(id).flatMap(Series::cold).stream());
+  }
+
+  /**
+   * Windows that this node has, but should compute again, since they can't go to the cold store
+   * without a second author. A draft of them is read, and then discarded.
+   */
+  public Ranges unwitnessed(SeriesId id) {
+    return witnesses(id).map(Witnesses::wanted).orElse(Ranges.NONE);
+  }
+
+  /** Earlier windows can't be computed again, so they go to the cold store as they are. */
+  public void doWithoutWitnessBefore(SeriesId id, long micros) {
+    witnesses(id).ifPresent(one -> one.giveUpBefore(micros));
+  }
+
+  private Optional<Witnesses> witnesses(SeriesId id) {
+    return series(id).flatMap(Series::cold).map(ColdSync::witnesses);
   }
 
   /** A reader was turned away. While it keeps asking, that range goes first, on a stand-in too. */
@@ -285,11 +368,39 @@ public final class History {
       series(id).ifPresent(one -> one.onInventory(from, inventory));
     } else if (message instanceof Excerpt excerpt) {
       series(id).ifPresent(one -> one.onExcerpt(from, excerpt));
+    } else if (message instanceof Message.Inquiry inquiry) {
+      answer(from, id, inquiry);
+    } else if (message instanceof Message.Statement statement) {
+      series(id).flatMap(Series::cold).ifPresent(one -> one.onStatement(from, statement));
     }
   }
 
+  /** It needs no cold store of its own. A disk that can't be read just now bears no witness. */
+  private void answer(int asker, SeriesId id, Message.Inquiry inquiry) {
+    if (openFetches >= MAX_OPEN_FETCHES || !rules.containsKey(id.kind())) {
+      return;
+    }
+    openFetches++;
+    Catalog catalog = catalogOrEmpty(id);
+    SeriesRules rulesOfKind = requireNonNull(rules.get(id.kind()));
+    Optional<Range> range = inquiry.range().filter(unused -> id.kind().positionsAreTimes());
+    long maxBytes = 2L * host.tuning().get(SizeLimit.COLD_PIECE_BYTES);
+    Consumer<Testimony> reply =
+        has ->
+            send(
+                asker,
+                new Message.Statement(inquiry.id(), catalog.coverage().removed(), has).toBytes(id));
+    reader.attempt(
+        () ->
+            range.isEmpty()
+                ? Testimony.NONE
+                : Testimony.of(catalog, rulesOfKind, range.get(), maxBytes),
+        reply,
+        failure -> reply.accept(Testimony.NONE));
+  }
+
   private Inventory inventory(SeriesId id, Survey survey) {
-    Catalog catalog = catalogs.getOrDefault(id, new Catalog(host.disk(), id));
+    Catalog catalog = catalogOrEmpty(id);
     Optional<SeriesRules> known = series(id).map(one -> rules.get(id.kind()));
     known.ifPresent(one -> one.onWanted(id.number()));
     Coverage coverage = catalog.coverage();
@@ -298,7 +409,8 @@ public final class History {
         host.layout().version(),
         coverage.removed().position(),
         coverage.furthestRemoval(),
-        coverage.present().without(catalog.damaged()).without(catalog.unreadable()),
+        coverage.local().without(catalog.damaged()).without(catalog.unreadable()),
+        coverage.cold(),
         catalog.doubtful(),
         id.kind() == SeriesKind.ARCHIVE ? laneStarts() : List.of());
   }
@@ -315,7 +427,7 @@ public final class History {
       return;
     }
     openFetches++;
-    Catalog catalog = catalogs.getOrDefault(id, new Catalog(host.disk(), id));
+    Catalog catalog = catalogOrEmpty(id);
     int maxBytes = fetch.urgency().speed * host.tuning().get(SizeLimit.HISTORY_REPLY_BYTES);
     int partBytes = host.tuning().get(SizeLimit.HISTORY_PART_BYTES);
     byte[] nothing = new Excerpt(fetch.id(), 0, List.of(), Optional.empty()).toBytes(id);

@@ -28,20 +28,31 @@ public final class HistoryReader implements Closeable {
 
   private final Disk disk;
   private final Catalog catalog;
+
+  /** Empty if this reader must not wait for the cold store. */
+  private final Optional<ColdSeries> cold;
+
   private Optional<Opened> current = Optional.empty();
 
-  HistoryReader(Disk disk, Catalog catalog) {
+  HistoryReader(Disk disk, Catalog catalog, Optional<ColdSeries> cold) {
+    this.cold = cold;
     this.disk = disk;
     this.catalog = catalog;
   }
 
   /** The block that covers a position. It may also have earlier records, or none at all. */
   public Block block(long position) throws IOException {
+    if (isCold(position)) {
+      return cold.orElseThrow().read(position, store -> store.block(position));
+    }
     return read(position, entry(position).block(), StoredBlock::decode);
   }
 
   /** One attachment of the record at a position. */
   public byte[] attachment(long position, int index) throws IOException {
+    if (isCold(position)) {
+      return cold.orElseThrow().read(position, store -> store.attachment(position, index));
+    }
     List<Location> attachments = entry(position).attachments();
     if (index >= attachments.size()) {
       // Since the caller learnt of it, the record has been replaced by another node's.
@@ -72,12 +83,16 @@ public final class HistoryReader implements Closeable {
     for (long step = 1; low.position() < high.position(); step = Math.min(2 * step, 1L << 61)) {
       long half = (high.position() - low.position() + 1) / 2;
       long position = high.position() - Math.min(step, half);
-      Optional<Span> gap = coverage.gapAt(position);
+      Optional<Span> gap = coverage.gapAt(position).or(() -> coverage.coldAt(position));
       Span span = gap.isPresent() ? gap.get() : entry(position).span();
       if (span.end().reachMicros() < micros) {
         low = span.end();
       } else if (span.start().reachMicros() >= micros) {
         high = span.start();
+      } else if (isCold(position)) {
+        return span.start()
+            .orLater(cold.orElseThrow().read(position, store -> store.lastBoundaryBefore(micros)))
+            .orEarlier(span.end());
       } else {
         return gap.isPresent() ? span.start() : low.orLater(lastBefore(block(position), micros));
       }
@@ -102,14 +117,15 @@ public final class HistoryReader implements Closeable {
    */
   public Ranges damagedIndexes(Range range) throws IOException {
     Ranges damaged = Ranges.NONE;
-    for (long position = range.from(); position < range.until(); ) {
+    Ranges elsewhere = catalog.coverage().cold();
+    for (long position = elsewhere.skip(range.from()); position < range.until(); ) {
       Opened opened = open(position);
       Range covered = opened.outline().range();
       if (!ActiveFile.isOpen(opened.outline().path())
           && !noting(covered, opened.file()::savedIndex).ranges().equals(Ranges.of(covered))) {
         damaged = damaged.with(covered);
       }
-      position = covered.until();
+      position = elsewhere.skip(covered.until());
     }
     return damaged;
   }
@@ -119,6 +135,10 @@ public final class HistoryReader implements Closeable {
    * its headers, and after a file's last block, the index.
    */
   public void verify(long position) throws IOException {
+    if (isCold(position)) {
+      cold.orElseThrow().read(position, store -> store.verify(position));
+      return;
+    }
     Entry entry = entry(position);
     boolean endsFile = entry.span().range().until() == fileRange(position).until();
     HistoryFile file = open(position).file();
@@ -178,6 +198,10 @@ public final class HistoryReader implements Closeable {
       throw catalog.damage(range, "Its file has been cut short.");
     }
     return part;
+  }
+
+  private boolean isCold(long position) {
+    return cold.isPresent() && catalog.coverage().cold().contains(position);
   }
 
   /** Makes a call to the disk, without which that range can't be read. */

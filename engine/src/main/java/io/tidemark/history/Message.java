@@ -9,7 +9,8 @@ import java.util.Optional;
 
 /**
  * What nodes say to each other about one series. A {@link Survey} is answered by an {@link
- * Inventory}, and a {@link Fetch} by an {@link Excerpt}. An answer repeats its question's id.
+ * Inventory}, a {@link Fetch} by an {@link Excerpt}, and an {@link Inquiry} by a {@link Statement}.
+ * An answer repeats its question's id.
  */
 sealed interface Message {
   /** The order is part of the format. */
@@ -17,7 +18,9 @@ sealed interface Message {
     SURVEY,
     INVENTORY,
     FETCH,
-    EXCERPT;
+    EXCERPT,
+    INQUIRY,
+    STATEMENT;
 
     private WireWriter writeTo(WireWriter out) {
       return out.varint(ordinal());
@@ -38,6 +41,7 @@ sealed interface Message {
               Boundary.read(in),
               Ranges.read(in),
               Ranges.read(in),
+              Ranges.read(in),
               in.list(LaneStart::read));
       case FETCH ->
           new Fetch(
@@ -48,6 +52,9 @@ sealed interface Message {
               in.bool()
                   ? Optional.of(new Resume(in.int64(), in.natural(), in.natural()))
                   : Optional.empty());
+      case INQUIRY ->
+          new Inquiry(in.int64(), in.bool() ? Optional.of(Range.read(in)) : Optional.empty());
+      case STATEMENT -> new Statement(in.int64(), Boundary.read(in), Testimony.read(in));
       case EXCERPT ->
           new Excerpt(
               in.int64(),
@@ -75,6 +82,7 @@ sealed interface Message {
    * @param layoutVersion that of the layout by which it decides what to keep
    * @param removedBefore it has given up all earlier positions
    * @param present all that it can give, which leaves out what it knows to be damaged or unreadable
+   * @param cold what it has left to the cold store
    * @param doubtful what it may have, but can't vouch for just now. Nobody frees a copy of that on
    *     its word, and nobody gives it up
    * @param lanes for an archive, where the node's lanes begin. They could give the windows again
@@ -85,6 +93,7 @@ sealed interface Message {
       long removedBefore,
       Boundary furthestRemoval,
       Ranges present,
+      Ranges cold,
       Ranges doubtful,
       List<LaneStart> lanes)
       implements Message {
@@ -92,13 +101,13 @@ sealed interface Message {
     public WireWriter writeTo(WireWriter out) {
       Type.INVENTORY.writeTo(out).int64(id).varint(layoutVersion).int64(removedBefore);
 
-      present.writeTo(furthestRemoval.writeTo(out));
+      cold.writeTo(present.writeTo(furthestRemoval.writeTo(out)));
       return doubtful.writeTo(out).list(lanes, (to, one) -> one.writeTo(to));
     }
 
     /** All that it has, or may turn out to have. */
     Ranges possible() {
-      return present.with(doubtful);
+      return present.with(cold).with(doubtful);
     }
   }
 
@@ -216,6 +225,24 @@ sealed interface Message {
 
     void writeTo(WireWriter out) {
       span.writeTo(out).list(blocks, (to, block) -> block.writeTo(to));
+    }
+  }
+
+  /** Comes before an upload to the cold store. It names a range if that needs a witness. */
+  record Inquiry(long id, Optional<Range> range) implements Message {
+    @Override
+    public WireWriter writeTo(WireWriter out) {
+      Type.INQUIRY.writeTo(out).int64(id).bool(range.isPresent());
+      range.ifPresent(one -> one.writeTo(out));
+      return out;
+    }
+  }
+
+  /** How far a node's {@code keep} has come, and what the node has of that range. */
+  record Statement(long id, Boundary removed, Testimony has) implements Message {
+    @Override
+    public WireWriter writeTo(WireWriter out) {
+      return has.writeTo(removed.writeTo(Type.STATEMENT.writeTo(out).int64(id)));
     }
   }
 }

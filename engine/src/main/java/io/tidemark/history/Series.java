@@ -36,6 +36,7 @@ final class Series {
   private final SeriesPolicy policy;
   private final Sources sources;
   private final Copier copier;
+  private final Optional<ColdSync> cold;
 
   /** The coverage when the rules were last told of a change. */
   private Coverage told;
@@ -54,6 +55,10 @@ final class Series {
     policy = new SeriesPolicy(context, catalog, rules);
     sources = new Sources(context.host(), catalog.id());
     copier = new Copier(context, catalog, policy, sources, this::advance);
+    cold =
+        context
+            .cold()
+            .map(store -> new ColdSync(context, store, catalog, rules, policy, this::advance));
     told = Coverage.empty(catalog.id().kind());
   }
 
@@ -64,6 +69,17 @@ final class Series {
   void tick() {
     policy.tick();
     advance();
+    cold.ifPresent(sync -> sync.tick(unoffered()));
+  }
+
+  Optional<ColdSync> cold() {
+    return cold;
+  }
+
+  /** What should be copied now, and no node offers: all have been asked, or some left it cold. */
+  private Ranges unoffered() {
+    Ranges rest = policy.wanted().without(sources.offered());
+    return sources.hasSearchedEverywhere() ? rest : rest.within(sources.cold());
   }
 
   void onInventory(int from, Inventory inventory) {
@@ -103,6 +119,11 @@ final class Series {
           "It had decided to delete %s before it needed that again, and waits for its disk."
               .formatted(folder));
     }
+    if (cold.isEmpty() && !catalog.coverage().cold().isEmpty()) {
+      return Optional.of(
+          "It has left some of %s to the cold store, and the setting cold is not set."
+              .formatted(folder));
+    }
     Ranges unreadable = catalog.unreadable();
     if (!unreadable.isEmpty()) {
       return Optional.of(
@@ -119,8 +140,12 @@ final class Series {
   /** As {@link History#unavailable}. */
   Ranges unavailable() {
     return sources.hasSearchedEverywhere()
-        ? policy.wanted().without(sources.offered()).without(rules.lost(catalog.id().number()))
+        ? unoffered().without(inColdStore()).without(rules.lost(catalog.id().number()))
         : Ranges.NONE;
+  }
+
+  private Ranges inColdStore() {
+    return sources.cold().with(cold.map(ColdSync::stored).orElse(Ranges.NONE));
   }
 
   /** As {@link History#prospect}. */
@@ -136,6 +161,9 @@ final class Series {
       return policy.awaitsOperator()
           ? "and stands in for a region that is away; 'members remove --gone' has them copied"
           : "and copies them if the node that it stands in for is away for copy_delay";
+    }
+    if (!wanted.without(sources.offered()).within(inColdStore()).isEmpty()) {
+      return "and is looking for them in the cold store";
     }
     return wanted.without(sources.offered()).isEmpty()
         ? "and is copying them"

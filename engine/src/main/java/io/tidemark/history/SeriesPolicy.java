@@ -44,6 +44,7 @@ final class SeriesPolicy {
   private Awaited awaited = new Awaited(new Range(0, 0), Micros.BEGINNING, Micros.BEGINNING);
   private long standInSinceMicros = Micros.NEVER;
   private long keptFromMicros = Micros.BEGINNING;
+  private long localFromMicros = Micros.BEGINNING;
 
   SeriesPolicy(Context context, Catalog catalog, SeriesRules rules) {
     this.context = context;
@@ -244,6 +245,16 @@ final class SeriesPolicy {
 
   // When the files may be deleted.
 
+  void keepLocalFrom(long micros) {
+    localFromMicros = micros;
+  }
+
+  /** What lies before this time need not be on this disk, if the cold store has it. */
+  long localFromMicros() {
+    return Math.min(
+        localFromMicros, Math.min(rules.recentFromMicros(number), rules.neededFromMicros(number)));
+  }
+
   boolean hasFilesToRelease() {
     return duty() == Duty.FORMER && catalog.hasFiles();
   }
@@ -267,7 +278,7 @@ final class SeriesPolicy {
   private boolean covers(Inventory other, Ranges own) {
     return other.layoutVersion() == context.host().layout().version()
         && own.within(other.doubtful()).end() <= other.removedBefore()
-        && own.without(other.present()).end() <= other.removedBefore();
+        && own.without(other.present()).without(other.cold()).end() <= other.removedBefore();
   }
 
   private static boolean contains(int[] nodes, int node) {

@@ -35,6 +35,21 @@ public interface SeriesRules {
     return Micros.NEVER;
   }
 
+  /**
+   * For archives: who computed a record, and what came out. Unlike the others, it is called in
+   * jobs.
+   *
+   * @throws io.tidemark.wire.MalformedException if the record can't be read
+   */
+  default Computed computed(int number, HistoryRecord record) {
+    throw new UnsupportedOperationException("Only an archive's records have authors.");
+  }
+
+  /** For archives: the positions that one owner may store in the cold store by itself. */
+  default Ranges needsNoWitness(int number) {
+    return Ranges.NONE;
+  }
+
   /** Another node is looking for some of the series. What is only in memory should be appended. */
   default void onWanted(int number) {}
 

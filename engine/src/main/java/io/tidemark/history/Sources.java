@@ -105,6 +105,11 @@ final class Sources {
     return inventories().stream().map(Inventory::possible).reduce(Ranges.NONE, Ranges::with);
   }
 
+  /** What those nodes have left to the cold store. */
+  Ranges cold() {
+    return inventories().stream().map(Inventory::cold).reduce(Ranges.NONE, Ranges::with);
+  }
+
   /** The newest part of a range that any node offers, from the nearest such node. */
   Optional<Offer> newestWithin(Range wanted) {
     return offersWithin(wanted).stream()

@@ -126,6 +126,7 @@ final class NodeHealth {
         store.unavailableEntries(),
         history.scrubProgress(SeriesKind.LANE),
         history.scrubProgress(SeriesKind.ARCHIVE),
+        history.coldStatus(),
         ingest.holds().byName(ingest.promisedMicros()),
         owner.incomplete().anywhere().spans(),
         survival(),

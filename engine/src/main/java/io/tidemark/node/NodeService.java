@@ -68,6 +68,9 @@ public interface NodeService {
 
   NodeStatus status();
 
+  /** Has this node upload now what the cold store lacks, if there is one. */
+  void hurryUploads();
+
   /**
    * Takes the operator's word that this node's data folder was only moved.
    *

@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.cluster.Survival;
 import io.tidemark.gossip.Trouble;
+import io.tidemark.history.ColdStatus;
 import io.tidemark.history.ScrubProgress;
 import io.tidemark.ingest.Holds;
 import io.tidemark.lane.UnavailableEntries;
@@ -10,6 +11,7 @@ import io.tidemark.result.IncompleteSpan;
 import io.tidemark.time.Stamp;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,7 @@ public record NodeStatus(
     List<UnavailableEntries> unavailableEntries,
     ScrubProgress laneScrub,
     ScrubProgress archiveScrub,
+    Optional<ColdStatus> cold,
     Map<String, Holds.Hold> holds,
     List<IncompleteSpan> incomplete,
     Survival survival,

@@ -10,6 +10,7 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
 import io.tidemark.host.Timing;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
@@ -25,6 +26,8 @@ import org.slf4j.LoggerFactory;
  * <p>Running time is counted even while {@code keep} is unset, so that setting it frees space at
  * once. The count is saved now and then, and fetched from peers, so that a node with a new disk
  * does not keep history twice as long.
+ *
+ * <p>It applies {@code keep_local} too. That loses nothing, so the clock is enough for it.
  */
 final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
@@ -38,13 +41,20 @@ final class Retention {
   private final Clock clock;
   private final ClusterProgress progress;
   private final LongConsumer removeBefore;
+  private final LongConsumer keepLocalFrom;
   private final StateSaver<HistoryAges> saver;
   private final HistoryAges ages;
   private long tickedAtMicros;
   private long upMicros;
   private long saveAtUpMicros = 2 * Timing.REFRESH_MICROS;
 
-  Retention(Host host, Clock clock, ClusterProgress progress, LongConsumer removeBefore) {
+  Retention(
+      Host host,
+      Clock clock,
+      ClusterProgress progress,
+      LongConsumer removeBefore,
+      LongConsumer keepLocalFrom) {
+    this.keepLocalFrom = keepLocalFrom;
     this.host = host;
     this.clock = clock;
     this.progress = progress;
@@ -94,6 +104,14 @@ final class Retention {
       askPeers();
     }
     Settings settings = host.layout().settings();
+    if (host.coldStore().isPresent()) {
+      long oldestLocal =
+          Math.min(
+              clock.passedMicros() - settings.cold().keepLocalMicros(),
+              progress.storedBeforeMicros());
+      keepLocalFrom.accept(
+          oldestLocal > 0 ? oldestLocal - settings.recomputeMicros() : Micros.BEGINNING);
+    }
     if (settings.keepMicros() == 0) {
       return;
     }

@@ -4,7 +4,10 @@ import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.history.Catalog;
+import io.tidemark.history.Computed;
 import io.tidemark.history.History;
+import io.tidemark.history.HistoryRecord;
+import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
@@ -13,6 +16,8 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.SpillFiles;
+import io.tidemark.owner.archive.StoredWindow;
+import io.tidemark.owner.state.Digests;
 import io.tidemark.owner.state.ReadMemory;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.WorkMemory;
@@ -182,6 +187,21 @@ final class Archives implements SeriesRules {
   @Override
   public Ranges lost(int partition) {
     return losses.onlyInArchives(partition, settings);
+  }
+
+  @Override
+  public Computed computed(int partition, HistoryRecord record) {
+    StoredWindow stored = StoredWindow.of(partition, record, settings);
+    return new Computed(
+        new Range(stored.startMicros(), stored.endMicros()),
+        stored.author().node(),
+        Digests.of(stored.finals()));
+  }
+
+  /** Owners may differ on incomplete windows, and lost ones can't be computed again. */
+  @Override
+  public Ranges needsNoWitness(int partition) {
+    return lost(partition).with(losses.incomplete().of(partition).pairs());
   }
 
   @Override

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link Recomputation} for the gaps in a node's archives that {@link History} can't copy
- * from anywhere. One runs at a time, and what a reader waits for goes first. Used on the node's
- * loop.
+ * from anywhere, and for windows that need a second author before they go to the cold store. One
+ * runs at a time, and what a reader waits for goes first. Used on the node's loop.
  */
 final class GapFiller {
   private static final Logger LOG = LoggerFactory.getLogger(GapFiller.class);
@@ -117,10 +117,13 @@ final class GapFiller {
         .forEach(
             (partition, gap) -> {
               giveUpExpiredWindows(partition, recomputation.lacksEventsBefore(partition));
-              if (wanted(partition).within(recomputation.unfinished(partition)).isEmpty()) {
+              SeriesId id = SeriesId.archive(partition);
+              history.doWithoutWitnessBefore(id, recomputation.lacksEventsBefore(partition));
+              Ranges wanted = wanted(partition).with(history.unwitnessed(id));
+              if (wanted.within(recomputation.unfinished(partition)).isEmpty()) {
                 finished.add(partition);
                 long retryAt = host.loop().nowMicros() + settings.paced(Timing.FAILOVER_MICROS);
-                boolean failed = !wanted(partition).within(gap).isEmpty();
+                boolean failed = !wanted.within(gap).isEmpty();
                 failures.put(partition, failed ? new Failure(gap.until(), retryAt) : Failure.NONE);
               }
             });
@@ -167,7 +170,9 @@ final class GapFiller {
     if (gaps.isEmpty()) {
       return Optional.empty();
     }
-    LOG.info("No other node has these windows, so they are computed from the lanes: {}.", gaps);
+    LOG.info(
+        "No other node has these windows, or can confirm them, so they are computed from the lanes: {}.",
+        gaps);
     host.counters().add(Counter.ARCHIVE_RECOMPUTATIONS, 1);
     return Optional.of(
         new Recomputation(
@@ -204,7 +209,8 @@ final class GapFiller {
     return gaps.stream()
         .filter(gap -> gap.until() > failure(partition).untilMicros())
         .findFirst()
-        .or(() -> gaps.stream().findFirst());
+        .or(() -> gaps.stream().findFirst())
+        .or(() -> first(history.unwitnessed(SeriesId.archive(partition))));
   }
 
   private Ranges unavailable(int partition) {

@@ -40,7 +40,7 @@ final class Salvage {
   Optional<NavigableMap<Integer, Ranges>> survey() {
     NavigableMap<Integer, Ranges> found = new TreeMap<>();
     for (Catalog catalog : archives.catalogs()) {
-      Ranges times = catalog.coverage().present();
+      Ranges times = catalog.coverage().local();
       Optional<ShardHandle> shard = frozenShardOf.apply(catalog.id().number());
       if (shard.isPresent()) {
         if (shard.get().unstoredTimes().isEmpty()) {

@@ -28,6 +28,7 @@ final class HistoryCluster {
   int[] current = proper;
   long recentFromMicros = Micros.NEVER;
   Ranges lost = Ranges.NONE;
+  Epoch epoch = Epoch.FIRST;
 
   private final Map<Integer, TestNode> nodes = new HashMap<>();
 
@@ -36,7 +37,7 @@ final class HistoryCluster {
   }
 
   HistoryCluster(String keep, int copyRate) {
-    Map<String, String> settings =
+    this(
         Map.of(
             "copy_delay",
             "30s",
@@ -45,7 +46,10 @@ final class HistoryCluster {
             "keep",
             keep,
             "replicas",
-            "3");
+            "3"));
+  }
+
+  HistoryCluster(Map<String, String> settings) {
     world = new World(1, Cluster.standard(12, Settings.of(settings)));
     world.machines().forEach(machine -> machine.setTuning(HistoryCluster::size));
     world.network().drop((from, to, message) -> away.contains(from) || away.contains(to));
@@ -63,6 +67,9 @@ final class HistoryCluster {
       case HISTORY_REPLY_BYTES -> REPLY_BYTES;
       case COPY_MEGABYTE_BYTES -> OLD_BYTES_PER_SECOND / 8;
       case LANE_COPY_BYTES_PER_SECOND -> RECENT_BYTES_PER_SECOND;
+      case COLD_PIECE_BYTES -> 8 << 10;
+      case COLD_OBJECT_BYTES -> 2 << 10;
+      case COLD_PAGE_REFS -> 2;
       default -> limit.usual();
     };
   }
@@ -98,7 +105,9 @@ final class HistoryCluster {
     TestNode(Host host) throws IOException {
       this.host = host;
       disk = world.machine(host.self()).disk();
-      history = History.open(host);
+      SampleCluster cluster = new SampleCluster(epoch);
+      history = History.open(host, () -> cluster);
+      history.enter(SampleCluster.IDENTITY);
       history.restoreRemoved(Micros.NEVER);
       history.register(SeriesKind.LANE, this);
       history.register(SeriesKind.ARCHIVE, this);
@@ -145,6 +154,14 @@ final class HistoryCluster {
     @Override
     public long recomputableFrom(long lanesRemovedUpToMicros) {
       return lanesRemovedUpToMicros + 2 * Micros.SECOND;
+    }
+
+    /** Owners from 100 on have a bug. */
+    @Override
+    public Computed computed(int series, HistoryRecord record) {
+      int owner = record.body()[0];
+      Range window = new Range(record.position(), record.position() + Micros.SECOND);
+      return new Computed(window, owner, owner < 100 ? 1 : 2);
     }
 
     @Override

@@ -37,7 +37,8 @@ class RetentionTest implements Clock {
                   () -> progress.columnStored(0, stalled ? World.EPOCH_MICROS : passedMicros()));
           removedBefore[host.self()] = 0;
           Retention retention =
-              new Retention(host, this, progress, time -> removedBefore[host.self()] = time);
+              new Retention(
+                  host, this, progress, time -> removedBefore[host.self()] = time, time -> {});
           return (from, message) ->
               retention.receive(from, new WireReader(message, 1, message.length - 1));
         });

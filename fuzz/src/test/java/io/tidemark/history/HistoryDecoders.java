@@ -5,6 +5,7 @@ import io.tidemark.history.Message.Excerpt;
 import io.tidemark.history.Message.Piece;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.wire.Checksums;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -31,7 +32,10 @@ public final class HistoryDecoders implements FuzzTarget {
       WireReader in = new WireReader(input);
       switch (in.int8() % 3) {
         case INDEX -> FileIndex.read(in).entryAt(END / 2);
-        case COVERAGE -> Coverage.read(in).removedBefore(Boundary.ofTime(END)).present();
+        case COVERAGE ->
+            Coverage.read(in, Format.COVERAGE_FILE.version())
+                .removedBefore(Boundary.ofTime(END))
+                .present();
         default -> {
           SeriesId series = SeriesId.read(in);
           if (Message.read(in) instanceof Excerpt excerpt) {
@@ -100,7 +104,14 @@ public final class HistoryDecoders implements FuzzTarget {
               ExcerptReader.read(catalog, fetch, 0, 1 << 20, 1 << 20),
               ExcerptReader.read(catalog, fetch, 0, 1 << 20, 4),
               new Message.Inventory(
-                  1, 2, 4, coverage.end(), coverage.present(), coverage.gaps(), lanes))) {
+                  1,
+                  2,
+                  4,
+                  coverage.end(),
+                  coverage.present(),
+                  coverage.cold(),
+                  coverage.gaps(),
+                  lanes))) {
         byte[] bytes = message.toBytes(catalog.id());
         bytes[0] = MESSAGE;
         seeds.add(bytes);

@@ -19,6 +19,11 @@ public enum Counter {
   ARCHIVE_BYTES_COPIED("Bytes of stored finals and events that were copied into gaps."),
   ARCHIVE_RECOMPUTATIONS(
       "Times that no node had some old finals, so they were computed from the lanes."),
+  COLD_REQUESTS("Calls to the cold store."),
+  COLD_ERRORS("Calls to the cold store that failed, even after the client's own retries."),
+  COLD_DAMAGED_READS("Times that the cold store gave damaged bytes, or lacked an object."),
+  COLD_BYTES_UPLOADED("Bytes that this node wrote to the cold store."),
+  COLD_BYTES_READ("Bytes that this node read from the cold store, to check uploads too."),
   LANE_BYTES_READ("Bytes of lane entries that this node looked through to feed relays."),
   EVENT_BYTES_COMPUTED("Bytes of events that this owner took in, be they new or replayed."),
   SNAPSHOTS_INSTALLED("Times that a partition here caught up from another node's snapshot."),

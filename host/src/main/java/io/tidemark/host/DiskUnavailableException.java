@@ -8,7 +8,8 @@ import java.io.UncheckedIOException;
  * descriptor left, the disk had no room, or the device gave an error. This says nothing about what
  * the disk holds. It is unchecked so that no handler of damaged data catches it by accident.
  */
-public final class DiskUnavailableException extends UncheckedIOException {
+public sealed class DiskUnavailableException extends UncheckedIOException
+    permits ColdStoreException {
   private static final long serialVersionUID = 1;
 
   public DiskUnavailableException(IOException cause) {

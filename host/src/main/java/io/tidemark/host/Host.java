@@ -2,6 +2,7 @@ package io.tidemark.host;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.time.Loop;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** All that one node gets from the world. The server gives the real thing, the simulator a fake. */
@@ -32,6 +33,9 @@ public interface Host {
   Network network();
 
   Disk disk();
+
+  /** Empty unless the setting {@code cold} names one. */
+  Optional<ObjectStore> coldStore();
 
   /** A new queue for blocking work, whose results come back on {@code replyOn}. */
   Worker worker(String name, Loop replyOn);

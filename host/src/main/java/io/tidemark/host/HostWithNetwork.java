@@ -2,6 +2,7 @@ package io.tidemark.host;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.time.Loop;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** A host whose messages go through another network. */
@@ -49,6 +50,11 @@ public record HostWithNetwork(Host real, Network network) implements Host {
   @Override
   public Disk disk() {
     return real.disk();
+  }
+
+  @Override
+  public Optional<ObjectStore> coldStore() {
+    return real.coldStore();
   }
 
   @Override

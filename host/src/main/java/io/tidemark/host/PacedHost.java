@@ -3,6 +3,7 @@ package io.tidemark.host;
 import io.tidemark.cluster.Layout;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
@@ -75,6 +76,11 @@ public record PacedHost(Host real, Loop loop) implements Host {
   @Override
   public Disk disk() {
     return real.disk();
+  }
+
+  @Override
+  public Optional<ObjectStore> coldStore() {
+    return real.coldStore();
   }
 
   @Override

@@ -78,6 +78,14 @@ public enum SizeLimit {
   LANE_COPY_BYTES_PER_SECOND(4 << 20),
   /** A block of history that is larger than this is copied in parts of this size. */
   HISTORY_PART_BYTES(4 << 20),
+  /** One upload to the cold store ends once it has this much. */
+  COLD_PIECE_BYTES(128 << 20),
+  /** An upload is cut into objects of this size. A node has one in memory, and its copy. */
+  COLD_OBJECT_BYTES(16 << 20),
+  /** How many references a page of the cold store's index has. */
+  COLD_PAGE_REFS(32),
+  /** What a node remembers of its last reads from the cold store. */
+  COLD_CACHE_BYTES(16 << 20),
   /** How much history the scrubber reads between two pauses. */
   SCRUB_STEP_BYTES(1 << 20),
   /** What the setting {@code copy_mb_per_s} counts as a megabyte. */

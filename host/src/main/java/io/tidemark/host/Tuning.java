@@ -17,6 +17,7 @@ public interface Tuning {
           case UNCONFIRMED_BYTES -> (int) Math.min(size.usual(), heapBytes / 24);
           case REPLICATION_WINDOW_BYTES -> (int) Math.min(size.usual(), heapBytes / 48);
           case LANE_READ_BYTES, RELAY_BATCH_BYTES -> (int) Math.min(size.usual(), heapBytes / 512);
+          case COLD_OBJECT_BYTES, COLD_CACHE_BYTES -> (int) Math.min(size.usual(), heapBytes / 48);
           case SHARD_SLACK_PERCENT -> (int) (size.usual() * percent / 100);
           default -> size.usual();
         };

@@ -45,7 +45,8 @@ public record Settings(
     long copyBytesPerSecond,
     long copyDelayMicros,
     ClockFaults clockFaults,
-    String markDir) {
+    String markDir,
+    ColdSettings cold) {
 
   /**
    * One event has a result in each window that its stamp touches, and the heap keeps a little of
@@ -94,7 +95,8 @@ public record Settings(
           // snapshot,
           // at no further sync. It is off because only the operator knows a second device. Set it
           // wherever data disks have snapshots. See journal/copied-folders.md.
-          "");
+          "",
+          ColdSettings.OFF);
 
   /** These change only timing and space, so they may differ between nodes and between starts. */
   private static final Set<String> FREE =
@@ -107,7 +109,9 @@ public record Settings(
           "copy_mb_per_s",
           "copy_delay",
           "clock_faults",
-          "mark_dir");
+          "mark_dir",
+          "cold",
+          "keep_local");
 
   public Settings {
     require(
@@ -184,7 +188,8 @@ public record Settings(
         (long) number(all, "copy_mb_per_s") << 20,
         durationMicros(all, "copy_delay"),
         new ClockFaults(text(all, "clock_faults")),
-        text(all, "mark_dir"));
+        text(all, "mark_dir"),
+        new ColdSettings(text(all, "cold"), durationMicros(all, "keep_local")));
   }
 
   /** Whether some settings name {@code survive} or {@code owner_regions}. */
@@ -214,6 +219,8 @@ public record Settings(
     map.put("copy_delay", Micros.format(copyDelayMicros));
     map.put("clock_faults", clockFaults.text());
     map.put("mark_dir", markDir);
+    map.put("cold", cold.text());
+    map.put("keep_local", Micros.format(cold.keepLocalMicros()));
     return map;
   }
 

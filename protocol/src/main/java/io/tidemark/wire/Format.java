@@ -19,7 +19,7 @@ public enum Format {
   PROGRESS_FILE(Scope.STORED, 8, 9),
   AGES_FILE(Scope.STORED, 8, 8),
   HOLDS_FILE(Scope.STORED, 8, 8),
-  COVERAGE_FILE(Scope.STORED, 8, 8),
+  COVERAGE_FILE(Scope.STORED, 8, 9),
   SUSPECT_FILE(Scope.STORED, 8, 8),
   SKIP_FILE(Scope.STORED, 8, 8),
   UNCONFIRMED_FILE(Scope.STORED, 8, 8),
@@ -28,6 +28,8 @@ public enum Format {
   SEAL_FILE(Scope.STORED, 1, 1),
   /** With the entries that are staged beside it. */
   LOSSES_FILE(Scope.STORED, 1, 1),
+  /** The cold store's manifests, indexes and descriptions of its cluster. */
+  COLD_STORE(Scope.STORED, 1, 1),
 
   /** The hash chain covers an entry's bytes, so a saved entry is never encoded again. */
   LANE_ENTRY(Scope.REPLICATED, 1, 1),

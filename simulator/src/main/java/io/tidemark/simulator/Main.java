@@ -76,6 +76,14 @@ public final class Main implements Callable<Integer> {
       description = "Every seed loses or restores several disks at once, and accepts the loss.")
   private boolean disasters;
 
+  // Off by default, as each seed then runs about twice as long. Turn it on after a change to
+  // history, or to what reads it. See journal/cold-store.md.
+  @Option(
+      names = "--cold",
+      description =
+          "Every seed has a cold store that keeps failing, and nodes keep only recent history.")
+  private boolean cold;
+
   // Off by default, as bugs are found by faults. It gives times and message counts without noise,
   // and has no gain of its own to measure. Turn it on to compare two versions. See
   // journal/charging-for-work.md.
@@ -181,6 +189,7 @@ public final class Main implements Callable<Integer> {
         absence == Absence.NOTHING || (calm && faults.isEmpty() && !restart),
         "--without needs --calm, and excludes --fault and --restart.");
     require(!calm || !disasters, "--disasters excludes --calm.");
+    require(!calm || !cold, "--cold excludes --calm. Use --set cold=file:/any there.");
     require(!disasters || nodes != 1, "--disasters needs at least three nodes.");
     require(windows > 0, "--for must be 1 or more.");
     require(
@@ -207,7 +216,9 @@ public final class Main implements Callable<Integer> {
 
   private SeedResult run(long seed) {
     if (!calm) {
-      return disasters ? SeedRun.runDisasters(seed, nodes) : SeedRun.run(seed, nodes);
+      return cold
+          ? SeedRun.runWithColdStore(seed, nodes, disasters)
+          : disasters ? SeedRun.runDisasters(seed, nodes) : SeedRun.run(seed, nodes);
     }
     MeasuredRun.Plan plan =
         new MeasuredRun.Plan(
@@ -259,7 +270,7 @@ public final class Main implements Callable<Integer> {
         "  Replay: ./tidemark simulate --seeds %d%s%s --verbose%n",
         outcome.seed(),
         nodes == 0 ? "" : " --nodes " + nodes,
-        calm ? " --calm" : disasters ? " --disasters" : "");
+        (calm ? " --calm" : disasters ? " --disasters" : "") + (cold ? " --cold" : ""));
   }
 
   /** Each figure is the mean over the seeds that kept their promises, or else the worst. */

@@ -104,6 +104,19 @@ final class RecoveryCheck {
     awaitAll("to be found", settledEvents(end), queryClient::findSettled);
   }
 
+  /** All that is left must reach the store, and be read right once the nodes have deleted it. */
+  void requireFromColdStore(ColdStoreRun store, QueryClient queryClient) {
+    if (isAheadOfTime()) {
+      return;
+    }
+    long end = world.nowMicros();
+    await("the cold store to have all", () -> problems(node -> store.unstored(node, end)));
+    awaitWholeLogs();
+    awaitAll("to give all its finals", everyNode(), (node, done) -> readAll(node, end, done));
+    awaitAll("to be found", settledEvents(end), queryClient::findSettled);
+    await("every node to say that it is whole", () -> problems(this::missing));
+  }
+
   /** A change that was saved during a stall is judged only once finals have passed it. */
   private void awaitSettledMembers() {
     if (!nodes.allowances().membersMayChange()) {

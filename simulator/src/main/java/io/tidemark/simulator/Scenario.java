@@ -202,7 +202,23 @@ record Scenario(
         Settings.DEFAULTS.copyBytesPerSecond(),
         draws.pick(0, 1, 3, 300) * Micros.SECOND,
         new ClockFaults(draws.pick(List.of("auto", "auto", "auto", "auto", "2", "off"))),
-        Settings.DEFAULTS.markDir());
+        Settings.DEFAULTS.markDir(),
+        Settings.DEFAULTS.cold());
+  }
+
+  /** The same with a cold store, and with chunks that close soon. */
+  Scenario withColdStore(RandomDraws draws) {
+    return new Scenario(
+        new Cluster(
+            cluster.members(), cluster.regions(), ColdStoreRun.settings(cluster.settings(), draws)),
+        faults,
+        sequence,
+        tolerable,
+        durationMicros,
+        memoryBudget,
+        Math.min(segmentBytes, 1 << 15),
+        merchants,
+        batchGapMicros);
   }
 
   /** The same, with a placement that the seed chooses. */

@@ -74,6 +74,7 @@ final class SeedRun {
   private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
   private final Optional<OverloadFault> overload;
   private final Optional<RecoveryReader> recoveryReader;
+  private final Optional<ColdStoreRun> cold;
 
   private SeedRun(Scenario scenario, World world, RandomDraws draws, RandomDraws overloadDraws) {
     this.scenario = scenario;
@@ -85,6 +86,7 @@ final class SeedRun {
     queryClient = new QueryClient(nodes, generator, draws.split());
     nemesis = new Nemesis(nodes, draws.split());
     recovery = new RecoveryCheck(nodes);
+    cold = settings.cold().url().map(url -> new ColdStoreRun(nodes, draws.split()));
     overload =
         scenario.isChaos() && overloadDraws.oneIn(SEEDS_PER_OVERLOAD)
             ? Optional.of(new OverloadFault(nodes, generator, overloadDraws))
@@ -107,6 +109,17 @@ final class SeedRun {
 
   static SeedResult runDisasters(long seed, int nodes) {
     return run(seed, draws -> Scenario.withDisasters(draws, nodes).withPlacement(seed));
+  }
+
+  static SeedResult runWithColdStore(long seed, int nodes, boolean hasDisasters) {
+    return run(
+        seed,
+        draws ->
+            (hasDisasters
+                    ? Scenario.withDisasters(draws, nodes)
+                    : Scenario.draw(seed, draws, nodes))
+                .withPlacement(seed)
+                .withColdStore(draws));
   }
 
   private static SeedResult run(long seed, Function<RandomDraws, Scenario> drawScenario) {
@@ -133,6 +146,7 @@ final class SeedRun {
         world.loop().every(2 * scenario.batchGapMicros(), queryClient::askAnything);
     Optional<Cancellable> probing = recoveryReader.map(RecoveryReader::start);
     addRoamingSubscriber();
+    cold.ifPresent(ColdStoreRun::age);
     if (scenario.tolerable()) {
       endureFaults();
     } else if (scenario.sequence() != FaultSequence.NONE) {
@@ -159,9 +173,11 @@ final class SeedRun {
     }
     LOG.info("Healing");
     nemesis.heal();
+    cold.ifPresent(ColdStoreRun::heal);
     producer.stop();
     recoveryReader.ifPresent(RecoveryReader::stopSending);
     recovery.require(generator, queryClient, subscribers);
+    cold.ifPresent(store -> recovery.requireFromColdStore(store, queryClient));
     asking.cancel();
     probing.ifPresent(Cancellable::cancel);
     return checkResults();
@@ -176,6 +192,7 @@ final class SeedRun {
     recoveryReader.ifPresent(
         reader ->
             sizes.put(SizeLimit.SNAPSHOT_CHUNK_BYTES, SizeLimit.SNAPSHOT_CHUNK_BYTES.least()));
+    cold.map(ColdStoreRun::sizes).ifPresent(sizes::putAll);
     overload.map(OverloadFault::sizes).ifPresent(sizes::putAll);
     LOG.info("Sizes that differ from the usual: {}", sizes);
     for (SimulatedMachine machine : world.machines()) {
@@ -286,6 +303,10 @@ final class SeedRun {
                 "answers_per_seed", (double) nodes.answers().size()));
     figures.put(
         "snapshots_per_seed", (double) nodes.count(all -> all.get(Counter.SNAPSHOTS_INSTALLED)));
+    if (cold.isPresent()) {
+      figures.put("cold_requests_per_seed", (double) world.store().requests());
+      figures.put("cold_only_pct", percent(ColdStoreRun.hasOnlyCopies(world)));
+    }
     figures.put("overload_pct", percent(overload.isPresent()));
     figures.put(
         "backpressure_pct",

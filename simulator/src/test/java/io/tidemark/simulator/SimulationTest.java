@@ -33,6 +33,13 @@ class SimulationTest {
     }
   }
 
+  @Test
+  @Tag("slow")
+  void aFailingColdStoreBreaksNoPromise() throws IOException {
+    assertThat(simulate("--cold", "--seeds", "1..48").get("cold_only_pct").asDouble())
+        .isGreaterThan(50);
+  }
+
   /** When they failed, no archive had the windows just before the oldest kept one. */
   @Test
   @Tag("slow")

@@ -20,10 +20,13 @@ import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.cli.operate.ProgressBar;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.SavedIdentity;
+import io.tidemark.server.cold.ObjectStores;
 import io.tidemark.server.local.Folders;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
+import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -31,6 +34,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -45,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 /** A whole benchmark on this machine: starts a cluster, loads it, stops it, and checks. */
 public final class LocalRun {
   private static final int LOG_LINES_SHOWN = 15;
+  private static final Duration UPLOAD_LIMIT = Duration.ofMinutes(5);
 
   /** {@code parent} is where the run makes its own folder; it and {@code port} may be null. */
   public record Options(
@@ -65,6 +70,7 @@ public final class LocalRun {
   private final Collection<UnknownCopies> unknowns = new ConcurrentLinkedQueue<>();
 
   private volatile @Nullable LocalCluster local;
+  private boolean isColdSettled;
 
   public LocalRun(Workload workload, Options options, PrintWriter log) {
     this.workload = workload;
@@ -153,6 +159,7 @@ public final class LocalRun {
           findings,
           usage,
           diskBytes,
+          coldBytes(),
           Map.of(
               "start_s",
               startSeconds,
@@ -184,6 +191,10 @@ public final class LocalRun {
               local().running(node) ? 0 : 1,
               () -> local().cluster().name(node) + " ended by itself:\n" + endOfLog(node));
     }
+    if (settings.cold().url().isPresent()) {
+      log.println("Waiting until the cold store has all of the run.");
+      isColdSettled = local().awaitUploads(WallClock.nowMicros(), UPLOAD_LIMIT);
+    }
     local().stop();
     return usage;
   }
@@ -194,6 +205,16 @@ public final class LocalRun {
       bytes += Folders.bytes(local().dataFolder(node));
     }
     return bytes;
+  }
+
+  /** NaN unless the store has all of the run. */
+  private double coldBytes() throws IOException {
+    if (!isColdSettled) {
+      return Double.NaN;
+    }
+    int node = local().nodes().get(0);
+    int identity = SavedIdentity.read(FolderDisk.forReading(local().dataFolder(node))).number();
+    return (double) ObjectStores.bytesOf(settings.cold().url().orElseThrow(), identity);
   }
 
   private String endOfLog(int node) {

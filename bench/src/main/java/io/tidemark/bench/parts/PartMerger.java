@@ -31,6 +31,7 @@ public final class PartMerger {
         FinalsCheck.run(seen, checksums, TrueTime.UNKNOWN),
         parts.stream().map(PartFile.Summary::usage).reduce(RunUsage::plus).orElseThrow(),
         Double.NaN,
+        Double.NaN,
         Map.of(
             "parts",
             parts.size(),

@@ -163,6 +163,9 @@ public final class BenchReport {
     out.put(
         "disk_bytes_per_event",
         round(outcome.diskBytes() / outcome.findings().counts().events(), 1));
+    out.put(
+        "cold_bytes_per_event",
+        round(outcome.coldBytes() / outcome.findings().counts().events(), 1));
   }
 
   private void fault(ObjectNode into, WorkloadFault fault) {

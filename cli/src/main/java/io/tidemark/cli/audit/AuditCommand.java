@@ -9,7 +9,10 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.tidemark.cli.use.TextFormats;
+import io.tidemark.cluster.ColdUrl;
+import io.tidemark.host.ColdStoreException;
 import io.tidemark.result.IncompleteSpan;
+import io.tidemark.server.cold.ObjectStores;
 import io.tidemark.server.http.read.ResultJson;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
@@ -22,6 +25,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,7 +42,8 @@ import picocli.CommandLine.Spec;
       "%nExits with 0 if all match, 1 on any difference or damage, and 2 on misuse.",
       "%nExamples:",
       "  tidemark audit --dir /tmp/six --records saved.ndjson --results results.ndjson",
-      "  tidemark audit --data /backup/* --from 2027-01-04T09:00Z --to 2027-01-04T10:00Z"
+      "  tidemark audit --data /backup/* --from 2027-01-04T09:00Z --to 2027-01-04T10:00Z",
+      "  tidemark audit --cold s3://payments/tidemark --from 2027-01-04T00:00Z --to 2027-01-05T00:00Z --part 3/100"
     })
 public final class AuditCommand implements Callable<Integer> {
   static final JsonMapper JSON =
@@ -67,6 +72,18 @@ public final class AuditCommand implements Callable<Integer> {
   private List<Path> data = new ArrayList<>();
 
   @Option(
+      names = "--cold",
+      paramLabel = "URL",
+      description = "A cold store, as the setting cold names it. No node is needed.")
+  private @Nullable String cold;
+
+  @Option(
+      names = "--identity",
+      paramLabel = "HEX",
+      description = "With --cold: which cluster, if the store has several.")
+  private @Nullable String identity;
+
+  @Option(
       names = "--from",
       paramLabel = "TIME",
       description =
@@ -78,6 +95,13 @@ public final class AuditCommand implements Callable<Integer> {
       paramLabel = "TIME",
       description = "Only windows that start before this time.")
   private String to;
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description =
+          "Only share I of N, counted from 1: a slice of the time if --from and --to are given, and else some of the partitions.")
+  private String part = "1/1";
 
   @Option(
       names = "--records",
@@ -121,7 +145,13 @@ public final class AuditCommand implements Callable<Integer> {
     AuditReport report;
     try {
       report = prepare().progress(err::println).run();
-    } catch (SetupException e) {
+    } catch (IOException e) {
+      if (!(e.getCause() instanceof ColdStoreException unreachable)) {
+        throw e;
+      }
+      err.println(unreachable.getMessage());
+      return ExitCode.USAGE;
+    } catch (SetupException | ColdStoreException e) {
       err.println(e.getMessage());
       return ExitCode.USAGE;
     }
@@ -181,23 +211,50 @@ public final class AuditCommand implements Callable<Integer> {
     if (dir != null) {
       roots.add(dir);
     }
-    require(!roots.isEmpty(), "Say what to audit, with --dir D or --data DIR...");
+    require(
+        !roots.isEmpty() || cold != null,
+        "Say what to audit, with --dir D or --data DIR..., or with --cold URL.");
+    require(
+        cold == null || (roots.isEmpty() && givenUp == null),
+        "--cold reads no data folder. Leave out --dir, --data and --given-up.");
+    require(
+        identity == null || (cold != null && identity.matches("[0-9a-f]{8}")),
+        "--identity goes with --cold, and takes eight hexadecimal digits.");
+    AuditPart share = AuditPart.parse(part);
     require(Files.isDirectory(scratch), "--scratch " + scratch + " is not a folder.");
     WindowSpan span =
         new WindowSpan(
             timeMicros(from, WindowSpan.ALL.fromMicros()),
             timeMicros(to, WindowSpan.ALL.toMicros()));
     require(span.fromMicros() < span.toMicros(), "--from must be before --to.");
-    DataFolders folders = DataFolders.find(roots);
-    if (givenUp != null) {
-      GivenUpEvents.export(folders, givenUp);
-    }
-    return new Audit(folders)
-        .span(span)
+    return new Audit(cold == null ? folders(roots) : coldHistory(cold))
+        .span(span, share)
         .records(records)
         .results(results)
         .conflicts(conflicts)
         .scratch(scratch);
+  }
+
+  private DataFolders folders(List<Path> roots) throws IOException {
+    DataFolders folders = DataFolders.find(roots);
+    if (givenUp != null) {
+      GivenUpEvents.export(folders, givenUp);
+    }
+    return folders;
+  }
+
+  private ColdHistory coldHistory(String text) throws IOException {
+    ColdUrl url;
+    try {
+      url = ColdUrl.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new SetupException(String.valueOf(e.getMessage()), e);
+    }
+    return ColdHistory.find(
+        ObjectStores.at(url),
+        identity == null
+            ? OptionalInt.empty()
+            : OptionalInt.of(Integer.parseUnsignedInt(identity, 16)));
   }
 
   private static long timeMicros(String text, long absent) {

@@ -3,11 +3,9 @@ package io.tidemark.cli.audit;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.history.Boundary;
-import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.fenced.SavedMembership;
 import io.tidemark.lane.store.JournalReader;
@@ -37,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * disk lost, that copy reaches every acknowledged entry, and it is the one that a restart would go
  * on from. Another copy's uncommitted tail may differ from it, and is no damage.
  */
-public final class CommittedLane {
+public final class CommittedLane extends LaneEntries {
   private final DataFolders folders;
   private final int lane;
   private final String name;
@@ -102,26 +100,28 @@ public final class CommittedLane {
     }
   }
 
-  /** The frontier of the lane's last entry. */
+  @Override
   long frontier() {
     return frontier;
   }
 
-  /** The highest {@code earliest} among the events that {@code keep} has removed. */
+  @Override
   long removedReachMicros() {
     return removedReachMicros;
   }
 
-  /** Whether some folder knows that the entry which was given last is committed. */
+  @Override
   boolean isCommitted() {
     return copies.stream().anyMatch(copy -> copy.committed() >= number);
   }
 
+  @Override
   boolean hasNext() {
     return number < last;
   }
 
   /** The next entry as most of its copies have it, or empty if none has it whole. */
+  @Override
   Optional<LaneEntry> next() throws IOException {
     number++;
     Map<FolderCopy, byte[]> versions = new LinkedHashMap<>();
@@ -156,6 +156,7 @@ public final class CommittedLane {
    * copy and delete files. The lane then goes on with what is there, and a range that is on no disk
    * is reported as a whole.
    */
+  @Override
   boolean skipAbsent() throws IOException {
     boolean deleted = false;
     boolean damaged = false;
@@ -206,24 +207,16 @@ public final class CommittedLane {
   /** Goes on with the next entry that is present. */
   private void reportAbsent(long absentAfter, Ranges present) {
     number = Math.min(last, Math.max(absentAfter + 1, present.firstFrom(absentAfter)));
-    Ranges absent = Ranges.of(absentAfter, number);
-    Ranges accepted = MissingEntries.ranges(folders.lostEntries(lane));
-    for (Range range : absent.within(accepted).list()) {
-      findings.note(
-          "An operator has accepted the loss of %s of lane %s."
-              .formatted(MissingEntries.describe(range), name));
-    }
-    for (Range range : absent.without(accepted).list()) {
-      findings.damage(
-          name, "no data folder has " + MissingEntries.describe(range) + " of its lane");
-    }
+    folders.reportAbsent(lane, Ranges.of(absentAfter, number), findings);
   }
 
+  @Override
   String place() {
     return "entry " + number + " of lane " + name;
   }
 
   /** Reports what the chunks' own checksums have found. */
+  @Override
   void finish() {
     copies.forEach(
         copy -> copy.saved.damage().forEach(what -> findings.damageInFolder(copy.node, what)));
@@ -234,7 +227,7 @@ public final class CommittedLane {
     for (int node : nodes) {
       JournalReader journal = now.journal(node, findings).orElse(null);
       if (journal != null && Arrays.stream(journal.lanes()).anyMatch(held -> held == lane)) {
-        copies.add(new FolderCopy(folders.name(node), journal.lane(lane)));
+        copies.add(new FolderCopy(folders.name(node), journal.lane(lane, now.catalogs(node))));
       }
     }
     best =

@@ -3,14 +3,19 @@ package io.tidemark.cli.audit;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.ColdUrl;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.history.Catalog;
+import io.tidemark.history.Catalogs;
+import io.tidemark.history.ColdStore;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
+import io.tidemark.host.Counters;
 import io.tidemark.host.Disk;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.SeenEntries;
@@ -20,6 +25,9 @@ import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.loss.LossRecords;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.SavedChanges;
+import io.tidemark.node.ClusterDescription;
+import io.tidemark.owner.archive.ArchiveReader;
+import io.tidemark.server.cold.ObjectStores;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
@@ -35,18 +43,22 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One cluster's data folders. Each says whose it is, so copies need no cluster file. */
-public final class DataFolders {
+public final class DataFolders extends AuditSource {
   private static final int SEARCH_DEPTH = 3;
 
   /** The usual lag of finals, less the 10 s by which a node's saved progress may be behind. */
   private static final long SAVED_LAG_MICROS = MissingFinals.USUAL_LAG_MICROS - 10 * Micros.SECOND;
 
   private static final String NO_CLUSTER_FILE = "lanes/cluster is missing or damaged";
+
+  private static final String MENDING =
+      " The node replaces it once it has read it, as it does after each start.";
 
   private final List<Path> roots;
   private final Function<Path, Disk> disks;
@@ -55,6 +67,8 @@ public final class DataFolders {
   private final Map<Integer, Set<Integer>> nodesByPartition = new HashMap<>();
   private final Map<Integer, Set<Integer>> nodesByChunks = new HashMap<>();
   private final Map<Integer, Long> keepMicros = new HashMap<>();
+  private final Map<Integer, Optional<ColdUrl>> coldUrls = new HashMap<>();
+  private Map<Map.Entry<ColdUrl, Integer>, ColdStore> coldStores = new ConcurrentHashMap<>();
   private @Nullable Map<Integer, List<Integer>> nodesByLane;
   private final Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside = new TreeMap<>();
   private final Map<Integer, List<QuarantinedSegments.SyncedEntry>> setAsideEnds = new TreeMap<>();
@@ -102,10 +116,13 @@ public final class DataFolders {
    * The folders as they are now, under this layout. Since these were found, nodes may have been
    * added, have taken on other work, or have been removed and their folders deleted.
    */
+  @Override
   DataFolders again() throws IOException {
     DataFolders now = new DataFolders(roots, disks);
     now.layout = layout;
     now.clusterId = clusterId;
+    now.coldStores = coldStores;
+    now.losses = losses;
     for (Path folder : byNode.values()) {
       now.add(folder);
     }
@@ -129,6 +146,7 @@ public final class DataFolders {
     }
   }
 
+  @Override
   public Layout layout() {
     return requireNonNull(layout);
   }
@@ -198,7 +216,7 @@ public final class DataFolders {
    * A folder that is gone by the end of the audit is no more of a fault than one that was absent.
    * One that still has logs or history is not gone.
    */
-  void excuseDeleted(AuditFindings findings) throws IOException {
+  private void excuseDeleted(AuditFindings findings) throws IOException {
     for (var folder : byNode.entrySet()) {
       Disk disk = disks.apply(folder.getValue());
       if (disk.list("lanes").isEmpty() && Catalog.list(disk).isEmpty()) {
@@ -229,7 +247,7 @@ public final class DataFolders {
     return requireNonNull(keepMicros.get(node));
   }
 
-  /** Takes the newest layout that any folder has, since nodes may have been added or removed. */
+  @Override
   void readChanges() throws IOException {
     for (Path folder : byNode.values()) {
       SavedChanges.read(disks.apply(folder))
@@ -240,12 +258,12 @@ public final class DataFolders {
     }
   }
 
-  /** The windows that accepted losses have left incomplete. */
+  @Override
   IncompleteWindows incomplete() {
     return losses.incomplete();
   }
 
-  /** The entries of a lane whose loss an operator has accepted. */
+  @Override
   List<MissingEntries> lostEntries(int lane) {
     return losses.lostEntries(lane);
   }
@@ -260,7 +278,7 @@ public final class DataFolders {
   /**
    * Call it last, since a node that has just started on an empty disk stores its first in seconds.
    */
-  void reportNodesWithoutFinals(AuditFindings findings) throws IOException {
+  private void reportNodesWithoutFinals(AuditFindings findings) throws IOException {
     for (int node : byNode.keySet()) {
       if (layout().isMember(node)
           && layout().partitionsOf(node).length > 0
@@ -301,14 +319,67 @@ public final class DataFolders {
         .toList();
   }
 
-  String name(int node) {
-    return node < layout().cluster().size() ? layout().cluster().name(node) : "node " + node;
+  @Override
+  long lagMicros() {
+    return 0;
+  }
+
+  @Override
+  String lacks() {
+    return "no data folder has";
+  }
+
+  @Override
+  String remedy() {
+    return "Name more folders, or let its owners catch up";
+  }
+
+  @Override
+  void finish(AuditFindings findings, boolean hasComparedFinals) throws IOException {
+    if (hasComparedFinals) {
+      reportNodesWithoutFinals(findings);
+    }
+    excuseDeleted(findings);
+  }
+
+  /** One for each folder that had any of the partition when it was found. */
+  @Override
+  List<StoredFinals> openFinals(int partition, AuditFindings findings) throws IOException {
+    List<StoredFinals> all = new ArrayList<>();
+    for (int node : nodesWithFinalsOf(partition)) {
+      ArchiveReader archive = new ArchiveReader(catalogs(node), layout().settings(), partition);
+      all.add(new StoredFinals(name(node), keepMicros(node), archive, MENDING, findings));
+    }
+    return all;
+  }
+
+  @Override
+  LaneEntries openLane(int lane, long fromMicros, AuditFindings findings) throws IOException {
+    return new CommittedLane(this, lane, fromMicros, findings);
+  }
+
+  /** A node's history. The cold store is reached only if the node has left some of it there. */
+  Catalogs catalogs(int node) throws IOException {
+    Disk disk = disk(node).orElseThrow();
+    Optional<ColdUrl> url = requireNonNull(coldUrls.get(node));
+    if (url.isEmpty()) {
+      return Catalogs.on(disk);
+    }
+    int identity = SavedIdentity.read(disk).number();
+    ColdStore store =
+        coldStores.computeIfAbsent(
+            Map.entry(url.get(), identity),
+            key ->
+                new ColdStore(ObjectStores.at(url.get()), new Counters(), ColdHistory.CACHE_BYTES)
+                    .enter(identity));
+    return Catalogs.in(store, new ClusterDescription(clusterId, layout(), losses)).behind(disk);
   }
 
   private void reportUnreadable(AuditFindings findings) {
     unreadable.forEach((folder, why) -> findings.damageInFolder(folder.toString(), why));
   }
 
+  @Override
   void reportTo(AuditFindings findings) {
     reportUnreadable(findings);
     for (int node : byNode.keySet()) {
@@ -395,6 +466,7 @@ public final class DataFolders {
           .computeIfAbsent(id.number(), unused -> new TreeSet<>())
           .add(saved.get().node());
     }
+    coldUrls.put(saved.get().node(), cluster.settings().cold().url());
     keepMicros.put(saved.get().node(), saved.get().lastKeepMicros(disk));
   }
 }

@@ -20,13 +20,13 @@ final class LaneScan {
 
   private final Layout layout;
   private final String name;
-  private final CommittedLane entries;
+  private final LaneEntries entries;
   private final AuditFindings findings;
   private long frontier = Micros.BEGINNING;
   private long committedFrontier = Micros.BEGINNING;
   private long reachMicros = Micros.BEGINNING;
 
-  LaneScan(Layout layout, String name, CommittedLane entries, AuditFindings findings) {
+  LaneScan(Layout layout, String name, LaneEntries entries, AuditFindings findings) {
     this.layout = layout;
     this.name = name;
     this.entries = entries;

@@ -21,7 +21,7 @@ final class MissingFinals {
   /** Folders are read in turn, so one look can miss finals that move from one to another. */
   private static final int NEW_LOOKS = 2;
 
-  private final DataFolders folders;
+  private final AuditSource source;
   private final int partition;
   private final long frontier;
   private final LongSupplier clockMicros;
@@ -41,20 +41,20 @@ final class MissingFinals {
   private long windows;
 
   MissingFinals(
-      DataFolders folders,
+      AuditSource source,
       int partition,
       LaneExtent logs,
       LongSupplier clockMicros,
       List<StoredFinals> owners,
       AuditFindings findings) {
-    this.folders = folders;
+    this.source = source;
     this.partition = partition;
     frontier = logs.frontier();
     decidedBeforeMicros = logs.committedFrontier();
     this.clockMicros = clockMicros;
     this.owners = owners;
     this.findings = findings;
-    Settings settings = folders.layout().settings();
+    Settings settings = source.layout().settings();
     lagMicros =
         settings.maxUncertaintyMicros()
             + settings.withinMicros()
@@ -81,7 +81,7 @@ final class MissingFinals {
       lookAgain();
     }
     long reachMicros =
-        new WindowSpan(window, window).deciding(folders.layout().settings()).toMicros();
+        new WindowSpan(window, window).deciding(source.layout().settings()).toMicros();
     return reachMicros <= decidedBeforeMicros ? latestLook : List.of();
   }
 
@@ -135,7 +135,11 @@ final class MissingFinals {
     // An owner stores its first index entry as soon as the cluster runs, even if it is idle.
     boolean anyStored = archives.stream().anyMatch(owner -> owner.untilMicros() > Micros.BEGINNING);
     boolean isNew =
-        window >= folders.layout().settings().windowOf(anyStored ? frontier - lagMicros : frontier);
+        window
+            >= source
+                .layout()
+                .settings()
+                .windowOf(frontier - source.lagMicros() - (anyStored ? lagMicros : 0));
     if (isNew) {
       findings.note("The newest results were not compared: no node had stored their finals yet.");
     }
@@ -145,12 +149,12 @@ final class MissingFinals {
   private void lookAgain() {
     try {
       closeLatestLook();
-      DataFolders now = folders.again();
-      latestLook = StoredFinals.openAll(now, partition, findings);
+      AuditSource now = source.again();
+      latestLook = now.openFinals(partition, findings);
       now.readChanges();
       for (int lane = 0; lane < now.layout().cluster().size(); lane++) {
-        if (lane >= folders.layout().cluster().size()
-            || folders.layout().countedFrom(lane) == Micros.NEVER) {
+        if (lane >= source.layout().cluster().size()
+            || source.layout().countedFrom(lane) == Micros.NEVER) {
           // It has not been read, and may have joined since.
           decidedBeforeMicros = Math.min(decidedBeforeMicros, now.layout().countedFrom(lane));
         }
@@ -172,8 +176,8 @@ final class MissingFinals {
     if (windows > 0) {
       findings.damage(
           "partition " + partition,
-          "no data folder has its finals for %d windows with results, from %d to %d. Name more folders, or let its owners catch up"
-              .formatted(windows, firstMicros, lastMicros));
+          "%s its finals for %d windows with results, from %d to %d. %s"
+              .formatted(source.lacks(), windows, firstMicros, lastMicros, source.remedy()));
     }
   }
 }

@@ -8,9 +8,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,27 +21,17 @@ final class StoredFinals implements Closeable {
   private final String node;
   private final long keepMicros;
   private final ArchiveReader archive;
+  private final String remedy;
   private final AuditFindings findings;
 
-  private StoredFinals(
-      String node, long keepMicros, ArchiveReader archive, AuditFindings findings) {
+  /** {@code remedy} follows each finding of damage. */
+  StoredFinals(
+      String node, long keepMicros, ArchiveReader archive, String remedy, AuditFindings findings) {
+    this.remedy = remedy;
     this.keepMicros = keepMicros;
     this.node = node;
     this.archive = archive;
     this.findings = findings;
-  }
-
-  /** One for each folder that had any of the partition when it was found. */
-  static List<StoredFinals> openAll(DataFolders folders, int partition, AuditFindings findings)
-      throws IOException {
-    List<StoredFinals> all = new ArrayList<>();
-    for (int node : folders.nodesWithFinalsOf(partition)) {
-      ArchiveReader archive =
-          new ArchiveReader(
-              folders.disk(node).orElseThrow(), folders.layout().settings(), partition);
-      all.add(new StoredFinals(folders.name(node), folders.keepMicros(node), archive, findings));
-    }
-    return all;
   }
 
   String node() {
@@ -110,11 +98,7 @@ final class StoredFinals implements Closeable {
   }
 
   private void damaged(Exception why) {
-    findings.damageInFolder(
-        node,
-        "stored finals are damaged. "
-            + why.getMessage()
-            + " The node replaces it once it has read it, as it does after each start.");
+    findings.damageInFolder(node, "stored finals are damaged. " + why.getMessage() + remedy);
   }
 
   @Override

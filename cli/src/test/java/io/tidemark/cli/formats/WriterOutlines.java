@@ -55,6 +55,7 @@ final class WriterOutlines {
           Map.entry("lane/store/StagedEntries", Format.LOSSES_FILE),
           Map.entry("lane/store/SyncedMark", Format.MARK_FILE),
           Map.entry("lane/store/.*", Format.JOURNAL),
+          Map.entry("history/(Cold.*|Manifest)|node/ClusterDescription", Format.COLD_STORE),
           Map.entry("history/.*", Format.HISTORY_FILE),
           Map.entry("owner/archive/.*", Format.ARCHIVE_RECORD),
           Map.entry("result/.*", Format.RESULTS),

@@ -36,6 +36,11 @@ final class Chunks {
   /** The golden ratio's fraction, whose multiples spread most evenly between 0 and 1. */
   private static final long GOLDEN_FRACTION = 0x9E3779B97F4A7C15L;
 
+  /** Reads with a reader that it is given, and closes that. */
+  interface Reading<T> {
+    T with(HistoryReader reader) throws IOException;
+  }
+
   private Chunks() {}
 
   /**
@@ -99,9 +104,14 @@ final class Chunks {
   /** The entries from {@code after + 1} on, until they pass {@code maxBytes} or one is missing. */
   static List<StoredEntry> read(Catalog catalog, long after, long upTo, int maxBytes)
       throws IOException {
+    return read(catalog.reader(), after, upTo, maxBytes);
+  }
+
+  static List<StoredEntry> read(HistoryReader reader, long after, long upTo, int maxBytes)
+      throws IOException {
     List<StoredEntry> entries = new ArrayList<>();
     long bytes = 0;
-    try (HistoryReader reader = catalog.reader()) {
+    try (reader) {
       for (long next = after; next < upTo && bytes <= maxBytes; ) {
         for (HistoryRecord record : reader.block(next).records()) {
           if (record.position() == next && next < upTo && bytes <= maxBytes) {
@@ -119,7 +129,11 @@ final class Chunks {
 
   /** The last boundary that is known to have a reach before that time, or else the first. */
   static Optional<Boundary> seek(Catalog catalog, long timeMicros) throws IOException {
-    try (HistoryReader reader = catalog.reader()) {
+    return seek(catalog.reader(), timeMicros);
+  }
+
+  static Optional<Boundary> seek(HistoryReader reader, long timeMicros) throws IOException {
+    try (reader) {
       return Optional.of(reader.lastBoundaryBefore(timeMicros));
     } catch (MissingHistoryException e) {
       return Optional.empty();
@@ -129,7 +143,12 @@ final class Chunks {
   /** The last entry in that range of numbers that can be read, as a place to go on from. */
   static Optional<SkipPoint> lastReadable(Catalog catalog, long after, long upTo)
       throws IOException {
-    try (HistoryReader reader = catalog.reader()) {
+    return lastReadable(catalog, catalog.reader(), after, upTo);
+  }
+
+  static Optional<SkipPoint> lastReadable(
+      Catalog catalog, HistoryReader reader, long after, long upTo) throws IOException {
+    try (reader) {
       for (Ranges left = catalog.coverage().present().within(after, upTo); !left.isEmpty(); ) {
         long number = left.end();
         try {

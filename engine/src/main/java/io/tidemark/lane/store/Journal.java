@@ -165,6 +165,7 @@ public final class Journal {
             host.worker("chunks", host.loop()),
             Math.max(1, segmentBytes / CHUNKS_PER_SEGMENT),
             maintenance,
+            host.worker("cold-entries", host.loop()),
             () -> cacheBytesPerLane,
             stalls::isStalled,
             QuarantinedSegments.lastCommittedEntries(host.disk()),

@@ -1,6 +1,7 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.history.Catalog;
+import io.tidemark.history.Catalogs;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Disk;
@@ -64,9 +65,14 @@ public final class JournalReader {
 
   /** Call it once for each lane. The chunks are read after the log, so they lack nothing of it. */
   public SavedLane lane(int lane) throws IOException {
+    return lane(lane, Catalogs.on(disk));
+  }
+
+  /** The same with this folder's history as those catalogs give it. */
+  public SavedLane lane(int lane, Catalogs catalogs) throws IOException {
     LaneState state = Optional.ofNullable(states.remove(lane)).orElseGet(LaneState::new);
     String name = lane < saved.cluster().size() ? saved.cluster().name(lane) : "number " + lane;
-    return new SavedLane(disk, SeriesId.lane(lane), name, state);
+    return new SavedLane(catalogs, SeriesId.lane(lane), name, state);
   }
 
   /** What is wrong with the write-ahead log, in words. */

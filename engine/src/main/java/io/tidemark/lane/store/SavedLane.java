@@ -2,12 +2,12 @@ package io.tidemark.lane.store;
 
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalog;
+import io.tidemark.history.Catalogs;
 import io.tidemark.history.HistoryReader;
 import io.tidemark.history.MissingHistoryException;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
-import io.tidemark.host.Disk;
 import io.tidemark.lane.MissingEntries;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ public final class SavedLane {
   private static final int READ_BYTES = 1 << 20;
   private static final int MAX_DAMAGE_LISTED = 100;
 
-  private final Disk disk;
+  private final Catalogs catalogs;
   private final String name;
   private final LaneState state;
   private final Boundary removed;
@@ -40,11 +40,11 @@ public final class SavedLane {
   /** These can be read, but the indexes of their files are damaged. */
   private Ranges inDamagedFiles = Ranges.NONE;
 
-  SavedLane(Disk disk, SeriesId id, String name, LaneState state) throws IOException {
-    this.disk = disk;
+  SavedLane(Catalogs catalogs, SeriesId id, String name, LaneState state) throws IOException {
+    this.catalogs = catalogs;
     this.name = name;
     this.state = state;
-    catalog = Catalog.open(disk, id);
+    catalog = catalogs.open(id);
     removed = catalog.coverage().removed();
     long end = catalog.coverage().end().position();
     Optional<SkipPoint> ahead = Chunks.lastReadableWithTerms(catalog, state.committed(), end);
@@ -139,7 +139,7 @@ public final class SavedLane {
   private List<StoredEntry> read(long number) throws IOException {
     List<StoredEntry> entries = Chunks.read(catalog, number - 1, committed(), READ_BYTES);
     if (entries.isEmpty() && catalog.coverage().has(number - 1)) {
-      catalog = Catalog.open(disk, catalog.id());
+      catalog = catalogs.open(catalog.id());
       entries = Chunks.read(catalog, number - 1, committed(), READ_BYTES);
       boolean isUnreadable = entries.isEmpty() && catalog.coverage().has(number - 1);
       damaged = damaged.with(catalog.damaged()).with(number - 1, isUnreadable ? number : 0);

@@ -3,6 +3,7 @@ package io.tidemark.owner.answers;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.history.Ranges;
+import io.tidemark.host.ColdStoreException;
 import io.tidemark.host.OpenQueries;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.ThresholdWaiters;
@@ -400,6 +401,9 @@ public final class PendingQueries {
     if (pending.longRead != null) {
       return ShardJobs.Line.LONG_QUERY;
     }
+    if (pending.readsCold) {
+      return ShardJobs.Line.COLD;
+    }
     Query query = pending.query;
     if ((query instanceof Query.Finals finals
             && finals.fromMicros() >= state.inMemoryFromMicros()
@@ -483,7 +487,7 @@ public final class PendingQueries {
   /** Returns true, having queued it with its token's searches, if its turn was not among those. */
   boolean putOffToSearch(PendingQuery pending) {
     pending.searchesArchive = true;
-    boolean moves = pending.queue != queueOf(pending, ShardJobs.Line.SEARCH);
+    boolean moves = !pending.readsCold && pending.queue != queueOf(pending, ShardJobs.Line.SEARCH);
     if (moves) {
       enqueue(pending);
     }
@@ -611,7 +615,7 @@ public final class PendingQueries {
     sharing.forEach(queue.waiting::remove);
     Runnable again = () -> sharing.stream().filter(each -> !each.hasEnded()).forEach(this::enqueue);
     jobs.tryToRead(
-        ShardJobs.Line.SEARCH,
+        sharing.get(0).readsCold ? ShardJobs.Line.COLD : ShardJobs.Line.SEARCH,
         new StepLimit(sharing, StepLimit.NONE).around(reading, done, () -> {}),
         ending(
             queue,
@@ -635,7 +639,8 @@ public final class PendingQueries {
 
   /** {@code over} is called last, however the job has ended. */
   private void start(
-      PendingQuery pending, ShardJobs.Line line, ShardJobs.Reading<Runnable> job, Runnable over) {
+      PendingQuery pending, ShardJobs.Line usual, ShardJobs.Reading<Runnable> job, Runnable over) {
+    ShardJobs.Line line = pending.readsCold ? ShardJobs.Line.COLD : usual;
     JobQueue queue = queueOf(pending, line);
     queue.running++;
     Ranges gaps = state.gaps();
@@ -657,6 +662,8 @@ public final class PendingQueries {
             damage -> {
               if (damage.window() < state.neededFromMicros()) {
                 metRemoved(pending, damage.window());
+              } else if (context.catalog.coverage().cold().contains(damage.window())) {
+                metCold(pending, damage);
               } else if (gaps.contains(damage.window())) {
                 pending.answer(missing(gaps, damage.window()));
               } else if (state.gaps().contains(damage.window())) {
@@ -672,9 +679,11 @@ public final class PendingQueries {
             error ->
                 pending.answer(
                     new Answer.Unavailable(
-                        "This owner could not read its disk: "
-                            + error.getMessage()
-                            + ". Ask another."))));
+                        error instanceof ColdStoreException
+                            ? error.getMessage() + " Ask again."
+                            : "This owner could not read its disk: "
+                                + error.getMessage()
+                                + ". Ask another."))));
   }
 
   /**
@@ -686,6 +695,22 @@ public final class PendingQueries {
       pending.answer(new Answer.Removed(state.oldestMicros()));
     } else if (!pending.hasEnded()) {
       pending.knownRemovedBeforeMicros = state.neededFromMicros();
+      enqueue(pending);
+    }
+  }
+
+  /**
+   * A job has come to a window that only the cold store has, so the question starts again where it
+   * may wait for that. Owners have compared such windows already.
+   */
+  private void metCold(PendingQuery pending, DamagedException damage) {
+    if (pending.query instanceof Query.Digest) {
+      pending.answer(missing(context.catalog.coverage().cold(), damage.window()));
+    } else if (pending.readsCold) {
+      pending.answer(new Answer.Unavailable(String.valueOf(damage.getMessage())));
+    } else if (!pending.hasEnded()) {
+      pending.readsCold = true;
+      pending.searched = null;
       enqueue(pending);
     }
   }

@@ -29,6 +29,9 @@ public final class PendingQuery {
   /** Whether a look-up has turned out to need the archive, though it is for a recent copy. */
   boolean searchesArchive;
 
+  /** Whether one of its jobs has needed the cold store. */
+  boolean readsCold;
+
   /** Set from when it has proved long until its long turn begins. */
   @Nullable LongRead longRead;
 

@@ -30,7 +30,7 @@ public final class Archive implements Closeable {
   /** Reading so much of a window's finals counts as a step of one event. */
   private static final int FINALS_BYTES_PER_EVENT = 128;
 
-  private record Files(Disk disk, int partition, HistoryReader reader) {}
+  private record Files(Optional<Disk> disk, int partition, HistoryReader reader) {}
 
   private final Optional<Files> files;
   private final Settings settings;
@@ -39,7 +39,13 @@ public final class Archive implements Closeable {
   private IntConsumer beforeStep = events -> {};
 
   public Archive(Disk disk, Catalog catalog, Settings settings, TableHash hash) {
-    this(Optional.of(new Files(disk, catalog.id().number(), catalog.reader())), settings, hash);
+    this(Optional.of(disk), catalog.id().number(), catalog.reader(), settings, hash);
+  }
+
+  /** It closes the reader. {@code disk} has the spill files. */
+  public Archive(
+      Optional<Disk> disk, int partition, HistoryReader reader, Settings settings, TableHash hash) {
+    this(Optional.of(new Files(disk, partition, reader)), settings, hash);
   }
 
   private Archive(Optional<Files> files, Settings settings, TableHash hash) {
@@ -159,7 +165,7 @@ public final class Archive implements Closeable {
       byte[] bytes =
           location instanceof PageLocation.Archived archived
               ? files().reader().attachment(window, archived.index())
-              : SpillFiles.read(files().disk(), (PageLocation.Spilled) location);
+              : SpillFiles.read(files().disk().orElseThrow(), (PageLocation.Spilled) location);
       if (Checksums.of(bytes, 0, bytes.length) != location.checksum()) {
         throw new MalformedException(
             "A page of its events or finals is not the one that was stored.");

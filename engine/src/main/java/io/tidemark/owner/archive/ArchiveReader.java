@@ -3,12 +3,14 @@ package io.tidemark.owner.archive;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.history.Catalog;
+import io.tidemark.history.Catalogs;
 import io.tidemark.history.Coverage;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.Disk;
 import io.tidemark.host.TableHash;
 import io.tidemark.result.KeyFilter;
+import io.tidemark.time.Micros;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,7 +27,7 @@ public final class ArchiveReader implements Closeable {
     T run() throws DamagedException;
   }
 
-  private final Disk disk;
+  private final Catalogs catalogs;
   private final Settings settings;
   private final SeriesId id;
   private final long notedEndMicros;
@@ -34,18 +36,24 @@ public final class ArchiveReader implements Closeable {
   private Coverage coverage;
 
   public ArchiveReader(Disk disk, Settings settings, int partition) throws IOException {
-    this.disk = disk;
+    this(Catalogs.on(disk), settings, partition);
+  }
+
+  public ArchiveReader(Catalogs catalogs, Settings settings, int partition) throws IOException {
+    this.catalogs = catalogs;
     this.settings = settings;
     this.id = SeriesId.archive(partition);
-    this.notedEndMicros = Catalog.notedEnd(disk, id);
+    Optional<Disk> disk = catalogs.folder();
+    this.notedEndMicros = disk.isPresent() ? Catalog.notedEnd(disk.get(), id) : Micros.BEGINNING;
     open();
     this.untilMicros = coverage.end().position();
   }
 
   private void open() throws IOException {
-    Catalog catalog = Catalog.open(disk, id);
+    Catalog catalog = catalogs.open(id);
     coverage = catalog.coverage();
-    archive = new Archive(disk, catalog, settings, TableHash.UNSEEDED);
+    archive =
+        new Archive(catalogs.folder(), id.number(), catalog.reader(), settings, TableHash.UNSEEDED);
   }
 
   /** The node has removed all earlier windows. It is {@code BEGINNING} if it has removed none. */

@@ -1,5 +1,6 @@
 package io.tidemark.owner.archive;
 
+import io.tidemark.cluster.Settings;
 import io.tidemark.history.HistoryRecord;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -36,6 +37,11 @@ public record StoredWindow(
       pages.add(PageView.read(record.position(), pages.size(), in));
     }
     return new StoredWindow(finals, endMicros, author, pages);
+  }
+
+  /** For a record that stands for one window. */
+  public static StoredWindow of(int partition, HistoryRecord record, Settings settings) {
+    return read(partition, record, record.position() + settings.windowMicros());
   }
 
   public long startMicros() {

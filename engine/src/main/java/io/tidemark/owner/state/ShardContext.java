@@ -13,6 +13,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Where one partition is computed. It outlasts a rebuild, so that a new shard's jobs queue behind
@@ -77,6 +78,12 @@ public final class ShardContext {
 
   Archive openArchive() {
     return new Archive(host.disk(), catalog, settings, host.tableHash());
+  }
+
+  /** It also reads what only the cold store has. */
+  Archive openColdArchive() {
+    return new Archive(
+        Optional.of(host.disk()), partition, catalog.coldReader(), settings, host.tableHash());
   }
 
   public PartitionState newState() {

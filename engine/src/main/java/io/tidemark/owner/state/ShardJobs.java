@@ -27,6 +27,8 @@ public final class ShardJobs {
     LONG_QUERY,
     /** Goes through long stretches of the archive, for an id. */
     SEARCH,
+    /** Answers the queries that read the cold store. No other line waits for that. */
+    COLD,
     /** Reads the events for a snapshot, or for its digest. */
     SNAPSHOT
   }
@@ -89,7 +91,7 @@ public final class ShardJobs {
    * Damage is reported, and the shard is then rebuilt.
    */
   public <T> void read(Line line, Reading<T> reading, Consumer<T> done) {
-    run(line, () -> readOnce(reading, done, onDamage), Runnable::run);
+    run(line, () -> readOnce(line, reading, done, onDamage), Runnable::run);
   }
 
   /** Work that is given up at the disk's first error, so that it holds up no other. */
@@ -114,7 +116,7 @@ public final class ShardJobs {
         context.worker(line, token),
         () -> {
           try {
-            return readOnce(reading, done, damaged);
+            return readOnce(line, reading, done, damaged);
           } catch (DiskUnavailableException e) {
             return () -> failed.accept(e);
           }
@@ -124,8 +126,9 @@ public final class ShardJobs {
 
   /** Returns what is to be done on the loop. */
   private <T> Runnable readOnce(
-      Reading<T> reading, Consumer<T> done, Consumer<DamagedException> damaged) throws IOException {
-    try (Archive archive = context.openArchive()) {
+      Line line, Reading<T> reading, Consumer<T> done, Consumer<DamagedException> damaged)
+      throws IOException {
+    try (Archive archive = line == Line.COLD ? context.openColdArchive() : context.openArchive()) {
       T value = reading.from(archive);
       return () -> done.accept(value);
     } catch (DamagedException e) {

@@ -74,7 +74,7 @@ public final class Snapshot {
     this.postponedFromMicros = state.marks.postponedFromMicros();
     this.frontierMicros = Math.min(frontierMicros, postponedFromMicros);
     this.archivedBeforeMicros = state.marks.expiredBeforeMicros();
-    this.archived = state.archive.map(one -> one.coverage().present()).orElse(Ranges.NONE);
+    this.archived = state.archive.map(one -> one.coverage().local()).orElse(Ranges.NONE);
     this.fedFromMicros = state.fedFromMicros();
     this.incarnation = incarnation;
     this.recent = state.pages.listing(state.settings.windowOf(fromMicros));

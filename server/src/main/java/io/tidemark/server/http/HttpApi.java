@@ -113,6 +113,7 @@ public final class HttpApi {
         HttpRoute.of("PUT /v1/nodes/{name}/address", ADMINISTER, admin::move),
         HttpRoute.of("POST /v1/nodes/{name}/faults/{fault}", ADMINISTER, admin::passOn),
         HttpRoute.of("POST /v1/clock/accept", ADMINISTER, status::acceptClockJump),
+        HttpRoute.of("POST /v1/cold/upload", ADMINISTER, status::upload),
         HttpRoute.of("POST /v1/adopt", ADMINISTER, status::adopt),
         HttpRoute.of("POST /v1/faults/clock", ADMINISTER, admin::clock),
         HttpRoute.of("POST /v1/faults/cut", ADMINISTER, admin::cut),

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.ReplacedException;
 import io.tidemark.node.GracefulShutdown;
+import io.tidemark.server.cold.ObjectStores;
 import io.tidemark.server.http.read.ReadCalls;
 import io.tidemark.server.limits.ClientCapacity;
 import io.tidemark.server.limits.ClientLimits;
@@ -89,7 +90,15 @@ public final class NodeProcess {
         new ClientLimits(ClientCapacity.ofThisProcess(founding.partitions()))
             .tickOn(threads.nextHttpLoop());
     var shared =
-        new ProcessContext(file, config, founding, threads, limits, names.size(), insecure);
+        new ProcessContext(
+            file,
+            config,
+            founding,
+            threads,
+            limits,
+            names.size(),
+            insecure,
+            file.cluster().settings().cold().url().map(ObjectStores::at));
     notRemoved.set(names.size());
     for (String name : names) {
       // Side by side, since a node may have to wait for another of this process to tell it its

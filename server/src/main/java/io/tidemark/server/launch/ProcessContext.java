@@ -1,10 +1,12 @@
 package io.tidemark.server.launch;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.host.ObjectStore;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.SharedThreads;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * What the nodes of one process share.
@@ -20,4 +22,5 @@ record ProcessContext(
     SharedThreads threads,
     ClientLimits limits,
     int nodes,
-    boolean insecure) {}
+    boolean insecure,
+    Optional<ObjectStore> coldStore) {}

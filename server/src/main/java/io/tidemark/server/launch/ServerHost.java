@@ -8,6 +8,7 @@ import io.tidemark.host.ForwardingNetwork;
 import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Network;
+import io.tidemark.host.ObjectStore;
 import io.tidemark.host.TableHash;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
@@ -21,6 +22,7 @@ import io.tidemark.server.transport.PeerSetup;
 import io.tidemark.time.Loop;
 import java.security.SecureRandom;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
@@ -150,6 +152,11 @@ final class ServerHost implements Host {
   @Override
   public FolderDisk disk() {
     return disk;
+  }
+
+  @Override
+  public Optional<ObjectStore> coldStore() {
+    return shared.coldStore();
   }
 
   @Override

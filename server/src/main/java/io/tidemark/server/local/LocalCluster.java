@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
+import io.tidemark.host.Timing;
 import io.tidemark.server.local.NodesFile.Row;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
@@ -14,6 +15,7 @@ import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.security.Credentials;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -182,6 +185,23 @@ public final class LocalCluster implements AutoCloseable {
 
   public void awaitReady(int node, Duration limit) {
     new ReadinessWait(this, List.of(node)).await(limit, ready -> {});
+  }
+
+  /**
+   * Has the running nodes upload now, and waits until the cold store has all before a time.
+   *
+   * @return false if that has taken longer than the limit
+   */
+  public boolean awaitUploads(long beforeMicros, Duration limit) throws InterruptedException {
+    for (long end = System.nanoTime() + limit.toNanos(); System.nanoTime() - end < 0; ) {
+      List<CompletableFuture<Long>> stored =
+          nodes().stream().filter(this::running).map(calls()::uploadNow).toList();
+      if (stored.stream().allMatch(one -> one.join() >= beforeMicros)) {
+        return true;
+      }
+      Thread.sleep(Timing.REFRESH_MICROS / Micros.MILLI);
+    }
+    return false;
   }
 
   /** SIGKILL to the node's process. Returns when it is gone. */

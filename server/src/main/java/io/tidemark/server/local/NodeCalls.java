@@ -48,6 +48,20 @@ final class NodeCalls {
             (response, failure) -> failure != null ? Optional.empty() : foundCode(response.body()));
   }
 
+  /** Completes with the time before which the cold store has the node's history, or with 0. */
+  CompletableFuture<Long> uploadNow(int node) {
+    return post(node, "/v1/cold/upload", Map.of())
+        .handle((response, failure) -> failure != null ? 0 : storedBeforeMicros(response.body()));
+  }
+
+  private static long storedBeforeMicros(String status) {
+    try {
+      return JSON.readTree(status).path("stored_before").asLong();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
   private static Optional<String> foundCode(String status) {
     try {
       return Optional.ofNullable(JSON.readTree(status).path("found_code").textValue());

@@ -23,6 +23,9 @@ class OpenApiTest {
             operation, 200, node.call("HEAD", path, "").header("Content-Type"), List.of(result));
       } else if (operation.id().equals("found")) {
         assertThat(callUntilAvailable(operation, path).problem()).isEqualTo("409 already-founded");
+      } else if (operation.id().equals("uploadNow")) {
+        // There is no cold store here. ColdStoreTest sees the call succeed.
+        assertThat(callUntilAvailable(operation, path).problem()).isEqualTo("409 refused");
       } else if (operation.id().equals("adoptFolder")) {
         // No folder is a copy here. BackupsTest sees the call succeed.
         assertThat(callUntilAvailable(operation, path).problem()).isEqualTo("409 refused");

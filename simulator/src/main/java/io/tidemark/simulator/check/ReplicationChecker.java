@@ -240,6 +240,7 @@ public final class ReplicationChecker {
    */
   public void requireStillSynced(int node) {
     if (world.layout().settings().keepMicros() != 0
+        || world.layout().settings().cold().url().isPresent()
         || allowances.membersMayChange()
         || allowances.mayHaveLostEntries()) {
       return;

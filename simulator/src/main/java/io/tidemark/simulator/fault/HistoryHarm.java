@@ -1,9 +1,11 @@
 package io.tidemark.simulator.fault;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.history.Catalog;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.ScrubProgress;
+import io.tidemark.history.SeriesId;
 import io.tidemark.host.Host;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.simulator.check.FaultAllowances;
@@ -13,6 +15,8 @@ import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -143,7 +147,7 @@ final class HistoryHarm {
       return false;
     }
     Promise.WHOLE_HAS_ITS_HISTORY.require(
-        harm.kind() == Kind.UNREADABLE || !mustHaveAll(harm),
+        harm.kind() == Kind.UNREADABLE || !mustHaveAll(harm) || isCold(harm, machine.disk()),
         "node %d is whole, though %s is still %s",
         node,
         harm.name().group(),
@@ -163,6 +167,21 @@ final class HistoryHarm {
             .map(HistoryHarm::rangeOf)
             .toList();
     return !Ranges.of(rangeOf(harm.name())).without(new Ranges(files)).isEmpty();
+  }
+
+  /** Whether the node has left the file's range to the cold store. */
+  private static boolean isCold(Harm harm, SimulatedDisk disk) {
+    int number = Integer.parseInt(harm.name().group("number"));
+    SeriesId id = harm.isToLane() ? SeriesId.lane(number) : SeriesId.archive(number);
+    try {
+      return !Catalog.open(disk.snapshot(), id)
+          .coverage()
+          .cold()
+          .within(rangeOf(harm.name()))
+          .isEmpty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static Range rangeOf(Matcher name) {

@@ -10,6 +10,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Network;
+import io.tidemark.host.ObjectStore;
 import io.tidemark.host.ReplacedException;
 import io.tidemark.host.TableHash;
 import io.tidemark.host.Tuning;
@@ -24,6 +25,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -238,8 +240,15 @@ final class SimulatedProcess implements Host {
   }
 
   @Override
+  public Optional<ObjectStore> coldStore() {
+    return layout.settings().cold().text().isEmpty()
+        ? Optional.empty()
+        : Optional.of(world.store());
+  }
+
+  @Override
   public Worker worker(String name, Loop replyOn) {
-    return new SimulatedWorker(name, this, disk, replyOn);
+    return new SimulatedWorker(name, this, disk, world.store(), replyOn);
   }
 
   @Override

@@ -9,16 +9,25 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 
-/** Runs each job at one instant, somewhere within the time that the disk takes over it. */
+/**
+ * Runs each job at one instant, somewhere within the time that the disk and the store take over it.
+ */
 final class SimulatedWorker implements Worker {
   private final String name;
   private final SimulatedProcess process;
   private final SimulatedDisk disk;
+  private final SimulatedStore store;
   private final Loop replyOn;
   private final SimulatedThread thread;
   private final Deque<Runnable> jobs = new ArrayDeque<>();
 
-  SimulatedWorker(String name, SimulatedProcess process, SimulatedDisk disk, Loop replyOn) {
+  SimulatedWorker(
+      String name,
+      SimulatedProcess process,
+      SimulatedDisk disk,
+      SimulatedStore store,
+      Loop replyOn) {
+    this.store = store;
     this.name = name;
     this.process = process;
     this.disk = disk;
@@ -42,10 +51,15 @@ final class SimulatedWorker implements Worker {
 
   private <T> void run(Job<T> job, Consumer<T> done) {
     long callsBefore = disk.calls();
+    // A checker may have read the store since the last job.
+    store.takeOwedMicros();
     try {
       T result = job.run();
+      long storeMicros = store.takeOwedMicros();
       Runnable finish =
-          () -> process.resumeAfter(disk.drawDelay(), () -> finish(() -> done.accept(result)));
+          () ->
+              process.resumeAfter(
+                  disk.drawDelay() + storeMicros, () -> finish(() -> done.accept(result)));
       if (disk.calls() > callsBefore) {
         disk.onceResponsive(finish);
       } else {

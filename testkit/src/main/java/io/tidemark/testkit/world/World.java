@@ -51,6 +51,7 @@ public final class World {
   private Layout layout;
   private final List<SimulatedMachine> machines = new ArrayList<>();
   private final SimulatedNetwork network;
+  private final SimulatedStore store;
   private final Loop outside = new Outside();
   private HaltListener haltListener = this::fail;
   private String clusterId = "simulated";
@@ -66,6 +67,7 @@ public final class World {
     this.seed = seed;
     random = new SplittableRandom(seed);
     layout = new Layout(cluster);
+    store = new SimulatedStore(~seed);
     network = new SimulatedNetwork(this, random.split());
     for (int node = 0; node < cluster.size(); node++) {
       machines.add(new SimulatedMachine(this, node, random.split()));
@@ -166,6 +168,11 @@ public final class World {
 
   public List<SimulatedMachine> machines() {
     return Collections.unmodifiableList(machines);
+  }
+
+  /** The nodes use it if the setting {@code cold} is set, to whatever URL. */
+  public SimulatedStore store() {
+    return store;
   }
 
   public SimulatedNetwork network() {

@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Refusal;
 import io.tidemark.gossip.Trouble;
+import io.tidemark.history.ColdStatus;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.MemoryBudget;
@@ -162,6 +163,14 @@ public final class Metrics {
         "impaired",
         "1 if other nodes do this one's work, because it is in trouble and they are not.",
         s -> s.impaired().containsKey(s.node()) ? 1 : 0);
+    gauge(
+        "cold_lag_seconds",
+        "How long the oldest history on this disk has been waiting for the cold store. 0 without one.",
+        s -> seconds(s.cold().map(ColdStatus::lagMicros).orElse(0L)));
+    gauge(
+        "cold_failing",
+        "1 if this node's last attempt to upload some series, or to check it in the cold store, has failed.",
+        s -> s.cold().filter(cold -> !cold.problems().isEmpty()).isPresent() ? 1 : 0);
     gauge(
         "incomplete_until_timestamp_seconds",
         "The end of the last window that an accepted loss has left incomplete, which may lie ahead. 0 if there is none.",

@@ -7,6 +7,7 @@ import io.tidemark.clock.ClockWitnesses;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.event.Refusal;
 import io.tidemark.gossip.Trouble;
+import io.tidemark.history.ColdStatus;
 import io.tidemark.history.ScrubProgress;
 import io.tidemark.node.NodeService;
 import io.tidemark.node.NodeStatus;
@@ -69,6 +70,21 @@ public final class StatusCalls {
         service -> HttpReply.json(Json.object().put("accepted_jump", service.acceptClockJump())));
   }
 
+  public CompletableFuture<HttpReply> upload(HttpCall call) {
+    return engine.call(
+        service -> {
+          ColdStatus cold =
+              service
+                  .status()
+                  .cold()
+                  .orElseThrow(
+                      () ->
+                          new Problem(409, "refused", "The setting cold is not set on this node."));
+          service.hurryUploads();
+          return HttpReply.json(toJson(cold));
+        });
+  }
+
   public CompletableFuture<HttpReply> adopt(HttpCall call) {
     JsonNode code = call.object("{\"code\": \"1a2b-3c4d\"}").path("code");
     if (!code.isTextual()) {
@@ -123,6 +139,7 @@ public final class StatusCalls {
     ObjectNode scrub = json.putObject("history_scrub");
     scrub.set("lanes", toJson(status.laneScrub()));
     scrub.set("archives", toJson(status.archiveScrub()));
+    json.set("cold", status.cold().map(StatusCalls::toJson).orElse(null));
     json.set("clock", MembersReport.toJson(status.clock(), status.narrowed()));
     json.set(
         "witnesses_span_regions", Json.tree(ClockWitnesses.regionsThatBorrow(engine.layout())));
@@ -146,6 +163,15 @@ public final class StatusCalls {
       refused.put(refusal.code(), engine.counters().get(refusal));
     }
     return json.set("settings", Json.tree(engine.settings().toMap()));
+  }
+
+  private static ObjectNode toJson(ColdStatus cold) {
+    return Json.object()
+        .put(
+            "stored_before",
+            cold.storedBeforeMicros() > 0 ? Long.valueOf(cold.storedBeforeMicros()) : null)
+        .put("lag", cold.lagMicros())
+        .set("problems", Json.tree(cold.problems()));
   }
 
   private static ObjectNode toJson(ScrubProgress scrub) {

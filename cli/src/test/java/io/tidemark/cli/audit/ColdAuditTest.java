@@ -1,0 +1,181 @@
+package io.tidemark.cli.audit;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.ColdUrl;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.SeriesId;
+import io.tidemark.host.ObjectStore;
+import io.tidemark.server.cold.ObjectStores;
+import io.tidemark.testkit.world.SimulatedStore;
+import io.tidemark.testkit.world.World;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A simulated cluster that has left its first minute to a cold store, which is then a folder. */
+@Tag("slow")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ColdAuditTest {
+  private static final long START = World.EPOCH_MICROS;
+
+  private Path store;
+  private Path folders;
+  private BusyCluster cluster;
+  private AuditReport whole;
+
+  @BeforeAll
+  void run(@TempDir Path dir) throws IOException {
+    store = dir.resolve("cold");
+    folders = Files.createDirectory(dir.resolve("folders"));
+    cluster =
+        new BusyCluster(3, Map.of("horizon", "1s", "cold", "file:" + store, "keep_local", "0"));
+    cluster.world.runFor(100 * SECOND);
+    cluster.idle.addAll(List.of(0, 1, 2));
+    cluster.world.runFor(25 * SECOND);
+    for (var object : cluster.world.store().objects().entrySet()) {
+      Files.createDirectories(store.resolve(object.getKey()).getParent());
+      Files.write(store.resolve(object.getKey()), object.getValue());
+    }
+    whole = audit(WindowSpan.ALL, AuditPart.WHOLE);
+  }
+
+  private AuditReport audit(WindowSpan span, AuditPart part) throws IOException {
+    return audit(ObjectStores.at(ColdUrl.parse("file:" + store)), span, part);
+  }
+
+  private AuditReport audit(ObjectStore objects, WindowSpan span, AuditPart part)
+      throws IOException {
+    return new Audit(ColdHistory.find(objects, OptionalInt.empty())).span(span, part).run();
+  }
+
+  private AuditReport auditAfter(Consumer<NavigableMap<String, byte[]>> harm) throws IOException {
+    SimulatedStore copy = new SimulatedStore(1);
+    cluster
+        .world
+        .store()
+        .objects()
+        .forEach((name, bytes) -> copy.objects().put(name, bytes.clone()));
+    harm.accept(copy.objects());
+    // The simulated store is for one thread.
+    ObjectStore shared =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (proxy, method, arguments) -> {
+                  synchronized (copy) {
+                    return method.invoke(copy, arguments);
+                  }
+                });
+    return audit(shared, WindowSpan.ALL, AuditPart.WHOLE);
+  }
+
+  private String busyArchive() {
+    return "/archive-" + cluster.world.layout().partitionOf("m1") + "/";
+  }
+
+  private static String third(NavigableMap<String, byte[]> objects, String folder) {
+    return objects.keySet().stream()
+        .filter(name -> name.contains(folder + "data/0/3-"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void theStoreAloneGivesWhatTheFoldersGiveWithIt() throws IOException {
+    AuditReport fromFolders = cluster.audit(folders);
+
+    assertThat(
+            Catalog.open(cluster.world.machine(0).disk(), SeriesId.lane(0))
+                .coverage()
+                .cold()
+                .size())
+        .isPositive();
+    assertThat(whole.findings()).isEmpty();
+    assertThat(fromFolders.findings()).isEmpty();
+    assertThat(whole.events()).isGreaterThan(1_400).isEqualTo(fromFolders.events());
+    assertThat(whole.finalsCompared())
+        .isEqualTo(whole.results())
+        .isEqualTo(fromFolders.finalsCompared() / 3);
+  }
+
+  @Test
+  void thePartsTogetherCompareEachFinalOnce() throws IOException {
+    for (WindowSpan span :
+        List.of(WindowSpan.ALL, new WindowSpan(START - SECOND, START + 110 * SECOND + 1))) {
+      List<AuditReport> parts = new ArrayList<>();
+      for (int part = 1; part <= 7; part++) {
+        parts.add(audit(span, new AuditPart(part, 7)));
+      }
+      assertThat(parts).allMatch(AuditReport::ok);
+      assertThat(parts.stream().mapToLong(AuditReport::finalsCompared).sum())
+          .isEqualTo(whole.finalsCompared());
+    }
+  }
+
+  @Test
+  void aRangeReadsOnlyItsOwnEntries() throws IOException {
+    AuditReport report =
+        audit(new WindowSpan(START + 50 * SECOND, START + 60 * SECOND), AuditPart.WHOLE);
+
+    assertThat(report.ok()).isTrue();
+    assertThat(report.finalsCompared()).isEqualTo(10);
+    assertThat(report.copies()).isLessThan(whole.copies() / 5);
+  }
+
+  @Test
+  void aMissingOrDamagedObjectIsFound() throws IOException {
+    for (String series : List.of("/lane-1/", busyArchive())) {
+      assertThat(auditAfter(objects -> objects.remove(third(objects, series))).findings())
+          .anyMatch(finding -> finding.detail().contains("is missing"));
+      assertThat(auditAfter(objects -> objects.get(third(objects, series))[150] ^= 1).findings())
+          .anyMatch(finding -> finding.detail().contains("is damaged"));
+      assertThat(
+              auditAfter(objects -> objects.keySet().removeIf(name -> name.contains(series))).ok())
+          .as("without any of %s", series)
+          .isFalse();
+      assertThat(
+              auditAfter(
+                      objects ->
+                          objects.forEach(
+                              (name, bytes) ->
+                                  bytes[5] ^= (byte) (name.contains(series + "manifests") ? 1 : 0)))
+                  .ok())
+          .as("with damaged manifests of %s", series)
+          .isFalse();
+    }
+  }
+
+  @Test
+  void theCommandTellsMisuseFromDamage() {
+    assertThat(execute("--cold", "file:" + store, "--part", "2/2")).isZero();
+    assertThat(execute("--cold", "file:" + store, "--part", "0/2")).isEqualTo(2);
+    assertThat(execute("--cold", "file:" + store, "--identity", "00000002")).isEqualTo(2);
+    assertThat(execute("--cold", "file:" + store + "-absent")).isEqualTo(2);
+    assertThat(execute("--cold", store.toString())).isEqualTo(2);
+  }
+
+  private static int execute(String... arguments) {
+    PrintWriter nowhere = new PrintWriter(new StringWriter());
+    return new picocli.CommandLine(new AuditCommand())
+        .setOut(nowhere)
+        .setErr(nowhere)
+        .execute(arguments);
+  }
+}

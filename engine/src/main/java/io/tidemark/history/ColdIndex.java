@@ -1,0 +1,176 @@
+package io.tidemark.history;
+
+import io.tidemark.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Searches and changes the tree below one {@link Manifest}. Its calls block.
+ *
+ * <pre>
+ * the manifest   | piece | ... |  page of pages  | page | page | piece | piece |
+ *                                /      |      \
+ *                             page    page    page        each with 32 references
+ * </pre>
+ *
+ * A page covers an unbroken span, so every hole shows in the manifest. A page never changes: to
+ * change what it leads to, its references are taken back into the manifest. With a piece every
+ * three minutes, 13 months take three levels of pages.
+ */
+final class ColdIndex {
+  /** One manifest gives up no more objects than these, so that it stays small. */
+  private static final int MAX_GARBAGE = 256;
+
+  private record Page(List<ColdRef> refs) {}
+
+  private final ColdStore store;
+  private final Manifest manifest;
+
+  ColdIndex(ColdStore store, Manifest manifest) {
+    this.store = store;
+    this.manifest = manifest;
+  }
+
+  Optional<ColdRef> pieceAt(long position) {
+    return firstPiece(ref -> ref.range().until() > position)
+        .filter(piece -> piece.range().contains(position));
+  }
+
+  /** The first piece that passes a test. All later pieces must pass it too, and their pages. */
+  Optional<ColdRef> firstPiece(Predicate<ColdRef> test) {
+    Optional<ColdRef> found = manifest.refs().stream().filter(test).findFirst();
+    while (found.isPresent() && found.get().level() > 0) {
+      found = children(found.get()).stream().filter(test).findFirst();
+    }
+    return found;
+  }
+
+  /** The last edge of a piece that lies wholly before a time, or else where the series starts. */
+  Boundary lastEdgeBefore(long micros) {
+    Boundary edge = manifest.removed();
+    for (List<ColdRef> refs = manifest.refs(); !refs.isEmpty(); ) {
+      List<ColdRef> below = List.of();
+      for (ColdRef ref : refs) {
+        if (!ref.span().end().isBefore(micros)) {
+          below = ref.level() > 0 && ref.span().start().isBefore(micros) ? children(ref) : below;
+          break;
+        }
+        edge = edge.orLater(ref.span().end());
+      }
+      refs = below;
+    }
+    return edge;
+  }
+
+  /** In a new epoch, in which all from that position on is superseded. */
+  Manifest cutAt(long position, Epoch epoch) {
+    List<ColdRef> kept = new ArrayList<>();
+    List<ColdRef> superseded = new ArrayList<>(manifest.superseded());
+    List<String> garbage = new ArrayList<>();
+    for (Deque<ColdRef> left = new ArrayDeque<>(manifest.refs()); !left.isEmpty(); ) {
+      ColdRef ref = left.remove();
+      if (ref.range().until() <= position) {
+        kept.add(ref);
+      } else if (ref.range().from() >= position) {
+        superseded.add(ref);
+      } else if (ref.level() > 0) {
+        unpack(ref, left, garbage);
+      } else {
+        kept.add(ref.upTo(new ColdReader(store, manifest).boundaryAt(position)));
+        superseded.add(ref);
+      }
+    }
+    superseded.removeIf(ColdRef::isIdle);
+    // Positions that were removed may be used again too.
+    Boundary removed = manifest.removed();
+    if (position < removed.position()) {
+      removed =
+          manifest.series().kind().positionsAreTimes()
+              ? Boundary.ofTime(position)
+              : new Boundary(position, removed.frontierMicros(), removed.reachMicros(), Hash.NONE);
+    }
+    return manifest.with(kept, superseded, garbage).with(epoch, removed);
+  }
+
+  /** Without the pieces that lie wholly before a boundary, or the oldest of them. */
+  Manifest removeBefore(Boundary first) {
+    Boundary removed = manifest.removed().orLater(first);
+    List<String> garbage = new ArrayList<>();
+    List<ColdRef> refs =
+        dropOldest(manifest.refs(), edge -> edge.position() <= removed.position(), garbage);
+    List<ColdRef> superseded =
+        dropOldest(manifest.superseded(), edge -> edge.isBefore(removed.latestMicros()), garbage);
+    return manifest.with(refs, superseded, garbage).with(manifest.epoch(), removed);
+  }
+
+  private List<ColdRef> dropOldest(
+      List<ColdRef> refs, Predicate<Boundary> isRemoved, List<String> garbage) {
+    Deque<ColdRef> left = new ArrayDeque<>(refs);
+    while (!left.isEmpty() && manifest.garbage().size() + garbage.size() < MAX_GARBAGE) {
+      ColdRef ref = left.element();
+      if (ref.level() > 0 && isRemoved.test(ref.span().start())) {
+        unpack(left.remove(), left, garbage);
+      } else if (isRemoved.test(ref.span().end())) {
+        left.remove().objects().ifPresent(garbage::add);
+      } else {
+        break;
+      }
+    }
+    return List.copyOf(left);
+  }
+
+  /**
+   * With a page in the place of each unbroken run of so many references of one level. The oldest
+   * stay as they are, since {@code keep} would unpack them again.
+   *
+   * @param pages stores a page
+   */
+  Manifest packed(int pageRefs, Function<byte[], String> pages) {
+    List<ColdRef> all = new ArrayList<>();
+    for (ColdRef ref : manifest.refs()) {
+      all.add(ref);
+      while (all.size() >= 2 * pageRefs && isRun(all.subList(all.size() - pageRefs, all.size()))) {
+        List<ColdRef> run = all.subList(all.size() - pageRefs, all.size());
+        byte[] bytes = new WireWriter().list(run, (to, one) -> one.writeTo(to)).toBytes();
+        Span span = new Span(run.get(0).span().start(), run.get(pageRefs - 1).span().end());
+        Hash hash = Hash.of(bytes, 0, bytes.length);
+        int level = run.get(0).level() + 1;
+        run.clear();
+        all.add(new ColdRef(level, span, pages.apply(bytes), 0, bytes.length, hash));
+      }
+    }
+    return manifest.with(all, manifest.superseded(), List.of());
+  }
+
+  private static boolean isRun(List<ColdRef> refs) {
+    return IntStream.range(1, refs.size())
+        .allMatch(
+            i ->
+                refs.get(i).level() == refs.get(0).level()
+                    && refs.get(i).range().from() == refs.get(i - 1).range().until());
+  }
+
+  private void unpack(ColdRef page, Deque<ColdRef> left, List<String> garbage) {
+    List<ColdRef> children = children(page);
+    for (int i = children.size() - 1; i >= 0; i--) {
+      left.addFirst(children.get(i));
+    }
+    page.objects().ifPresent(garbage::add);
+  }
+
+  private List<ColdRef> children(ColdRef page) {
+    return store
+        .cached(
+            manifest.folder() + page.name(),
+            Page.class,
+            4L * page.lengthBytes(),
+            () -> new Page(store.read(manifest.folder(), page).list(ColdRef::read)))
+        .refs();
+  }
+}

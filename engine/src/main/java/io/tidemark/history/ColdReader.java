@@ -1,0 +1,166 @@
+package io.tidemark.history;
+
+import io.tidemark.history.FileIndex.Entry;
+import io.tidemark.history.FileIndex.Location;
+import io.tidemark.wire.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Reads what one {@link Manifest} leads to, and checks it. Its calls block, and throw as those of
+ * the {@link ColdStore} do.
+ */
+final class ColdReader {
+  /**
+   * A request takes about as long as this much takes to come, so neighbours are read along with a
+   * block.
+   */
+  private static final int STRETCH_BYTES = 2 << 20;
+
+  /** A parsed index takes so many times its stored size. */
+  private static final int INDEX_GROWTH = 8;
+
+  private final ColdStore store;
+  private final Manifest manifest;
+  private final ColdIndex index;
+
+  ColdReader(ColdStore store, Manifest manifest) {
+    this.store = store;
+    this.manifest = manifest;
+    index = new ColdIndex(store, manifest);
+  }
+
+  /** As {@link HistoryReader#block}. */
+  Block block(long position) {
+    ColdRef ref = pieceAt(position);
+    if (ref.isIdle()) {
+      return Block.of(ref.span().start(), List.of(), ref.range().until());
+    }
+    Entry entry = entryAt(ref, position);
+    // Who reads one record after another has no use for large attachments between them.
+    boolean readsAlong = entry.attachments().isEmpty() || entry.bytes() < STRETCH_BYTES / 2;
+    return read(ref, entry.block(), readsAlong).within(ref.range()).decode();
+  }
+
+  /** As {@link HistoryReader#attachment}. */
+  byte[] attachment(long position, int number) {
+    ColdRef ref = pieceAt(position);
+    List<Location> attachments = ref.isIdle() ? List.of() : entryAt(ref, position).attachments();
+    if (number >= attachments.size()) {
+      throw new MalformedException("The cold store has another node's copy of that record.");
+    }
+    return read(ref, attachments.get(number), true).content().array();
+  }
+
+  /** Checks the block at a position, and its attachments. Returns their piece. */
+  ColdRef verify(long position) {
+    ColdRef ref = pieceAt(position);
+    if (!ref.isIdle()) {
+      entryAt(ref, position).locations(ref.range()).forEach(block -> read(ref, block, true));
+    }
+    return ref;
+  }
+
+  /** For a position that the store has, or that follows one which it has. */
+  Boundary boundaryAt(long position) {
+    if (manifest.series().kind().positionsAreTimes()) {
+      return Boundary.ofTime(position);
+    }
+    ColdRef ref = index.pieceAt(position - 1).orElseGet(() -> pieceAt(position));
+    return Stream.of(ref.span().start(), ref.span().end())
+        .filter(edge -> edge.position() == position)
+        .findFirst()
+        .or(() -> piece(ref).blocks().edgeAt(position))
+        .orElseGet(() -> block(position).boundaryAt(position));
+  }
+
+  /** The last edge of a block whose reach is before a time, or else where the series starts. */
+  Boundary lastBoundaryBefore(long micros) {
+    Optional<ColdRef> first = index.firstPiece(ref -> ref.span().end().reachMicros() >= micros);
+    Stream<Span> spans =
+        first.stream()
+            .flatMap(
+                ref ->
+                    ref.isIdle()
+                        ? Stream.of(ref.span())
+                        : piece(ref).blocks().entries().stream()
+                            .map(Entry::span)
+                            .filter(span -> span.range().overlaps(ref.range())));
+    return Stream.concat(manifest.spans().stream().map(Span::end), spans.map(Span::start))
+        .filter(edge -> edge.reachMicros() < micros)
+        .reduce(manifest.removed(), Boundary::orLater);
+  }
+
+  private ColdRef pieceAt(long position) {
+    return index
+        .pieceAt(position)
+        .orElseThrow(
+            () ->
+                new MalformedException(
+                    "The cold store has no position %d of %s."
+                        .formatted(position, manifest.series())));
+  }
+
+  private Entry entryAt(ColdRef ref, long position) {
+    return piece(ref)
+        .blocks()
+        .entryAt(position)
+        .orElseThrow(() -> store.damage(manifest.folder() + ref.name(), "lacks a block"));
+  }
+
+  private ColdPiece piece(ColdRef ref) {
+    return store.cached(
+        manifest.folder() + ref.name(),
+        ColdPiece.class,
+        (long) INDEX_GROWTH * ref.lengthBytes(),
+        () -> ColdPiece.read(store.read(manifest.folder(), ref)));
+  }
+
+  private StoredBlock read(ColdRef ref, Location block, boolean readsAlong) {
+    long offset = block.offset();
+    int length = block.header().storedBytes();
+    for (ColdPiece.Part part : piece(ref).earlier()) {
+      if (offset + length <= part.bytes()) {
+        return read(part, (int) offset, block.header(), readsAlong);
+      }
+      offset -= part.bytes();
+    }
+    return read(
+        new ColdPiece.Part(ref.name(), ref.offset()), (int) offset, block.header(), readsAlong);
+  }
+
+  private StoredBlock read(
+      ColdPiece.Part part, int offset, BlockHeader header, boolean readsAlong) {
+    int end = offset + header.storedBytes();
+    if (end == offset) {
+      return new StoredBlock(header, ByteBuffer.allocate(0));
+    }
+    // A stretch reaches a little into the next, so that most blocks lie within one.
+    int stretchFrom = offset - offset % STRETCH_BYTES;
+    int stretchEnd = (int) Math.min(part.bytes(), stretchFrom + STRETCH_BYTES * 9L / 8);
+    boolean isInStretch = readsAlong && end <= stretchEnd;
+    int from = isInStretch ? stretchFrom : offset;
+    int length = (isInStretch ? stretchEnd : end) - from;
+    String name = manifest.folder() + part.name();
+    String key = name + " " + from + " " + length;
+    Supplier<byte[]> request = () -> store.read(name, from, length);
+    byte[] bytes =
+        isInStretch || length < STRETCH_BYTES
+            ? store.cached(key, byte[].class, length, request)
+            : request.get();
+    try {
+      if (bytes.length < length) {
+        throw new MalformedException("It is cut short.");
+      }
+      byte[] stored = Arrays.copyOfRange(bytes, offset - from, end - from);
+      return new StoredBlock(header, ByteBuffer.wrap(stored)).checked();
+    } catch (MalformedException e) {
+      store.forget(key);
+      throw store.damage(name, "is damaged");
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.tidemark.history;
+
+import io.tidemark.history.ColdSeries.Head;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * Holds one series' files against its newest manifest, and leaves to the cold store what this disk
+ * need not have. It runs as one job, and throws {@link MalformedException} if the two do not fit.
+ * Nothing is deleted then.
+ *
+ * @param localFromMicros the disk keeps all from this time on
+ * @param keptFromMicros this node's {@code keep} has passed all before this time
+ * @param unoffered what the disk lacks, and no other node offers
+ */
+record ColdReview(
+    Catalog catalog,
+    ColdSeries series,
+    long localFromMicros,
+    long keptFromMicros,
+    Ranges unoffered) {
+  Head run() throws IOException {
+    Head found = series.refresh();
+    if (!series.epoch().follows(found.stored().epoch())) {
+      throw new MalformedException(
+          "The cold store's %s was written after a loss that this node has not heard of."
+              .formatted(catalog.id()));
+    }
+    Head head = new Head(found.stored(), ofThisChain(found.usable()), found.sequences());
+    Manifest manifest = head.usable();
+    ColdIndex index = new ColdIndex(series.store(), manifest);
+    takeBackWhatIsGone(manifest);
+    if (keptFromMicros > Micros.BEGINNING && !catalog.coverage().cold().isEmpty()) {
+      Boundary first = index.lastEdgeBefore(keptFromMicros);
+      if (first.isBefore(keptFromMicros)
+          && catalog.coverage().cold().contains(first.position() - 1)) {
+        catalog.removeBefore(first);
+      }
+    }
+    Ranges stored = manifest.ranges();
+    Ranges lacking = catalog.coverage().gaps().within(stored);
+    if (!lacking.isEmpty()) {
+      Ranges old = Ranges.of(Micros.BEGINNING, index.lastEdgeBefore(localFromMicros).position());
+      for (Range range : lacking.within(old.with(unoffered)).list()) {
+        leaveToStore(manifest, range);
+      }
+    }
+    for (Range range : stored.list()) {
+      while (catalog.leaveFilesToColdStore(range, localFromMicros)) {
+        // Each call takes a few files, since appends wait for it.
+      }
+    }
+    return head;
+  }
+
+  /**
+   * A hash commits to all before it, so the last position that both have shows whether the store
+   * has this lane. It has another if all of the lane's disks went back unnoticed. Once a loss has
+   * been accepted since, the store's is superseded from where the two part.
+   */
+  private Manifest ofThisChain(Manifest manifest) throws IOException {
+    Ranges shared = catalog.coverage().local().within(manifest.ranges());
+    if (catalog.id().kind().positionsAreTimes()
+        || shared.isEmpty()
+        || agreesAt(manifest, shared.end())) {
+      return manifest;
+    }
+    Range last = shared.newest().orElseThrow();
+    ColdReader cold = new ColdReader(series.store(), manifest);
+    if (!cold.boundaryAt(last.until()).isBefore(series.epoch().sinceMicros())) {
+      throw otherEntries(last.until());
+    }
+    long low = last.from();
+    for (long high = last.until(); high - low > 1; ) {
+      long middle = (low + high) >>> 1;
+      boolean agrees = agreesAt(manifest, middle);
+      low = agrees ? middle : low;
+      high = agrees ? high : middle;
+    }
+    return new ColdIndex(series.store(), manifest).cutAt(low, series.epoch());
+  }
+
+  private boolean agreesAt(Manifest manifest, long position) throws IOException {
+    try (HistoryReader reader = catalog.reader()) {
+      return reader
+          .boundaryAt(position, position - 1)
+          .equals(new ColdReader(series.store(), manifest).boundaryAt(position));
+    }
+  }
+
+  private MalformedException otherEntries(long position) {
+    return new MalformedException(
+        "The cold store has other entries of %s than this node, up to entry %d. If the disks were restored, see 'tidemark restore --help'."
+            .formatted(catalog.id(), position));
+  }
+
+  /** Only {@code keep} and an accepted loss take anything from the store. */
+  private void takeBackWhatIsGone(Manifest manifest) {
+    Ranges gone = catalog.coverage().cold().without(manifest.ranges());
+    long cutFrom = manifest.sequence() == 0 ? Micros.NEVER : series.epoch().partsFrom(Epoch.FIRST);
+    Ranges unexplained = gone.within(manifest.removed().position(), cutFrom);
+    if (!unexplained.isEmpty()) {
+      throw new MalformedException(
+          "The cold store lacks %s %s, which this node has left to it. Check the setting cold."
+              .formatted(catalog.id(), unexplained.list().get(0)));
+    }
+    for (Range range : gone.list()) {
+      catalog.takeBackFromColdStore(
+          new Span(edgeAt(manifest, range.from()), edgeAt(manifest, range.until())));
+    }
+  }
+
+  private void leaveToStore(Manifest manifest, Range range) {
+    ColdReader cold = new ColdReader(series.store(), manifest);
+    Span span = new Span(cold.boundaryAt(range.from()), cold.boundaryAt(range.until()));
+    if (!catalog.leaveGapToColdStore(span)
+        && Ranges.of(range).without(catalog.coverage().gaps()).isEmpty()) {
+      throw otherEntries(range.until());
+    }
+  }
+
+  /** For an edge of what the disk has left to the store, or of what the store has. */
+  private Boundary edgeAt(Manifest manifest, long position) {
+    return catalog
+        .coverage()
+        .edgeAt(position)
+        .or(() -> Optional.of(manifest.removed()).filter(edge -> edge.position() == position))
+        .orElseGet(() -> new ColdReader(series.store(), manifest).boundaryAt(position));
+  }
+}

@@ -1,0 +1,271 @@
+package io.tidemark.history;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.ColdStoreException;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
+import io.tidemark.host.ObjectStore;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Checksums;
+import io.tidemark.wire.Format;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * One cluster's objects in an {@link ObjectStore}. Any thread may use it, and its calls block. They
+ * throw {@link ColdStoreException} if the store fails, and {@link MalformedException} if what it
+ * gives is damaged, or an object is missing.
+ *
+ * <pre>
+ * IDENTITY/cluster/RANK.EPOCH.HASH                                   a {@link Description}
+ * IDENTITY/lane-3/manifests/COUNTDOWN                                a {@link Manifest}
+ * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.part0.EPOCH.HASH    some of a {@link ColdPiece}
+ * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.page0.EPOCH.HASH    a page of the {@link ColdIndex}
+ * </pre>
+ */
+public final class ColdStore {
+  private static final String DESCRIPTIONS = "cluster/";
+
+  /** No manifest or description is larger. */
+  private static final int MAX_DOCUMENT_BYTES = 64 << 20;
+
+  /** However small the cache is, it has the way down the index to one block. */
+  private static final int MIN_CACHED = 8;
+
+  /** What a reader must know of the cluster, beside the history itself. It never changes. */
+  public interface Description {
+    /** A later description has a higher one. */
+    long rank();
+
+    /** The cluster's epoch, as in its messages. */
+    int epochNumber();
+
+    Epoch epochOf(SeriesId series);
+
+    WireWriter writeTo(WireWriter out);
+  }
+
+  private record Cached(Object value, long bytes) {}
+
+  private final ObjectStore objects;
+  private final Counters counters;
+  private final long cacheBytes;
+
+  /** The one that was used last comes last. */
+  private final Map<String, Cached> cache = new LinkedHashMap<>(16, 0.75f, true);
+
+  private long cachedBytes;
+  private volatile String root = "";
+  private volatile OptionalLong describedRank = OptionalLong.empty();
+
+  /** It is of no use before {@link #enter}. */
+  public ColdStore(ObjectStore objects, Counters counters, long cacheBytes) {
+    this.objects = objects;
+    this.counters = counters;
+    this.cacheBytes = cacheBytes;
+  }
+
+  /**
+   * How long history waits, so that more can be stored with it. With the turns of five holders, the
+   * longest is still within five minutes.
+   */
+  public static long periodMicros(Settings settings) {
+    return Math.max(3 * Micros.SECOND, Math.min(180 * Micros.SECOND, 6 * settings.horizonMicros()));
+  }
+
+  /** The identities of the clusters that have objects in a store. */
+  public static List<Integer> identitiesIn(ObjectStore objects) {
+    return objects.list("", Integer.MAX_VALUE).stream()
+        .filter(name -> name.matches("[0-9a-f]{8}/"))
+        .map(name -> Integer.parseUnsignedInt(name.substring(0, 8), 16))
+        .toList();
+  }
+
+  /** The start of the names of all of a cluster's objects. */
+  public static String folderOf(int identity) {
+    return hex(identity) + "/";
+  }
+
+  /** All later calls are about the cluster with this identity. */
+  public ColdStore enter(int identity) {
+    root = folderOf(identity);
+    return this;
+  }
+
+  boolean isEntered() {
+    return !root.isEmpty();
+  }
+
+  static String hex(int number) {
+    return HexFormat.of().toHexDigits(number);
+  }
+
+  /** A name that comes first in a listing if its number is the highest. */
+  static String countdown(long number) {
+    return HexFormat.of().toHexDigits(Long.MAX_VALUE - number);
+  }
+
+  /** The newest description, if the cluster has stored anything. */
+  public <T> Optional<T> description(Function<WireReader, T> decoder) {
+    return list(DESCRIPTIONS, 1).stream().findFirst().map(name -> document(name, decoder));
+  }
+
+  /** Stores a description, unless this process has done so. It comes before any manifest. */
+  void describe(Description description) {
+    if (describedRank.equals(OptionalLong.of(description.rank()))) {
+      return;
+    }
+    byte[] bytes = sealed(description.writeTo(new WireWriter()).toBytes());
+    String name =
+        DESCRIPTIONS
+            + String.join(
+                ".",
+                countdown(description.rank()),
+                hex(description.epochNumber()),
+                Hash.of(bytes, 0, bytes.length).toString());
+    put(name, bytes, bytes.length);
+    // Some servers pass over the condition. Two uploaders would then replace each other's
+    // manifests.
+    if (create(name, bytes, bytes.length)) {
+      throw failed("The cold store overwrites objects: it does not honour If-None-Match.");
+    }
+    describedRank = OptionalLong.of(description.rank());
+  }
+
+  /** Stores an object whose name no other content has, and reads it back. */
+  void put(String name, byte[] content, int length) {
+    create(name, content, length);
+    if (!holds(name, content, length)) {
+      throw damage(name, "reads back with other bytes than were written");
+    }
+  }
+
+  /** As {@link ObjectStore#create}. */
+  boolean create(String name, byte[] content, int length) {
+    boolean isNew = call(() -> objects.create(root + name, content, length));
+    counters.add(Counter.COLD_BYTES_UPLOADED, isNew ? length : 0);
+    return isNew;
+  }
+
+  private boolean holds(String name, byte[] content, int length) {
+    byte[] found = read(name, 0, length + 1);
+    return Arrays.equals(found, 0, found.length, content, 0, length);
+  }
+
+  /** Fewer bytes if the object ends first. */
+  byte[] read(String name, long offset, int maxBytes) {
+    byte[] bytes =
+        call(() -> objects.read(root + name, offset, maxBytes))
+            .orElseThrow(() -> damage(name, "is missing"));
+    counters.add(Counter.COLD_BYTES_READ, bytes.length);
+    return bytes;
+  }
+
+  /** The bytes to which a reference leads, checked by its hash. */
+  WireReader read(String folder, ColdRef ref) {
+    byte[] bytes = read(folder + ref.name(), ref.offset(), ref.lengthBytes());
+    if (!Hash.of(bytes, 0, bytes.length).equals(ref.hash())) {
+      throw damage(folder + ref.name(), "does not have the hash that its manifest gives");
+    }
+    return new WireReader(bytes);
+  }
+
+  /** A small object to which no hash leads. It has a checksum, and its format's version. */
+  static byte[] sealed(byte[] body) {
+    byte[] versioned = new byte[body.length + 1];
+    versioned[0] = (byte) Format.COLD_STORE.version();
+    System.arraycopy(body, 0, versioned, 1, body.length);
+    return Checksums.prefixed(versioned).toBytes();
+  }
+
+  /** Reads what {@link #sealed} made. */
+  <T> T document(String name, Function<WireReader, T> decoder) {
+    byte[] bytes = read(name, 0, MAX_DOCUMENT_BYTES);
+    try {
+      WireReader in = Checksums.verified(bytes);
+      int version = in.int8();
+      if (!Format.COLD_STORE.reads(version)) {
+        throw failed(
+            "The object %s has format %d, and this program reads only format %s. Run the release that wrote it."
+                .formatted(root + name, version, Format.COLD_STORE.readableVersions()));
+      }
+      return decoder.apply(in);
+    } catch (MalformedException | IllegalArgumentException e) {
+      throw damage(name, "is damaged");
+    }
+  }
+
+  List<String> list(String prefix, int limit) {
+    String top = root;
+    return call(() -> objects.list(top + prefix, limit)).stream()
+        .map(name -> name.substring(top.length()))
+        .toList();
+  }
+
+  void delete(String name) {
+    call(
+        () -> {
+          objects.delete(root + name);
+          return name;
+        });
+  }
+
+  /** Counts damage, and returns what its finder throws. */
+  MalformedException damage(String name, String what) {
+    counters.add(Counter.COLD_DAMAGED_READS, 1);
+    return new MalformedException("The cold store's object %s %s.".formatted(root + name, what));
+  }
+
+  private ColdStoreException failed(String reason) {
+    counters.add(Counter.COLD_ERRORS, 1);
+    return new ColdStoreException(reason);
+  }
+
+  private <T> T call(Supplier<T> request) {
+    if (!isEntered()) {
+      throw new ColdStoreException("This node's cluster has not been confirmed yet.");
+    }
+    counters.add(Counter.COLD_REQUESTS, 1);
+    try {
+      return request.get();
+    } catch (ColdStoreException e) {
+      counters.add(Counter.COLD_ERRORS, 1);
+      throw e;
+    }
+  }
+
+  /** What was read under that key a short while ago, or else what is read now. */
+  <T> T cached(String key, Class<T> type, long bytes, Supplier<T> reading) {
+    synchronized (cache) {
+      Cached known = cache.get(key);
+      if (known != null) {
+        return type.cast(known.value);
+      }
+    }
+    T value = reading.get();
+    synchronized (cache) {
+      cachedBytes += cache.put(key, new Cached(value, bytes)) == null ? bytes : 0;
+      while (cachedBytes > cacheBytes && cache.size() > MIN_CACHED) {
+        forget(cache.keySet().iterator().next());
+      }
+    }
+    return value;
+  }
+
+  void forget(String key) {
+    synchronized (cache) {
+      Cached dropped = cache.remove(key);
+      cachedBytes -= dropped == null ? 0 : dropped.bytes;
+    }
+  }
+}

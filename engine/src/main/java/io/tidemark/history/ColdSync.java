@@ -1,0 +1,441 @@
+package io.tidemark.history;
+
+import io.tidemark.history.ColdSeries.Head;
+import io.tidemark.history.Message.Inquiry;
+import io.tidemark.history.Message.Statement;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
+import io.tidemark.host.Worker;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one series in step with the cold store. It belongs to the node's loop, and works in rounds:
+ *
+ * <pre>
+ * review --> ask the series' other nodes --> upload a piece --> write the manifest
+ * </pre>
+ *
+ * Every node of the series reviews ({@link ColdReview}). It goes on only if the manifest is still
+ * the one that it saw last, so that no other node is at work. The first of the nodes has its round
+ * when the oldest history that is not stored has waited for a period, and each other a turn later.
+ * All that only saves work: any number may upload at once.
+ */
+final class ColdSync {
+  private static final Logger LOG = LoggerFactory.getLogger(ColdSync.class);
+
+  private sealed interface State {}
+
+  private record Idle() implements State {}
+
+  private record Working() implements State {}
+
+  private record Asking(
+      long id, Round round, Set<Integer> silent, Map<Integer, Statement> heard, long untilMicros)
+      implements State {}
+
+  /** {@code own} covers what this round may store of all that is {@code due}. */
+  private record Round(Head base, Ranges due, Testimony own) {}
+
+  private final Context context;
+  private final ColdContext cold;
+  private final Host host;
+  private final Catalog catalog;
+  private final ColdSeries series;
+  private final SeriesRules rules;
+  private final SeriesPolicy policy;
+  private final Witnesses witnesses;
+  private final Runnable onChange;
+  private State state = new Idle();
+
+  /** As of the last review or upload. Empty before the first, and if it did not fit this disk. */
+  private Optional<Manifest> manifest = Optional.empty();
+
+  private Optional<String> problem = Optional.empty();
+  private long sequenceAtLastRound = -1;
+  private long roundAtMicros;
+  private long restUntilMicros = Micros.BEGINNING;
+  private long restMicros;
+  private boolean isHurried;
+  private boolean isFlushed;
+
+  /** A period, or less if a piece fills up sooner. */
+  private long waitMicros;
+
+  /** The first position that is not stored, and since when that has been waiting. */
+  private long firstUnstored = Micros.NEVER;
+
+  private long unstoredSinceMicros;
+
+  /** What has had no witness since the uploads last came to the end of the series. */
+  private Ranges passedOver = Ranges.NONE;
+
+  /** The review that was begun last, and the gaps that it could see. */
+  private Optional<ColdReview> lastReview = Optional.empty();
+
+  private Ranges reviewedGaps = Ranges.NONE;
+
+  ColdSync(
+      Context context,
+      ColdContext cold,
+      Catalog catalog,
+      SeriesRules rules,
+      SeriesPolicy policy,
+      Runnable onChange) {
+    this.context = context;
+    this.cold = cold;
+    this.catalog = catalog;
+    this.rules = rules;
+    this.policy = policy;
+    this.onChange = onChange;
+    host = context.host();
+    series = catalog.coldSeries().orElseThrow();
+    witnesses = new Witnesses(context, catalog, rules, () -> isHurried = true);
+    unstoredSinceMicros = context.nowMicros();
+    roundAtMicros = context.nowMicros() + host.random().nextLong(cold.turnMicros());
+    waitMicros = cold.periodMicros();
+  }
+
+  Witnesses witnesses() {
+    return witnesses;
+  }
+
+  /** What the store is known to have. */
+  Ranges stored() {
+    return manifest.map(Manifest::ranges).orElse(Ranges.NONE);
+  }
+
+  Optional<String> problem() {
+    return problem;
+  }
+
+  /** Has the next round begin now. */
+  void hurry() {
+    isHurried = true;
+    rules.onWanted(catalog.id().number());
+  }
+
+  ColdStatus status() {
+    if (policy.duty() == SeriesPolicy.Duty.FORMER) {
+      return ColdStatus.NOTHING_TO_STORE;
+    }
+    Ranges unstored = unstored();
+    Boundary edge =
+        unstored.isEmpty()
+            ? catalog.coverage().end()
+            : edgeAt(unstored.firstFrom(Micros.BEGINNING));
+    boolean hasNothingToDo = unstored.isEmpty() && policy.duty() == SeriesPolicy.Duty.STAND_IN;
+    return new ColdStatus(
+        hasNothingToDo ? Micros.NEVER : edge.frontierMicros(),
+        unstored.isEmpty() ? 0 : context.nowMicros() - unstoredSinceMicros,
+        problem.stream().toList());
+  }
+
+  /** {@code unoffered} is what this node lacks, and has found on no other. */
+  void tick(Ranges unoffered) {
+    long now = context.nowMicros();
+    if (state instanceof Asking asking && now >= asking.untilMicros) {
+      upload(asking.round, asking.heard);
+    }
+    if (!(state instanceof Idle) || now < restUntilMicros || !cold.store().isEntered()) {
+      return;
+    }
+    if (policy.duty() == SeriesPolicy.Duty.FORMER) {
+      unstoredSinceMicros = now;
+      witnesses.keepOnly(Ranges.NONE);
+      return;
+    }
+    boolean isDue = now >= roundAtMicros && now >= roundAtMicros + rank() * cold.turnMicros();
+    if (isDue && !isFlushed) {
+      // What is only in memory gets until the next tick to reach the files.
+      isFlushed = true;
+      rules.onWanted(catalog.id().number());
+    } else if (isDue || isHurried || hasNewGaps(unoffered)) {
+      review(unoffered, isDue);
+    }
+  }
+
+  /** How many of the series' nodes have their turn before this one. */
+  private long rank() {
+    return nodesAtWork().takeWhile(node -> node != host.self()).count();
+  }
+
+  private IntStream nodesAtWork() {
+    int number = catalog.id().number();
+    return IntStream.concat(
+            IntStream.of(rules.properNodes(number)), IntStream.of(rules.currentNodes(number)))
+        .distinct()
+        .filter(node -> node == host.self() || !context.conditions().isAway().test(node));
+  }
+
+  private boolean hasNewGaps(Ranges unoffered) {
+    Ranges gaps = catalog.coverage().gaps();
+    return !gaps.isEmpty()
+        && lastReview
+            .map(
+                last ->
+                    !gaps.without(reviewedGaps).isEmpty()
+                        || !unoffered.without(last.unoffered()).isEmpty()
+                        || (last.localFromMicros() <= 0 && policy.localFromMicros() > 0))
+            .orElse(true);
+  }
+
+  private void review(Ranges unoffered, boolean isDue) {
+    ColdReview review =
+        new ColdReview(
+            catalog, series, policy.localFromMicros(), policy.keptFromMicros(), unoffered);
+    boolean goesFirst = isHurried && (rank() == 0 || witnesses.hasRecomputed());
+    lastReview = Optional.of(review);
+    reviewedGaps = catalog.coverage().gaps();
+    isHurried = false;
+    isFlushed &= !isDue;
+    run(
+        cold.reviews(),
+        review::run,
+        head -> {
+          take(head.usable());
+          onChange.run();
+          boolean isFirst = sequenceAtLastRound < 0;
+          boolean isUnattended = head.stored().sequence() == sequenceAtLastRound;
+          if (isDue) {
+            sequenceAtLastRound = head.stored().sequence();
+          }
+          if (goesFirst || (isDue && isUnattended)) {
+            prepare(head);
+          } else if (isDue) {
+            // The series of a cluster that has just started must not all have their rounds at once.
+            endRound(isFirst && rank() == 0 ? host.random().nextLong(waitMicros) : waitMicros);
+          } else {
+            state = new Idle();
+            restUntilMicros = context.nowMicros() + Timing.RETRY_MICROS;
+          }
+        },
+        failure -> {
+          manifest = failure instanceof DiskUnavailableException ? manifest : Optional.empty();
+          lastReview = Optional.empty();
+        });
+  }
+
+  private void prepare(Head base) {
+    Ranges due = unstored().without(passedOver);
+    Optional<Range> first = due.list().stream().findFirst();
+    if (first.isEmpty() || !catalog.id().kind().positionsAreTimes()) {
+      ask(new Round(base, due, new Testimony(due, List.of())), Optional.empty());
+      return;
+    }
+    long maxBytes = host.tuning().get(SizeLimit.COLD_PIECE_BYTES);
+    run(
+        cold.uploads(),
+        () -> Testimony.of(catalog, rules, first.get(), maxBytes),
+        own -> {
+          Range read = new Range(first.get().from(), own.covered().end());
+          Range tried = read.isEmpty() ? first.get() : read;
+          passedOver = passedOver.with(Ranges.of(tried).without(own.covered()));
+          ask(new Round(base, due, own), Optional.of(tried));
+        },
+        failure -> {});
+  }
+
+  /** Asks what the others have computed in that range, and how far their {@code keep} has come. */
+  private void ask(Round round, Optional<Range> range) {
+    Set<Integer> others = new TreeSet<>();
+    if (range.isPresent()
+        || catalog.coverage().removed().position() > round.base.usable().removed().position()) {
+      nodesAtWork().filter(node -> node != host.self()).forEach(others::add);
+    }
+    if (others.isEmpty()) {
+      upload(round, Map.of());
+      return;
+    }
+    long id = host.random().nextLong();
+    long patienceMicros = context.paced(Math.min(cold.turnMicros(), Timing.GIVE_UP_MICROS));
+    state = new Asking(id, round, others, new TreeMap<>(), context.nowMicros() + patienceMicros);
+    byte[] message = new Inquiry(id, range).toBytes(catalog.id());
+    others.forEach(node -> host.network().send(node, message, 0));
+  }
+
+  void onStatement(int from, Statement statement) {
+    if (state instanceof Asking asking
+        && asking.id == statement.id()
+        && asking.silent.remove(from)) {
+      asking.heard.put(from, statement);
+      if (asking.silent.isEmpty()) {
+        upload(asking.round, asking.heard);
+      }
+    }
+  }
+
+  private void upload(Round round, Map<Integer, Statement> heard) {
+    boolean isArchive = catalog.id().kind().positionsAreTimes();
+    Ranges agreed =
+        isArchive
+            ? witnesses.agreed(round.own, heard.values().stream().map(Statement::has).toList())
+            : round.due;
+    // Without any answer, the rest of the series would fare no better.
+    passedOver =
+        passedOver.with(
+            (agreed.isEmpty() && heard.isEmpty() ? round.due : round.own.covered())
+                .without(agreed));
+    Optional<Range> range = agreed.list().stream().findFirst();
+    Set<Computed> witnessed = new HashSet<>(round.own.records());
+    Predicate<HistoryRecord> isAgreed =
+        record -> !isArchive || witnessed.contains(rules.computed(catalog.id().number(), record));
+    Boundary removed = removedEverywhere(heard);
+    ColdUpload upload =
+        new ColdUpload(
+            series, cold.cluster().get(), host.tuning(), round.base, host.random().nextLong());
+    Consumer<Exception> abandon = failure -> cold.uploads().submit(upload::abandon, deleted -> {});
+    run(
+        cold.uploads(),
+        () -> {
+          Optional<String> unswept = upload.sweep();
+          if (range.isPresent()) {
+            upload.copy(catalog, range.get(), isAgreed);
+          }
+          return unswept;
+        },
+        unswept ->
+            run(
+                cold.uploads(),
+                () -> upload.commit(removed),
+                newest -> {
+                  afterUpload(round, upload, newest);
+                  unswept.ifPresent(this::report);
+                },
+                abandon),
+        abandon);
+  }
+
+  /** Each node has a {@code keep} of its own, and one that is too short must cost no history. */
+  private Boundary removedEverywhere(Map<Integer, Statement> heard) {
+    return IntStream.of(rules.properNodes(catalog.id().number()))
+        .filter(node -> node != host.self() && !context.conditions().isGone().test(node))
+        .mapToObj(
+            node ->
+                heard.containsKey(node) ? heard.get(node).removed() : catalog.id().kind().origin())
+        .reduce(catalog.coverage().removed(), Boundary::orEarlier);
+  }
+
+  private void afterUpload(Round round, ColdUpload upload, Head newest) {
+    boolean isOwn = upload.hasWritten(newest.stored());
+    LOG.debug(
+        "The cold store has {} {}, in manifest {} by {}.",
+        catalog.id(),
+        newest.usable().ranges(),
+        newest.stored().sequence(),
+        isOwn ? "this node" : "an earlier upload");
+    sequenceAtLastRound = isOwn ? newest.stored().sequence() : round.base.stored().sequence();
+    take(newest.usable());
+    upload.span().ifPresent(span -> adjustWait(span, upload.pieceBytes()));
+    Ranges rest = round.due.without(passedOver).within(unstored());
+    boolean isUndisturbed = newest.stored().sequence() == sequenceAtLastRound;
+    if ((isUndisturbed && !rest.isEmpty()) || (isOwn && newest.stored().hasExpiredPieces())) {
+      endRound(0);
+      roundAtMicros = context.nowMicros() - rank() * cold.turnMicros();
+      return;
+    }
+    endRound(rank() == 0 ? waitMicros : cold.periodMicros());
+    if (!passedOver.isEmpty()) {
+      long againMicros = context.nowMicros() + Math.min(waitMicros, cold.periodMicros() / 3);
+      roundAtMicros = Math.max(roundAtMicros, againMicros);
+      passedOver = Ranges.NONE;
+    }
+  }
+
+  /** Aims at half of the largest piece, so that a busy series is not uploaded in bursts. */
+  private void adjustWait(Span piece, long bytes) {
+    double share = host.tuning().get(SizeLimit.COLD_PIECE_BYTES) / 2.0 / Math.max(1, bytes);
+    double micros = share * (piece.end().latestMicros() - piece.start().latestMicros());
+    waitMicros = (long) Math.max(Micros.SECOND, Math.min(cold.periodMicros(), micros));
+  }
+
+  private void endRound(long afterMicros) {
+    state = new Idle();
+    roundAtMicros = Math.max(context.nowMicros(), unstoredSinceMicros + afterMicros);
+    restMicros = 0;
+    if (problem.isPresent()) {
+      LOG.info("The cold store works again for {}.", catalog.id());
+      problem = Optional.empty();
+    }
+  }
+
+  private void take(Manifest newest) {
+    manifest = Optional.of(newest);
+    Ranges unstored = unstored();
+    witnesses.keepOnly(unstored);
+    long first = unstored.firstFrom(Micros.BEGINNING);
+    if (unstored.isEmpty()) {
+      unstoredSinceMicros = context.nowMicros();
+    } else if (first != firstUnstored) {
+      // No clock is needed: the series' own end stands for the present.
+      long fromMicros = edgeAt(first).latestMicros();
+      long ageMicros = fromMicros <= 0 ? 0 : catalog.coverage().end().latestMicros() - fromMicros;
+      unstoredSinceMicros = context.nowMicros() - Math.max(0, ageMicros);
+    }
+    firstUnstored = first;
+  }
+
+  /** What this disk has, and the store should have, but is not known to. */
+  private Ranges unstored() {
+    long removed = manifest.map(known -> known.removed().position()).orElse(Micros.BEGINNING);
+    return catalog.coverage().local().within(removed, Micros.NEVER).without(stored());
+  }
+
+  /** For a position at which a stretch of {@link #unstored} begins. */
+  private Boundary edgeAt(long position) {
+    return manifest.stream()
+        .flatMap(
+            known ->
+                Stream.concat(Stream.of(known.removed()), known.spans().stream().map(Span::end)))
+        .filter(edge -> edge.position() == position)
+        .findFirst()
+        .or(() -> catalog.coverage().edgeAt(position))
+        .orElse(catalog.coverage().removed());
+  }
+
+  /** A job that fails ends the round. The next one begins after a rest that grows. */
+  private <T> void run(
+      Worker worker, Worker.Job<T> job, Consumer<T> done, Consumer<Exception> failed) {
+    state = new Working();
+    worker.<Runnable>submit(
+        () -> {
+          try {
+            T result = job.run();
+            return () -> done.accept(result);
+          } catch (DiskUnavailableException | MalformedException | MissingHistoryException e) {
+            return () -> {
+              failed.accept(e);
+              report(String.valueOf(e.getMessage()));
+              state = new Idle();
+              restMicros =
+                  Math.min(cold.periodMicros() / 3, Math.max(Timing.RETRY_MICROS, 2 * restMicros));
+              restUntilMicros = context.nowMicros() + restMicros;
+            };
+          }
+        },
+        Runnable::run);
+  }
+
+  private void report(String reason) {
+    if (problem.isEmpty()) {
+      LOG.warn(
+          "{} stays on this disk, and the cold store is tried again. {}", catalog.id(), reason);
+    }
+    problem = Optional.of(reason);
+  }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.node;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.history.ColdStore;
+import io.tidemark.history.Epoch;
+import io.tidemark.history.SeriesId;
+import io.tidemark.history.SeriesKind;
+import io.tidemark.lane.fenced.LaneEnding;
+import io.tidemark.loss.LossRecord;
+import io.tidemark.loss.LossRecords;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the cold store says of its cluster, so that it can be read without any node. */
+public record ClusterDescription(String clusterId, Layout layout, LossRecords losses)
+    implements ColdStore.Description {
+  /** Room for so many changes to the members is left below each epoch's rank. */
+  private static final int VERSION_BITS = 24;
+
+  public static ClusterDescription read(WireReader in) {
+    return new ClusterDescription(in.string(), Layout.read(in), LossRecords.read(in));
+  }
+
+  @Override
+  public WireWriter writeTo(WireWriter out) {
+    return losses.writeTo(layout.writeTo(out.string(clusterId)));
+  }
+
+  /**
+   * By the second in which a lane was last cut, and not by the number of records: a cluster that is
+   * restored from backups may have fewer than before.
+   */
+  @Override
+  public long rank() {
+    long cutAtMicros =
+        losses.agreed().stream().mapToLong(ClusterDescription::timeOf).max().orElse(0);
+    long second = Math.max(0, Math.min(cutAtMicros / Micros.SECOND, 1L << 38));
+    return (second << VERSION_BITS) + losses.agreed().size() + layout.version();
+  }
+
+  @Override
+  public int epochNumber() {
+    return losses.epoch();
+  }
+
+  /** An archive in the store is like one on a disk that took no part in the record. */
+  @Override
+  public Epoch epochOf(SeriesId series) {
+    List<Epoch.Cut> cuts = new ArrayList<>();
+    for (LossRecord record : losses.agreed()) {
+      if (series.kind() == SeriesKind.LANE) {
+        record.endings().stream()
+            .filter(ending -> ending.lane() == series.number())
+            .forEach(ending -> cuts.add(new Epoch.Cut(ending.sinceMicros(), ending.kept())));
+      } else if (!record.endings().isEmpty()) {
+        cuts.add(new Epoch.Cut(timeOf(record), record.unknownFromMicros()));
+      }
+    }
+    return new Epoch(cuts);
+  }
+
+  private static long timeOf(LossRecord record) {
+    return record.endings().stream().mapToLong(LaneEnding::sinceMicros).max().orElse(0);
+  }
+}

@@ -1,0 +1,289 @@
+package io.tidemark.history;
+
+import static io.tidemark.history.SampleSeries.ARCHIVE;
+import static io.tidemark.history.SampleSeries.LANE;
+import static io.tidemark.history.SampleSeries.appendEntries;
+import static io.tidemark.history.SampleSeries.appendWindows;
+import static io.tidemark.history.SampleSeries.boundary;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.history.HistoryCluster.TestNode;
+import io.tidemark.host.Counters;
+import io.tidemark.testkit.world.SimulatedStore;
+import io.tidemark.testkit.world.SimulatedStore.Trouble;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Three nodes of a series, and a cold store. Uploads come every six seconds. */
+class ColdSyncTest {
+  private static final int PAGE_BYTES = 100;
+
+  private final HistoryCluster cluster =
+      new HistoryCluster(Map.of("cold", "file:/any", "horizon", "1s", "replicas", "3"));
+  private final SimulatedStore store = cluster.world.store();
+
+  private List<TestNode> holders() {
+    return IntStream.of(cluster.proper).mapToObj(cluster::node).toList();
+  }
+
+  private void appendEverywhere(long until) throws IOException {
+    for (TestNode node : holders()) {
+      appendEntries(node.lane(), until);
+    }
+  }
+
+  private void keepLocalFrom(long second) {
+    for (TestNode node : holders()) {
+      for (SeriesKind kind : SeriesKind.values()) {
+        node.history.keepLocalFrom(kind, second * SECOND);
+      }
+    }
+  }
+
+  /** Entries 0 to 199, of which the nodes have left the first 140 to the store. */
+  private void leaveOldEntries() throws IOException {
+    appendEverywhere(200);
+    keepLocalFrom(150);
+    cluster.runSeconds(25);
+  }
+
+  private Catalog stored(SeriesId id) throws IOException {
+    ColdStore cold = new ColdStore(store, new Counters(), 1 << 20).enter(SampleCluster.IDENTITY);
+    return Catalogs.in(cold, new SampleCluster(cluster.epoch)).open(id);
+  }
+
+  private long dataBytes() {
+    return store.objects().entrySet().stream()
+        .filter(object -> object.getKey().contains(ColdRef.PART))
+        .mapToLong(object -> object.getValue().length)
+        .sum();
+  }
+
+  private static void assertReadable(Catalog lane, long from, long until) throws IOException {
+    try (HistoryReader reader = lane.coldReader()) {
+      for (long position = from; position < until; position++) {
+        assertThat(reader.block(position).boundaryAt(position + 1))
+            .isEqualTo(boundary(position + 1));
+      }
+    }
+  }
+
+  private static ColdStatus status(TestNode node) {
+    return node.history.coldStatus().orElseThrow();
+  }
+
+  @Test
+  void aLaneIsStoredOnceAndItsOldFilesGo() throws IOException {
+    leaveOldEntries();
+
+    assertThat(stored(LANE).coverage().present()).isEqualTo(Ranges.of(0, 200));
+    assertThat(dataBytes())
+        .isBetween(200L * SampleSeries.ENTRY_BYTES, 400L * SampleSeries.ENTRY_BYTES);
+    for (int number : cluster.proper) {
+      TestNode node = cluster.restart(number);
+      assertThat(node.lane().coverage().cold()).isEqualTo(Ranges.of(0, 140));
+      assertThat(SampleSeries.paths(node.disk, ".history")).hasSize(3);
+      assertReadable(node.lane(), 0, 200);
+      assertThat(node.lane().coldReader().lastBoundaryBefore(33 * SECOND).position())
+          .isBetween(30L, 33L);
+      assertThatThrownBy(() -> node.lane().reader().block(3))
+          .isInstanceOf(MissingHistoryException.class);
+      assertThat(node.lane().damaged()).isEqualTo(Ranges.NONE);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DOWN", "FULL"})
+  void nothingIsDeletedWhileTheStoreFails(Trouble trouble) throws IOException {
+    store.suffer(trouble);
+    leaveOldEntries();
+
+    for (TestNode node : holders()) {
+      assertThat(node.lane().coverage().local()).isEqualTo(Ranges.of(0, 200));
+      assertThat(status(node).problems()).singleElement().asString().contains("simulated store");
+      assertThat(status(node).lagMicros()).isGreaterThan(20 * SECOND);
+    }
+    store.suffer(Trouble.NONE);
+    cluster.runSeconds(20);
+    assertThat(holders())
+        .extracting(ColdSyncTest::status)
+        .containsOnly(new ColdStatus(199 * SECOND, 0, List.of()));
+  }
+
+  @Test
+  void anotherHolderTakesOverFromOneThatIsSilent() throws IOException {
+    appendEverywhere(40);
+    cluster.runSeconds(10);
+    appendEverywhere(80);
+    cluster.world.machine(0).kill();
+    cluster.runSeconds(10);
+
+    assertThat(stored(LANE).coverage().present()).isEqualTo(Ranges.of(0, 80));
+  }
+
+  @Test
+  void anEmptyDiskCopiesOnlyWhatTheOthersStillHave() throws IOException {
+    leaveOldEntries();
+    cluster.world.machine(1).kill();
+    cluster.world.machine(1).disk().wipe();
+    cluster.world.machine(1).start();
+    TestNode node = cluster.node(1);
+    node.lane().skipTo(boundary(200));
+    cluster.runSeconds(10);
+
+    assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.NONE);
+    assertThat(node.lane().coverage().local()).isEqualTo(Ranges.of(140, 200));
+    assertReadable(node.lane(), 0, 200);
+  }
+
+  @Test
+  void theStoreStandsInForDisksThatAreAllLost() throws IOException {
+    appendEverywhere(100);
+    cluster.runSeconds(15);
+    cluster.proper = cluster.current = new int[] {3, 4, 5};
+    cluster.away.addAll(List.of(0, 1, 2));
+    cluster.node(3).lane().skipTo(boundary(100));
+    cluster.runSeconds(10);
+
+    assertThat(cluster.node(3).history.lacking(LANE)).isEqualTo(Ranges.NONE);
+    assertReadable(cluster.node(3).lane(), 0, 100);
+  }
+
+  @Test
+  void anotherStoreThanBeforeIsNotUsed() throws IOException {
+    leaveOldEntries();
+    store.objects().clear();
+    IntStream.of(cluster.proper).forEach(cluster::restart);
+    appendEverywhere(300);
+    keepLocalFrom(300);
+    cluster.runSeconds(20);
+
+    assertThat(store.objects()).isEmpty();
+    assertThat(cluster.node(0).lane().coverage().local()).isEqualTo(Ranges.of(140, 300));
+    assertThat(status(cluster.node(0)).problems())
+        .singleElement()
+        .asString()
+        .contains("lacks lane-0 from 0 up to 140");
+  }
+
+  @Test
+  void aNodeThatRemembersADamagedManifestWritesTheNext() throws IOException {
+    leaveOldEntries();
+    store.objects().ceilingEntry("00000007/lane-0/manifests/").getValue()[9] ^= 1;
+    assertReadable(cluster.restart(2).lane(), 0, 100);
+    appendEverywhere(220);
+    cluster.runSeconds(20);
+
+    assertReadable(stored(LANE), 0, 220);
+    assertThat(status(cluster.node(2)).problems()).isEmpty();
+  }
+
+  @Test
+  void keepDeletesOnlyWhatItHasPassedOnEveryHolder() throws IOException {
+    leaveOldEntries();
+    long before = dataBytes();
+    cluster.node(0).history.removeBefore(SeriesKind.LANE, 170 * SECOND);
+    cluster.node(1).history.removeBefore(SeriesKind.LANE, 170 * SECOND);
+    cluster.runSeconds(30);
+    assertReadable(cluster.node(2).lane(), 0, 200);
+
+    cluster.node(2).history.removeBefore(SeriesKind.LANE, 170 * SECOND);
+    cluster.runSeconds(30);
+    assertThat(stored(LANE).coverage().removed()).isEqualTo(boundary(160));
+    assertReadable(stored(LANE), 160, 200);
+    assertThat(dataBytes()).isLessThan(before / 2);
+  }
+
+  @Test
+  void aWindowNeedsTwoAuthorsThatAgree() throws IOException {
+    // From 20 on, all copies are by one owner. From 40 on, the first owner alone is wrong.
+    for (int node : cluster.proper) {
+      appendWindows(cluster.node(node).archive(), node, 0, 20, PAGE_BYTES);
+      appendWindows(cluster.node(node).archive(), 0, 20, 21, PAGE_BYTES);
+      appendWindows(cluster.node(node).archive(), node, 21, 40, PAGE_BYTES);
+      appendWindows(cluster.node(node).archive(), node == 0 ? 100 : node, 40, 50, PAGE_BYTES);
+    }
+    keepLocalFrom(100);
+    cluster.runSeconds(40);
+
+    Ranges copied = Ranges.of(20 * SECOND, 21 * SECOND);
+    assertThat(stored(ARCHIVE).coverage().gaps()).isEqualTo(copied);
+    assertThat(stored(ARCHIVE).coverage().end().position()).isEqualTo(50 * SECOND);
+    assertThat(stored(ARCHIVE).reader().block(42 * SECOND).records().get(0).body()[0])
+        .isLessThan((byte) 100);
+    assertThat(cluster.node(0).archive().coverage().local())
+        .isEqualTo(Ranges.of(20 * SECOND, 30 * SECOND));
+    assertThat(cluster.node(0).history.unwitnessed(ARCHIVE).within(0, 40 * SECOND))
+        .isEqualTo(Ranges.NONE);
+    assertThat(cluster.node(1).history.unwitnessed(ARCHIVE)).isEqualTo(copied);
+
+    HistoryWriter again = cluster.node(1).archive().draft(Boundary.ofTime(20 * SECOND));
+    again.append(List.of(HistoryRecord.ofTime(20 * SECOND, new byte[] {1})), 21 * SECOND);
+    assertThat(cluster.node(1).archive().adopt(again)).isFalse();
+    cluster.runSeconds(10);
+    assertThat(stored(ARCHIVE).coverage().gaps()).isEqualTo(Ranges.NONE);
+    SampleSeries.assertWindowsAreRight(stored(ARCHIVE), 50, PAGE_BYTES);
+  }
+
+  private void goOnWithOtherEntries(int node, long from, long until) throws IOException {
+    Catalog lane = cluster.node(node).lane();
+    lane.truncate(boundary(from));
+    for (long position = from; position < until; position++) {
+      long micros = (1_000 + position) * SECOND;
+      lane.append(List.of(new HistoryRecord(position, micros, micros, new byte[1])), position + 1);
+    }
+    lane.closeFile();
+  }
+
+  @Test
+  void anAcceptedLossSupersedesTheLanesEndAndShutsOutTheOldEpoch() throws IOException {
+    leaveOldEntries();
+    long before = dataBytes();
+    cluster.epoch = new Epoch(List.of(new Epoch.Cut(900 * SECOND, 163)));
+    for (int node : List.of(1, 2)) {
+      cluster.restart(node);
+      goOnWithOtherEntries(node, 163, 180);
+    }
+    cluster.runSeconds(20);
+    appendEntries(cluster.node(0).lane(), 240);
+    cluster.runSeconds(20);
+
+    assertThat(stored(LANE).coverage().end()).isEqualTo(cluster.node(1).lane().coverage().end());
+    assertReadable(stored(LANE), 0, 163);
+    assertThat(dataBytes()).isGreaterThan(before);
+    assertThat(status(cluster.node(0)).problems())
+        .singleElement()
+        .asString()
+        .contains("after a loss");
+  }
+
+  @Test
+  void aLaneThatHasGoneBackUnnoticedKeepsItsFilesUntilTheLossIsAccepted() throws IOException {
+    appendEverywhere(100);
+    cluster.runSeconds(15);
+    for (int node : cluster.proper) {
+      goOnWithOtherEntries(node, 57, 120);
+    }
+    keepLocalFrom(2_000);
+    cluster.runSeconds(15);
+    assertThat(cluster.node(0).lane().coverage().cold()).isEqualTo(Ranges.NONE);
+    assertThat(status(cluster.node(0)).problems())
+        .singleElement()
+        .asString()
+        .contains("other entries");
+
+    cluster.epoch = new Epoch(List.of(new Epoch.Cut(1_500 * SECOND, 120)));
+    IntStream.of(cluster.proper).forEach(cluster::restart);
+    cluster.runSeconds(20);
+    assertThat(stored(LANE).coverage().present()).isEqualTo(Ranges.of(0, 120));
+    assertThat(stored(LANE).coverage().end()).isEqualTo(cluster.node(0).lane().coverage().end());
+    assertReadable(stored(LANE), 0, 57);
+  }
+}

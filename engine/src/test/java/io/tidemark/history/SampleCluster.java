@@ -1,0 +1,28 @@
+package io.tidemark.history;
+
+import io.tidemark.wire.WireWriter;
+
+/** Describes a cluster of which only the epoch matters. */
+record SampleCluster(Epoch epoch) implements ColdStore.Description {
+  static final int IDENTITY = 7;
+
+  @Override
+  public long rank() {
+    return epoch.cuts().size();
+  }
+
+  @Override
+  public int epochNumber() {
+    return epoch.cuts().size();
+  }
+
+  @Override
+  public Epoch epochOf(SeriesId series) {
+    return epoch;
+  }
+
+  @Override
+  public WireWriter writeTo(WireWriter out) {
+    return epoch.writeTo(out);
+  }
+}

@@ -1,0 +1,2 @@
+/** The real object stores that the setting {@code cold} can name: a folder, or a bucket. */
+package io.tidemark.server.cold;
