@@ -349,7 +349,7 @@ def keep_deletes(v):
         found = []
         for file in (file for node in v.cluster.names for file in (v.cluster.data(node) / "history").rglob("*")):
             with contextlib.suppress(OSError):
-                found += [str(file)] * (b"To-Be-Forgotten" in file.read_bytes())
+                found += [str(file)] * (b"To Be Forgotten" in file.read_bytes())
         return found
 
     def gone():
@@ -357,7 +357,7 @@ def keep_deletes(v):
         time.sleep(1)
         return not keepers()
 
-    (copy,) = v.save([v.event(id="To-Be-Forgotten")])
+    (copy,) = v.save([v.event(id="To Be Forgotten")])
     yield same("its final", is_final(v.result("k", v.rules.reference.window_of(copy), wait="60s")), True)
     yield same("it is in the history", bool(web.eventually(keepers, 8)), True)
     yield web.eventually(gone, 8 * 1.03 + 180 + PATIENCE), f"It is still in {keepers()}."

@@ -1,64 +1,76 @@
 package io.tidemark.ingest;
 
+import io.tidemark.batch.EventColumns;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.event.EventCursor;
-import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
+import io.tidemark.lane.EntryContent;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.PartitionSections;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The next entry of the home lane: stamped events by partition, and who waits for them. */
+/** The next entry of the home lane: stamped events, and who waits for them. */
 final class EntryBuilder {
   /** A submission, and its receipt if all goes well. */
   record Waiting(Submission submission, Receipt saved) {}
 
-  private final @Nullable EventWriter[] partitions;
-  private final List<Proposal> proposals = new ArrayList<>();
+  /** Columns that an unusually large entry has grown beyond this are not kept for the next. */
+  private static final int KEPT_BYTES = 4 << 20;
+
+  private final int partitionCount;
+  private EntryContent content;
   private List<Waiting> waiting = new ArrayList<>();
   private long lowestEarliest = Micros.NEVER;
   private long highestEarliest = Micros.BEGINNING;
-  private int bytes;
+
+  /** The events after so many are of a submission that is still being read. */
+  private int awaitedEvents;
 
   EntryBuilder(int partitionCount) {
-    partitions = new EventWriter[partitionCount];
+    this.partitionCount = partitionCount;
+    content = new EntryContent(partitionCount);
   }
 
+  /** After a submission's last event, call {@link #await} or {@link #dropUnawaited}. */
   void add(EventCursor event, long earliest, long latest) {
-    int partition =
-        KeyHash.partition(
-            KeyHash.hash(event.array(), event.keyOffset(), event.keyLength()), partitions.length);
-    if (partitions[partition] == null) {
-      partitions[partition] = new EventWriter(64);
-    }
-    partitions[partition].addStamped(event, earliest, latest);
-    lowestEarliest = Math.min(lowestEarliest, earliest);
-    highestEarliest = Math.max(highestEarliest, earliest);
-    bytes += event.bodyLength();
+    long hash = KeyHash.hash(event.array(), event.keyOffset(), event.keyLength());
+    content.events().add(KeyHash.partition(hash, partitionCount), event, earliest, latest);
   }
 
   /** A proposal is ordered by its time as an event is by its {@code earliest}. */
   void add(Proposal proposal) {
-    proposals.add(proposal);
-    lowestEarliest = Math.min(lowestEarliest, proposal.timeMicros());
-    highestEarliest = Math.max(highestEarliest, proposal.timeMicros());
+    content.add(proposal);
+    include(proposal.timeMicros());
+  }
+
+  private void include(long earliest) {
+    lowestEarliest = Math.min(lowestEarliest, earliest);
+    highestEarliest = Math.max(highestEarliest, earliest);
   }
 
   void await(Submission submission, Receipt saved) {
     waiting.add(new Waiting(submission, saved));
+    EventColumns events = content.events();
+    for (int row = awaitedEvents; row < events.count(); row++) {
+      include(events.earliest()[row]);
+    }
+    awaitedEvents = events.count();
+  }
+
+  void dropUnawaited() {
+    content.events().truncate(awaitedEvents);
   }
 
   boolean isEmpty() {
-    return waiting.isEmpty() && proposals.isEmpty();
+    return content.isEmpty();
   }
 
+  /** Roughly. */
   int bytes() {
-    return bytes;
+    return content.events().roughSizeBytes();
   }
 
   long lowestEarliest() {
@@ -68,18 +80,8 @@ final class EntryBuilder {
   LaneEntry toEntry(long frontier, long reachBeforeMicros, long writtenAfterMicros) {
     WireWriter out =
         LaneEntry.header(
-            frontier,
-            Math.max(reachBeforeMicros, highestEarliest),
-            writtenAfterMicros,
-            bytes + bytes / 2);
-    proposals.forEach(proposal -> PartitionSections.write(out, proposal));
-    for (int partition = 0; !isEmpty() && partition < partitions.length; partition++) {
-      EventWriter events = partitions[partition];
-      if (events != null && events.count() > 0) {
-        PartitionSections.write(out, partition, events.batch());
-      }
-    }
-    return new LaneEntry(out.toBytes());
+            frontier, Math.max(reachBeforeMicros, highestEarliest), writtenAfterMicros, bytes());
+    return new LaneEntry(content.writeTo(out).toBytes());
   }
 
   /** Starts afresh, and returns who was waiting. */
@@ -87,15 +89,13 @@ final class EntryBuilder {
     if (isEmpty()) {
       return List.of();
     }
-    for (EventWriter events : partitions) {
-      if (events != null) {
-        events.clear();
-      }
+    if (content.events().memoryBytes() > KEPT_BYTES) {
+      content = new EntryContent(partitionCount);
     }
+    content.clear();
+    awaitedEvents = 0;
     lowestEarliest = Micros.NEVER;
     highestEarliest = Micros.BEGINNING;
-    bytes = 0;
-    proposals.clear();
     List<Waiting> taken = waiting;
     waiting = new ArrayList<>();
     return taken;

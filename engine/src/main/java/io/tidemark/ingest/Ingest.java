@@ -124,36 +124,28 @@ public final class Ingest {
         });
   }
 
+  /** If the batch is broken it throws, and nothing of it is saved. */
   public int submit(EventBatch events, Consumer<Receipts> done) {
-    int count = countWhole(events.cursor());
     Clock.Reading now = clock.read();
     Receipt.Refused blocker = blocker(now);
     if (blocker == null && (isBackedUp() || !throttle.admits(events.sizeBytes()))) {
       // Not judged one by one: a refusal must cost far less than the work that it sheds.
+      int count = count(events);
+      if (count > Frame.MAX_SUBMIT_EVENTS) {
+        throw tooMany(count);
+      }
       host.counters().add(Refusal.OVERLOADED, count);
       host.counters().add(Counter.EVENTS_THROTTLED, isBackedUp() ? 0 : count);
       done.accept(new Receipts(OVERLOADED, Map.of()));
       return 0;
     }
-    long frontier = promisedMicros();
-    Stamp stamp = now == null ? null : cutAt(frontier, now.narrowed());
-
-    EventValidator rules = new EventValidator(host.layout().settings());
+    Stamp stamp = now == null ? null : cutAt(promisedMicros(), now.narrowed());
     Submission submission = new Submission(host.counters(), now == null ? null : now.own(), done);
-    EventCursor event = events.cursor();
-    for (int position = 0; event.next(); position++) {
-      Receipt.Refused refused = judge(rules, event, now, stamp, frontier);
-      if (refused != null) {
-        submission.refuse(position, refused);
-      } else if (blocker != null || stamp == null) {
-        submission.accept();
-      } else if (event.hasStamp()) {
-        submission.acceptWithOwnStamp(position, new Stamp(event.earliest(), event.latest()));
-        entryBuilder.add(event, event.earliest(), event.latest());
-      } else {
-        submission.accept();
-        entryBuilder.add(event, stamp.earliest(), stamp.latest());
-      }
+    try {
+      take(events, submission, now, stamp, blocker == null);
+    } catch (MalformedException broken) {
+      entryBuilder.dropUnawaited();
+      throw broken;
     }
     // Whatever leaves this node without a stamp is also a blocker.
     Receipt outcome = blocker != null ? blocker : new Receipt.Saved(Objects.requireNonNull(stamp));
@@ -164,6 +156,38 @@ public final class Ingest {
       writer.wake();
     }
     return submission.ownReceipts();
+  }
+
+  private void take(
+      EventBatch events,
+      Submission submission,
+      Clock.@Nullable Reading now,
+      @Nullable Stamp stamp,
+      boolean saves) {
+    EventValidator rules = new EventValidator(host.layout().settings());
+    long frontier = promisedMicros();
+    EventCursor event = events.cursor();
+    for (int position = 0; event.next(); position++) {
+      if (position == Frame.MAX_SUBMIT_EVENTS) {
+        throw tooMany(count(events));
+      }
+      Receipt.Refused refused = judge(rules, event, now, stamp, frontier);
+      if (refused != null) {
+        submission.refuse(position, refused);
+        continue;
+      }
+      submission.accept();
+      if (saves && stamp != null) {
+        boolean own = event.hasStamp();
+        if (own) {
+          submission.noteOwnStamp(position, event.earliest(), event.latest());
+        }
+        entryBuilder.add(
+            event,
+            own ? event.earliest() : stamp.earliest(),
+            own ? event.latest() : stamp.latest());
+      }
+    }
   }
 
   /**
@@ -381,16 +405,16 @@ public final class Ingest {
         : refused;
   }
 
-  /** Throws before anything of a broken run is in the next entry. */
-  private static int countWhole(EventCursor event) {
+  private static int count(EventBatch events) {
     int count = 0;
-    while (event.next()) {
+    for (EventCursor event = events.cursor(); event.next(); ) {
       count++;
     }
-    if (count > Frame.MAX_SUBMIT_EVENTS) {
-      throw new MalformedException(
-          "It has %d events; the limit is %d.".formatted(count, Frame.MAX_SUBMIT_EVENTS));
-    }
     return count;
+  }
+
+  private static MalformedException tooMany(int count) {
+    return new MalformedException(
+        "It has %d events; the limit is %d.".formatted(count, Frame.MAX_SUBMIT_EVENTS));
   }
 }

@@ -2,10 +2,13 @@ package io.tidemark.ingest;
 
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.time.Stamp;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +19,7 @@ final class Submission {
   private final @Nullable Stamp ownClock;
   private final Consumer<Receipts> done;
   private final Map<Integer, Receipt> exceptions = new HashMap<>();
+  private final List<Refusal> refusals = new ArrayList<>();
   private int accepted;
 
   Submission(Counters counters, @Nullable Stamp ownClock, Consumer<Receipts> done) {
@@ -28,13 +32,13 @@ final class Submission {
     accepted++;
   }
 
-  void acceptWithOwnStamp(int position, Stamp stamp) {
-    accepted++;
-    exceptions.put(position, new Receipt.Saved(stamp));
+  /** For an accepted event that brought its own. */
+  void noteOwnStamp(int position, long earliest, long latest) {
+    exceptions.put(position, new Receipt.Saved(new Stamp(earliest, latest)));
   }
 
   void refuse(int position, Receipt.Refused refused) {
-    counters.add(refused.refusal(), 1);
+    refusals.add(refused.refusal());
     exceptions.put(position, refused);
   }
 
@@ -48,6 +52,7 @@ final class Submission {
 
   /** Gives all accepted events the same outcome. */
   void finish(Receipt outcome) {
+    refusals.forEach(refusal -> counters.add(refusal, 1));
     if (outcome instanceof Receipt.Saved) {
       counters.add(Counter.EVENTS_SAVED, accepted);
     } else {

@@ -1,20 +1,29 @@
 package io.tidemark.lane;
 
+import io.tidemark.batch.BlockReader;
+import io.tidemark.batch.EventColumns;
+import io.tidemark.cluster.PartitionRange;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * One entry of a lane: stamped events grouped by partition, and the frontier after them.
  *
  * <pre>
- * frontier:int64  reach:int64  writtenAfter:int64  (partition:varint  length:varint  events)*
+ * frontier:int64  reach:int64  writtenAfter:int64  [80 00  {@link PartitionSections}]
  * </pre>
  *
- * Partitions ascend, so a column's part is one stretch of bytes that is passed on unread.
+ * Partitions ascend. The two bytes are a varint in a spelling that no writer uses, so {@link
+ * RowEntries} of version 1 can't begin with them.
  */
 public record LaneEntry(byte[] bytes) {
   public static final int HEADER_BYTES = 24;
+
+  static final byte[] COLUMNS_MARK = {(byte) 0x80, 0};
 
   /** No later entry has an event whose {@code earliest} is below this. It never falls. */
   public long frontier() {
@@ -39,10 +48,35 @@ public record LaneEntry(byte[] bytes) {
   }
 
   public PartitionSections sections() {
-    return new PartitionSections(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+    return sections(PartitionSections.ALL);
   }
 
-  /** An entry's start; sections may be written after it. */
+  /** The same, but those outside the range may be left out. */
+  public PartitionSections sections(PartitionRange wanted) {
+    int start = Math.min(bytes.length, HEADER_BYTES + COLUMNS_MARK.length);
+    if (bytes.length == HEADER_BYTES
+        || Arrays.equals(bytes, HEADER_BYTES, start, COLUMNS_MARK, 0, COLUMNS_MARK.length)) {
+      return new PartitionSections(bytes, start, bytes.length - start);
+    }
+    return RowEntries.toColumns(
+        new WireReader(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES), wanted);
+  }
+
+  /** All of its events, each with its partition, for slow paths. Its proposals are handed over. */
+  public EventColumns events(Consumer<Proposal> onProposal) {
+    EventColumns events = new EventColumns();
+    BlockReader reader = new BlockReader();
+    for (PartitionSections section = sections(); section.next(onProposal); ) {
+      section.read(reader, PartitionSections.ALL, events);
+    }
+    return events;
+  }
+
+  public EventColumns events() {
+    return events(proposal -> {});
+  }
+
+  /** An entry's start; {@link EntryContent} may be written after it. */
   public static WireWriter header(long frontier, long reachMicros, int sectionBytes) {
     return header(frontier, reachMicros, Micros.BEGINNING, sectionBytes);
   }

@@ -1,23 +1,39 @@
 package io.tidemark.lane;
 
+import io.tidemark.batch.BlockReader;
+import io.tidemark.batch.EventColumns;
+import io.tidemark.batch.SavedBatch;
+import io.tidemark.cluster.PartitionRange;
 import io.tidemark.cluster.Proposal;
-import io.tidemark.event.EventBatch;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.function.Consumer;
 
 /**
- * Walks over runs of events that are each labelled with a partition, in an entry or a feed. Before
- * an entry's runs there may be proposals to change the cluster, which are for every node.
+ * Walks over the sections of an entry or a feed. Each has the events of one partition, or is
+ * <i>shared</i> by several neighbours that have few. Among them there may be proposals to change
+ * the cluster, which are for every node.
+ *
+ * <pre>
+ * firstPartition:varint  furtherPartitions:varint  length:varint  {@link SavedBatch}
+ * </pre>
  */
 public final class PartitionSections {
-  /** In place of a partition: the section is one {@link Proposal}. */
-  private static final int PROPOSAL = Integer.MAX_VALUE - 1;
+  /** In place of a partition: the section is the length and the bytes of one {@link Proposal}. */
+  static final int PROPOSAL = Integer.MAX_VALUE - 1;
+
+  /** Far more partitions than any cluster has. */
+  static final PartitionRange ALL = new PartitionRange(0, 1 << 20);
+
+  /** A smaller section is worth merging with others, since its blocks' heads are much of it. */
+  private static final int LARGE_BYTES = 1024;
 
   private final WireReader in;
   private int start;
   private int partition;
+  private int endPartition;
   private int offset;
   private int length;
 
@@ -25,8 +41,13 @@ public final class PartitionSections {
     in = new WireReader(bytes, offset, length);
   }
 
-  public static void write(WireWriter out, int partition, EventBatch events) {
-    events.writeTo(out.varint(partition).varint(events.sizeBytes()));
+  public static void write(WireWriter out, int partition, SavedBatch events) {
+    events.writeTo(writeLabel(out, partition, partition + 1, events.sizeBytes()));
+  }
+
+  /** Begins a section of the partitions from {@code first} up to {@code end}. */
+  static WireWriter writeLabel(WireWriter out, int first, int end, int lengthBytes) {
+    return out.varint(first).varint(end - first - 1L).varint(lengthBytes);
   }
 
   public static void write(WireWriter out, Proposal proposal) {
@@ -39,7 +60,7 @@ public final class PartitionSections {
     out.add(section);
   }
 
-  /** Moves to the next run of events. */
+  /** Moves to the next section with events. */
   public boolean next() {
     return next(proposal -> {});
   }
@@ -48,20 +69,16 @@ public final class PartitionSections {
   public boolean next(Consumer<Proposal> onProposal) {
     while (in.remaining() > 0) {
       start = in.position();
-      partition = in.below(Integer.MAX_VALUE);
-      length = in.count();
-      offset = in.skip(length);
+      partition = in.natural();
       if (partition != PROPOSAL) {
+        endPartition = partition + 1 + in.below(ALL.end() - partition);
+        length = in.count();
+        offset = in.skip(length);
         return true;
       }
-      onProposal.accept(Proposal.read(new WireReader(in.array(), offset, length)));
+      onProposal.accept(Proposal.read(new WireReader(in.bytes())));
     }
     return false;
-  }
-
-  /** Copies this section, with its label. */
-  public void copyTo(WireWriter out) {
-    out.raw(in.array(), start, in.position() - start);
   }
 
   /** Adds this section, with its label, and does not copy it. */
@@ -69,12 +86,38 @@ public final class PartitionSections {
     out.add(in.array(), start, in.position() - start);
   }
 
-  public EventBatch events() {
-    return new EventBatch(in.array(), offset, length);
+  /** Of a section that is not shared. */
+  public SavedBatch events() {
+    if (isShared()) {
+      throw new MalformedException("A section has several partitions where one belongs.");
+    }
+    return new SavedBatch(in.array(), offset, length);
   }
 
+  /** Adds this section's events of the wanted partitions to the columns. */
+  public void read(BlockReader reader, PartitionRange wanted, EventColumns into) {
+    PartitionRange own = new PartitionRange(partition, endPartition);
+    for (WireReader blocks = new WireReader(in.array(), offset, length); blocks.remaining() > 0; ) {
+      reader.read(blocks, own, wanted, into);
+    }
+  }
+
+  /** The first, if the section is shared. */
   public int partition() {
     return partition;
+  }
+
+  /** One more than its last partition. */
+  public int endPartition() {
+    return endPartition;
+  }
+
+  public boolean isShared() {
+    return endPartition > partition + 1;
+  }
+
+  public boolean isLarge() {
+    return length >= LARGE_BYTES;
   }
 
   public int length() {

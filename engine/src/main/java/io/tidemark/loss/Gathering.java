@@ -1,29 +1,24 @@
 package io.tidemark.loss;
 
+import io.tidemark.batch.EventColumns;
 import io.tidemark.cluster.Proposal;
-import io.tidemark.event.EventBatch;
-import io.tidemark.event.EventCursor;
-import io.tidemark.event.EventWriter;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
+import io.tidemark.lane.EntryContent;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.PartitionSections;
 import io.tidemark.lane.fenced.LaneRemains;
 import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.lane.store.StagedEntries;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -38,6 +33,7 @@ final class Gathering {
   private final SalvagePlan plan;
   private final Map<Integer, Long> tokens;
   private final StagedEntries staged;
+  private final int partitions;
 
   /** The lane has promised to take no earlier event. */
   private final long frontierMicros;
@@ -65,6 +61,7 @@ final class Gathering {
     this.plan = plan;
     this.tokens = tokens;
     this.done = done;
+    partitions = host.layout().partitions();
     frontierMicros = kept.boundary().frontierMicros();
     staged = new StagedEntries(host.disk(), path, kept, plan.term());
   }
@@ -105,7 +102,11 @@ final class Gathering {
         SnapshotChunk::read,
         chunk -> {
           Entry entry = new Entry();
-          entry.add(read.partition(), chunk.events(), Ranges.of(read.times()));
+          EventColumns events = new EventColumns();
+          events.addRows(chunk.events());
+          for (int row = 0; row < events.count(); row++) {
+            entry.add(read.partition(), events, row, Ranges.of(read.times()));
+          }
           stage(entry, chunk.isLast() ? this::endRead : () -> readOwner(read, chunk.next()));
         });
   }
@@ -120,11 +121,12 @@ final class Gathering {
         found -> {
           Entry entry = new Entry();
           for (LaneEntry old : found) {
-            for (PartitionSections sections = old.sections(); sections.next(entry::add); ) {
-              int partition = sections.partition();
+            EventColumns events = old.events(entry::add);
+            for (int row = 0; row < events.count(); row++) {
+              int partition = events.partition(row);
               Ranges times =
                   leftover.isCommitted() ? Ranges.of(Range.ALL) : plan.uncommitted().of(partition);
-              entry.add(partition, sections.events(), times);
+              entry.add(partition, events, row, times);
             }
           }
           long next = after + found.size();
@@ -156,35 +158,29 @@ final class Gathering {
 
   /** The content of one new entry. */
   private final class Entry {
-    private final List<Proposal> proposals = new ArrayList<>();
-    private final NavigableMap<Integer, EventWriter> byPartition = new TreeMap<>();
+    private final EntryContent content = new EntryContent(partitions);
     private long reachMicros = Micros.BEGINNING;
 
-    void add(int partition, EventBatch events, Ranges times) {
-      for (EventCursor event = events.cursor(); event.next(); ) {
-        event.requireSaved();
-        if (event.earliest() >= frontierMicros && times.contains(event.earliest())) {
-          byPartition
-              .computeIfAbsent(partition, first -> new EventWriter(events.sizeBytes()))
-              .add(event);
-          reachMicros = Math.max(reachMicros, event.earliest());
-        }
+    void add(int partition, EventColumns events, int row, Ranges times) {
+      if (partition >= partitions) {
+        throw new MalformedException("An entry has events of partition " + partition + ".");
+      }
+      long earliest = events.earliest()[row];
+      if (earliest >= frontierMicros && times.contains(earliest)) {
+        content.events().add(partition, events, row);
+        reachMicros = Math.max(reachMicros, earliest);
       }
     }
 
     void add(Proposal proposal) {
       if (proposal.timeMicros() >= Math.max(frontierMicros, plan.proposalsFromMicros())) {
-        proposals.add(proposal);
+        content.add(proposal);
         reachMicros = Math.max(reachMicros, proposal.timeMicros());
       }
     }
 
     byte[] sections() {
-      WireWriter out = new WireWriter();
-      proposals.forEach(proposal -> PartitionSections.write(out, proposal));
-      byPartition.forEach(
-          (partition, events) -> PartitionSections.write(out, partition, events.batch()));
-      return out.toBytes();
+      return content.writeTo(new WireWriter()).toBytes();
     }
   }
 }

@@ -2,7 +2,7 @@ package io.tidemark.owner;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.event.EventBatch;
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.history.Range;
 import io.tidemark.history.Throttle;
 import io.tidemark.host.Host;
@@ -122,7 +122,7 @@ final class Recomputation extends ShardGroup {
   }
 
   @Override
-  public void events(int partition, EventBatch events) {
+  public void events(int partition, SavedBatch events) {
     super.events(partition, events);
     throttle.charge(events.sizeBytes());
     if (!throttled) {

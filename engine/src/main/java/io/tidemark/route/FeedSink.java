@@ -1,6 +1,6 @@
 package io.tidemark.route;
 
-import io.tidemark.event.EventBatch;
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.lane.Frontier;
 
 /**
@@ -10,7 +10,7 @@ import io.tidemark.lane.Frontier;
  */
 public interface FeedSink {
   /** Stamped events. The batch is never changed, and may be kept. */
-  void events(int partition, EventBatch events);
+  void events(int partition, SavedBatch events);
 
   /**
    * Ends a delivery, which makes it the time to pass the events on. Every event from the start up

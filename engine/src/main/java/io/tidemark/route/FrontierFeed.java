@@ -1,7 +1,7 @@
 package io.tidemark.route;
 
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.cluster.PartitionSet;
-import io.tidemark.event.EventBatch;
 import io.tidemark.lane.Frontier;
 import io.tidemark.time.Micros;
 import java.util.Optional;
@@ -34,7 +34,7 @@ public final class FrontierFeed implements FeedSink {
   }
 
   @Override
-  public void events(int partition, EventBatch events) {}
+  public void events(int partition, SavedBatch events) {}
 
   @Override
   public void frontier(Frontier frontier) {}

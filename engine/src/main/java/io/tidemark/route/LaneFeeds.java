@@ -27,7 +27,7 @@ final class LaneFeeds {
   private final ReadIndex readIndex;
   private final Alarm alarm;
   private final List<LaneFeed> laneFeeds = new ArrayList<>();
-
+  private final EntryCutter cutter = new EntryCutter();
   private long frontier = Micros.BEGINNING;
   private long committedAtMicros = Micros.BEGINNING;
   private long pumpedAtMicros = Micros.BEGINNING;
@@ -126,6 +126,10 @@ final class LaneFeeds {
 
   long pumpedUpTo() {
     return pumpedUpTo;
+  }
+
+  EntryCutter cutter() {
+    return cutter;
   }
 
   void remove(LaneFeed laneFeed) {

@@ -36,7 +36,6 @@ final class RowMerge {
   private static final long OTHER_HOLDERS_MICROS = 2 * Timing.RETRY_MICROS;
 
   /** Never added to. */
-  private static final Slices EMPTY = new Slices();
 
   /** Where the batches go. */
   interface Sink extends StreamConsumer.FlowControl {
@@ -56,10 +55,7 @@ final class RowMerge {
   private final long fromMicros;
   private final Sink sink;
   private final List<Source> sources = new ArrayList<>();
-
-  /** The sections that have come since the last flush, by partition. */
-  private final Slices[] pending;
-
+  private final MergedEvents pending;
   private Slices pendingProposals = new Slices();
   private final Consumer<Proposal> passOn = this::passOn;
   private final Alarm alarm;
@@ -83,10 +79,7 @@ final class RowMerge {
     this.partitions = partitions;
     this.fromMicros = fromMicros;
     this.sink = sink;
-    pending =
-        IntStream.range(partitions.first(), partitions.end())
-            .mapToObj(i -> new Slices())
-            .toArray(Slices[]::new);
+    pending = new MergedEvents(partitions);
     alarm = new Alarm(host.loop(), this::flushUnlessIsolated);
     openedAtMicros = flushedAtMicros = host.loop().nowMicros();
 
@@ -147,11 +140,7 @@ final class RowMerge {
   }
 
   private void flush() {
-    Slices[] events = new Slices[pending.length];
-    for (int i = 0; i < pending.length; i++) {
-      events[i] = pending[i].isEmpty() ? EMPTY : pending[i];
-      pending[i] = pending[i].isEmpty() ? pending[i] : new Slices();
-    }
+    Slices[] events = pending.take();
     Slices proposals = pendingProposals;
     pendingProposals = new Slices();
     flushedAtMicros = host.loop().nowMicros();
@@ -367,10 +356,7 @@ final class RowMerge {
       }
 
       while (mark.position() > position && events.next(passOn)) {
-        if (partitions.contains(events.partition())) {
-          events.addTo(pending[events.partition() - partitions.first()]);
-          pendingBytes += events.length();
-        }
+        pendingBytes += pending.add(events);
       }
       Frontier sound = mark.frontier().min(new Frontier(mark.soundUntilMicros()));
       boolean stepped = FrontierSteps.passes(host.layout(), frontier.micros(), sound.micros());

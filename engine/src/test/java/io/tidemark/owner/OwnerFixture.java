@@ -2,6 +2,7 @@ package io.tidemark.owner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.PartitionSet;
@@ -275,7 +276,7 @@ final class OwnerFixture implements Clock {
     private void send(Event event) {
       EventWriter run = new EventWriter(64);
       run.add(event);
-      sink.events(partitionOf(event.key()), run.batch());
+      sink.events(partitionOf(event.key()), SavedBatch.ofRows(run.batch()));
       if (random.nextInt(20) == 0) {
         sink.frontier(frontier());
       }

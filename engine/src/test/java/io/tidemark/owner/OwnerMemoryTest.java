@@ -6,6 +6,7 @@ import static io.tidemark.owner.EventFixtures.ms;
 import static io.tidemark.owner.EventFixtures.steady;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
@@ -190,7 +191,7 @@ class OwnerMemoryTest {
     disk.hang(SimulatedDisk.Hang.BEFORE_JOBS);
     EventWriter resends = new EventWriter(1 << 10);
     events.subList(0, 20).forEach(event -> resends.add(event.withStamp(new Stamp(next, next))));
-    preview.sink.events(0, resends.batch());
+    preview.sink.events(0, SavedBatch.ofRows(resends.batch()));
     fixture.passed = next + 10 * Micros.SECOND;
     preview.deliver(window, window, 1);
     fixture.world.runFor(Micros.SECOND);
@@ -360,7 +361,7 @@ class OwnerMemoryTest {
       for (int i = 0; i < 10_000; i++) {
         run.add(authorization("a" + (10_000 * batch + i), 1, 0, 0));
       }
-      fixture.feed().sink.events(fixture.partitionOf(KEY), run.batch());
+      fixture.feed().sink.events(fixture.partitionOf(KEY), SavedBatch.ofRows(run.batch()));
     }
     for (int round = 0; round < 20; round++) {
       fixture.settle(ms(0));
@@ -384,7 +385,7 @@ class OwnerMemoryTest {
       for (int i = 0; i < 5_000; i++) {
         run.add(Event.signal("s" + (5_000 * batch + i), key).withStamp(new Stamp(ms(0), ms(0))));
       }
-      fixture.feed().sink.events(fixture.partitionOf(key), run.batch());
+      fixture.feed().sink.events(fixture.partitionOf(key), SavedBatch.ofRows(run.batch()));
     }
 
     // The feeds bring nothing more, since so much waits.
@@ -408,7 +409,7 @@ class OwnerMemoryTest {
       for (int i = 0; i < 5_000; i++) {
         run.add(authorization("a" + (5_000 * second + i), 1, 1_000 * second, 1_000 * second));
       }
-      fixture.feed().sink.events(0, run.batch());
+      fixture.feed().sink.events(0, SavedBatch.ofRows(run.batch()));
       fixture.feed().deliver(ms(1_000 * second + 1_000), ms(0), 1);
     }
     fixture.settle(ms(41_000));
@@ -431,7 +432,7 @@ class OwnerMemoryTest {
       run.add(authorization("a" + i, 1, 0, 0));
     }
 
-    fixture.feed().sink.events(0, run.batch());
+    fixture.feed().sink.events(0, SavedBatch.ofRows(run.batch()));
     fixture.settle(ms(2_000));
     assertThat(heldBy(fixture.feed())).isLessThan(30 << 20);
 

@@ -3,6 +3,7 @@ package io.tidemark.owner;
 import static io.tidemark.owner.EventFixtures.ms;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
@@ -222,7 +223,7 @@ class PreviewMemoryTest {
         run.add(Event.authorization(second + "-" + i, key, 1).withStamp(stamp));
       }
       for (ShardGroup group : groups) {
-        group.events(partition, run.batch());
+        group.events(partition, SavedBatch.ofRows(run.batch()));
       }
     }
     for (int step = 0; step < 4; step++) {

@@ -6,6 +6,7 @@ import static io.tidemark.owner.EventFixtures.ms;
 import static io.tidemark.owner.EventFixtures.steady;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
@@ -54,7 +55,7 @@ class PreviewRepeatsTest {
     fixture.passed = Math.max(fixture.passed, events.get(0).stamp().latest());
     EventWriter run = new EventWriter(1 << 10);
     events.forEach(run::add);
-    preview.sink.events(0, run.batch());
+    preview.sink.events(0, SavedBatch.ofRows(run.batch()));
     for (int step = 0; step < 4; step++) {
       preview.sink.frontier(new Frontier(ms(5_000)));
       fixture.world.runFor(Micros.SECOND / 4);
@@ -70,7 +71,7 @@ class PreviewRepeatsTest {
   private static void give(OwnerFixture.Feed feed, Event event) {
     EventWriter run = new EventWriter(64);
     run.add(event);
-    feed.sink.events(0, run.batch());
+    feed.sink.events(0, SavedBatch.ofRows(run.batch()));
   }
 
   private List<Answer> readsOf(long millis) {

@@ -1,12 +1,11 @@
 package io.tidemark.route;
 
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventBatch;
-import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.gossip.ClusterProgress;
@@ -180,12 +179,11 @@ final class RouteFixture {
     }
 
     @Override
-    public void events(int partition, EventBatch events) {
-      for (EventCursor event = events.cursor(); event.next(); ) {
-        if (ids.add(event.toEvent().id())
-            && event.earliest() < frontier
-            && event.earliest() >= from) {
-          broken.add(event.toEvent() + " came to " + node + " behind its frontier");
+    public void events(int partition, SavedBatch events) {
+      for (Event event : events.toEvents()) {
+        long earliest = event.savedStamp().earliest();
+        if (ids.add(event.id()) && earliest < frontier && earliest >= from) {
+          broken.add(event + " came to " + node + " behind its frontier");
         }
       }
     }

@@ -1,12 +1,10 @@
 package io.tidemark.fuzz;
 
 import io.tidemark.cluster.Settings;
-import io.tidemark.event.EventCursor;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.Disk;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.PartitionSections;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.SavedLane;
 import io.tidemark.lane.store.StoredEntry;
@@ -115,11 +113,7 @@ final class DataFolder implements FuzzTarget {
 
   private static void readEntry(LaneEntry entry) {
     entry.reachMicros();
-    for (PartitionSections sections = entry.sections(); sections.next(); ) {
-      for (EventCursor event = sections.events().cursor(); event.next(); ) {
-        event.toEvent();
-      }
-    }
+    entry.events().toEvents();
   }
 
   private void readArchive(Map<String, byte[]> files) throws IOException {

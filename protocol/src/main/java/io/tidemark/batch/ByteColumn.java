@@ -174,7 +174,8 @@ public final class ByteColumn {
       total += length;
       least = Math.min(least, length);
     }
-    int prefix = sharedBytes(rows, from, to, Math.max(0, Math.min(least - 1, MAX_PREFIX_BYTES)));
+    int most = values < 2 ? 0 : Math.max(0, Math.min(least - 1, MAX_PREFIX_BYTES));
+    int prefix = sharedBytes(rows, from, to, most);
     out.varint(prefix).raw(bytes, first, prefix);
     if (total == least * values) {
       IntColumn.writeEqual(least, out);

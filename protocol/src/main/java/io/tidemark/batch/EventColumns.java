@@ -12,6 +12,7 @@ import io.tidemark.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,15 @@ public final class EventColumns {
     return earliest[row] == earliest[other]
         && latest[row] == latest[other]
         && sides[row] == sides[other];
+  }
+
+  /** About what the rows take as blocks. */
+  public int roughSizeBytes() {
+    return keys.sizeBytes()
+        + ids.sizeBytes()
+        + devices.sizeBytes()
+        + fields.sizeBytes()
+        + 4 * count;
   }
 
   public long memoryBytes() {
@@ -259,6 +269,10 @@ public final class EventColumns {
         devices.length(row) == 0 ? null : devices.text(row),
         null,
         new Stamp(earliest[row], latest[row]));
+  }
+
+  public List<Event> toEvents() {
+    return IntStream.range(0, count).mapToObj(this::event).toList();
   }
 
   /** The added fields, up to the last that is not absent. */

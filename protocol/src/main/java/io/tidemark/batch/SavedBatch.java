@@ -2,12 +2,12 @@ package io.tidemark.batch;
 
 import io.tidemark.event.Event;
 import io.tidemark.event.EventBatch;
+import io.tidemark.event.EventFlags;
 import io.tidemark.event.EventWriter;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /**
  * Saved events in {@linkplain BlockWriter blocks}, as they travel from a lane to an owner. Code
@@ -40,6 +40,13 @@ public final class SavedBatch {
   public static SavedBatch of(List<Event> events) {
     EventColumns columns = new EventColumns();
     events.forEach(columns::add);
+    return of(columns);
+  }
+
+  /** Encodes events that format 8 saved as rows. */
+  public static SavedBatch ofRows(EventBatch rows) {
+    EventColumns columns = new EventColumns();
+    columns.addRows(rows);
     return of(columns);
   }
 
@@ -78,14 +85,39 @@ public final class SavedBatch {
   }
 
   public List<Event> toEvents() {
-    EventColumns columns = toColumns();
-    return IntStream.range(0, columns.count()).mapToObj(columns::event).toList();
+    return toColumns().toEvents();
   }
 
   /** The same events as rows, for an owner that keeps them so. */
   public EventBatch toRows() {
+    EventColumns events = new EventColumns();
+    BlockReader reader = new BlockReader();
     EventWriter rows = new EventWriter(2 * sizeBytes);
-    toEvents().forEach(rows::add);
+    WireWriter body = new WireWriter();
+    byte[] id = new byte[2 * IdSpelling.MAX_BYTES];
+    for (WireReader in = blocks(); in.remaining() > 0; events.clear()) {
+      reader.read(in, events);
+      ByteColumn keys = events.keys();
+      ByteColumn ids = events.ids();
+      ByteColumn devices = events.devices();
+      for (int row = 0; row < events.count(); row++) {
+        int flags = events.signal(row) | IdSpelling.rowForm(ids.bytes()[ids.start(row)]);
+        int idLength = IdSpelling.toRow(ids.bytes(), ids.start(row), ids.length(row), id, 0);
+        body.clear();
+        body.varint(keys.length(row)).raw(keys.bytes(), keys.start(row), keys.length(row));
+        body.varint(idLength).raw(id, 0, idLength);
+        if (devices.length(row) > 0) {
+          flags |= EventFlags.DEVICE;
+          body.varint(devices.length(row));
+          body.raw(devices.bytes(), devices.start(row), devices.length(row));
+        }
+        if (events.signal(row) == 0) {
+          body.zigzag(events.amounts()[row]);
+        }
+        rows.addStretch(
+            flags, events.earliest()[row], events.latest()[row], body.array(), 0, body.size());
+      }
+    }
     return rows.batch();
   }
 }

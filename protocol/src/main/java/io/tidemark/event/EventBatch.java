@@ -5,9 +5,8 @@ import io.tidemark.wire.WireWriter;
 import java.util.Objects;
 
 /**
- * Encoded events, as they travel from a producer to an owner. Code that only passes events on knows
- * their size and nothing of their encoding. A batch is a view: it copies no bytes, and does not
- * check them.
+ * Events in rows, as they travel from a producer to a node. A batch is a view: it copies no bytes,
+ * and does not check them.
  */
 public final class EventBatch {
   public static final EventBatch EMPTY = new EventBatch(new byte[0]);

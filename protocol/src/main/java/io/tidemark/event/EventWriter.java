@@ -5,7 +5,7 @@ import io.tidemark.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a run of events: the one format of producers' batches, lane entries and feeds.
+ * Writes a run of events as rows: the format of producers' batches.
  *
  * <pre>
  * flags  [earliest:int64 width:zigzag]  [sent:int64]  key id [device] [amount:zigzag]
@@ -50,7 +50,7 @@ public final class EventWriter {
         stamp == null ? 0 : stamp.latest(),
         event.sent() == null ? 0 : event.sent());
     out.string(event.key());
-    writeId(form, id, 0, id.length);
+    writeId(form, id);
     if (event.device() != null) {
       out.string(event.device());
     }
@@ -73,36 +73,13 @@ public final class EventWriter {
         0,
         sent);
     out.bytes(key);
-    writeId(form, id, 0, id.length);
+    writeId(form, id);
     if (device != null) {
       out.bytes(device);
     }
     if (kind == Kind.AUTHORIZATION) {
       out.zigzag(amount);
     }
-  }
-
-  /**
-   * Copies the cursor's event as it is saved: under this stamp, and with its id packed if that can
-   * be. Its {@code sent} is spent.
-   */
-  public void addStamped(EventCursor event, long earliest, long latest) {
-    byte[] bytes = event.array();
-    int body = event.bodyOffset();
-    int end = body + event.bodyLength();
-    int form =
-        event.isIdPacked()
-            ? IdCodec.TEXT
-            : IdCodec.pack(bytes, event.idOffset(), event.idLength(), packedId, 0);
-    if (form == IdCodec.TEXT) {
-      addStretch(event.flags(), earliest, latest, bytes, body, end);
-      return;
-    }
-    int idEnd = event.idOffset() + event.idLength();
-    addStretch(
-        event.flags() | form, earliest, latest, bytes, body, event.keyOffset() + event.keyLength());
-    writeId(form, bytes, event.idOffset(), event.idLength());
-    out.raw(bytes, idEnd, end - idEnd);
   }
 
   /** Copies a body, and any saved events behind it that share its stamp. They count as one. */
@@ -121,10 +98,9 @@ public final class EventWriter {
     out.raw(event.array(), event.bodyOffset(), event.bodyLength());
   }
 
-  private void writeId(int form, byte[] text, int offset, int textLength) {
-    int length = IdCodec.packedLength(form, textLength);
-    boolean packed = form != IdCodec.TEXT;
-    out.varint(length).raw(packed ? packedId : text, packed ? 0 : offset, length);
+  private void writeId(int form, byte[] text) {
+    int length = IdCodec.packedLength(form, text.length);
+    out.varint(length).raw(form == IdCodec.TEXT ? text : packedId, 0, length);
   }
 
   private static void requireNoAmountOfSignal(Kind kind, long amount) {

@@ -32,7 +32,7 @@ public enum Format {
   COLD_STORE(Scope.STORED, 1, 1),
 
   /** The hash chain covers an entry's bytes, so a saved entry is never encoded again. */
-  LANE_ENTRY(Scope.REPLICATED, 1, 1),
+  LANE_ENTRY(Scope.REPLICATED, 1, 2),
   /** Saved events in columns, within entries and feeds. */
   BATCH(Scope.REPLICATED, 1, 1),
   HISTORY_FILE(Scope.REPLICATED, 1, 1),

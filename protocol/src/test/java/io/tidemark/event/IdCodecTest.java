@@ -3,7 +3,6 @@ package io.tidemark.event;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireWriter;
 import java.util.UUID;
@@ -34,21 +33,14 @@ class IdCodecTest {
   }
 
   @Property
-  void anIdIsSavedInOneSpellingHoweverItWasSent(@ForAll("ids") String id) {
+  void anIdComesBackWhetherOrNotItCanBePacked(@ForAll("ids") String id) {
     Event event = new Event(id, "m", Kind.AUTHORIZATION, 7, "d", null, null);
-    EventWriter ours = new EventWriter(64);
-    ours.add(event);
-    byte[] asText =
-        new WireWriter()
-            .int8(EventFlags.DEVICE)
-            .string("m")
-            .string(id)
-            .string("d")
-            .zigzag(7)
-            .toBytes();
+    EventWriter rows = new EventWriter(64);
+    rows.add(event);
 
-    assertThat(saved(asText)).isEqualTo(saved(ours.toBytes()));
-    assertThat(first(saved(asText)).toEvent()).isEqualTo(event.withStamp(new Stamp(1, 2)));
+    assertThat(first(rows.toBytes()).toEvent()).isEqualTo(event);
+    assertThat(first(rows.toBytes()).isIdPacked())
+        .isEqualTo(id.matches("([0-9a-f]{2})+|[0-9a-f]{8}(-[0-9a-f]{4}){4}[0-9a-f]{8}"));
   }
 
   @Example
@@ -71,12 +63,6 @@ class IdCodecTest {
     EventWriter out = new EventWriter(64);
     out.add(Event.signal(id, "m"));
     return first(out.toBytes()).idLength();
-  }
-
-  private static byte[] saved(byte[] sent) {
-    EventWriter out = new EventWriter(64);
-    out.addStamped(first(sent), 1, 2);
-    return out.toBytes();
   }
 
   private static EventCursor first(byte[] run) {

@@ -15,6 +15,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
 import io.tidemark.testkit.KnownBug;
+import io.tidemark.testkit.StoredIds;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -240,8 +241,8 @@ class JournalDamageTest {
     world.machine(2).start();
     world.runFor(3 * SECOND);
     cutPower();
-    disk(1).corrupt(LOG, journal(1).indexOf("first"));
-    disk(0).corrupt(LOG, journal(0).indexOf("second"));
+    disk(1).corrupt(LOG, journal(1).indexOf(StoredIds.spelling("first")));
+    disk(0).corrupt(LOG, journal(0).indexOf(StoredIds.spelling("second")));
     startAll();
     drop(MessageTopic.LANE_TAIL);
     world.runFor(2 * SECOND);
@@ -265,8 +266,8 @@ class JournalDamageTest {
       throws IOException {
     long[] windows = saveInTheLastWrite("first", "second");
     cutPower();
-    disk(0).corrupt(LOG, journal(0).indexOf("first"));
-    disk(1).corrupt(LOG, journal(1).indexOf("second"));
+    disk(0).corrupt(LOG, journal(0).indexOf(StoredIds.spelling("first")));
+    disk(1).corrupt(LOG, journal(1).indexOf(StoredIds.spelling("second")));
     startAll();
     if (powerFailsAgain) {
       cutPower();
@@ -288,7 +289,7 @@ class JournalDamageTest {
     long[] windows = saveInTheLastWrite("paid");
     world.machines().forEach(SimulatedMachine::kill);
     for (int node = 0; node < 2; node++) {
-      int at = journal(node).indexOf("paid");
+      int at = journal(node).indexOf(StoredIds.spelling("paid"));
       if (loss == LastWrite.CUT_OFF) {
         disk(node).open(LOG).truncate(at - 200);
       } else {
@@ -316,7 +317,7 @@ class JournalDamageTest {
     // No gossip that tells of the entry is left on its way.
     world.runFor(5 * SECOND);
     for (int node = 0; node < 2; node++) {
-      disk(node).corrupt(LOG, journal(node).indexOf("paid"));
+      disk(node).corrupt(LOG, journal(node).indexOf(StoredIds.spelling("paid")));
     }
     assertFinalsWait(window, 0);
   }
@@ -329,7 +330,7 @@ class JournalDamageTest {
     long window = saveInTheLastWrite("paid")[0];
     cutPower();
     world.runFor(5 * SECOND);
-    int from = (journal(damaged).indexOf("paid") - 150) / 512 * 512;
+    int from = (journal(damaged).indexOf(StoredIds.spelling("paid")) - 150) / 512 * 512;
     byte[] sectors = new byte[journal(damaged).length() - from];
     Arrays.fill(sectors, filler);
     disk(damaged).open(LOG).write(from, sectors, 0, sectors.length);
@@ -348,7 +349,7 @@ class JournalDamageTest {
     long window = saveInTheLastWrite("paid")[0];
     cutPower();
     world.runFor(5 * SECOND);
-    disk(damaged).corrupt(LOG, journal(damaged).indexOf("paid"));
+    disk(damaged).corrupt(LOG, journal(damaged).indexOf(StoredIds.spelling("paid")));
     disk(1 - damaged).rollBackTo(backup);
 
     assertFinalsWait(window, damaged);
@@ -369,7 +370,7 @@ class JournalDamageTest {
     long window = saveInTheLastWrite("paid")[0];
     cutPower();
     world.runFor(5 * SECOND);
-    disk(0).corrupt(LOG, journal(0).indexOf("paid"));
+    disk(0).corrupt(LOG, journal(0).indexOf(StoredIds.spelling("paid")));
     if (isBlockSnapshot) {
       disk(1).rollBackTo(backup);
     } else {
@@ -386,7 +387,7 @@ class JournalDamageTest {
     long window = saveInTheLastWrite("paid")[0];
     cutPower();
     world.runFor(5 * SECOND);
-    disk(0).corrupt(LOG, journal(0).indexOf("paid"));
+    disk(0).corrupt(LOG, journal(0).indexOf(StoredIds.spelling("paid")));
     disk(1).rollBackTo(backup);
     startAll();
     world.runFor(20 * SECOND);
@@ -403,7 +404,7 @@ class JournalDamageTest {
     cutPower();
     world.runFor(5 * SECOND);
     for (int node = 0; node < 2; node++) {
-      disk(node).corrupt(LOG, journal(node).indexOf("paid"));
+      disk(node).corrupt(LOG, journal(node).indexOf(StoredIds.spelling("paid")));
       disk(node).lose("lanes/synced");
     }
     startAll();
@@ -437,7 +438,7 @@ class JournalDamageTest {
     long window = saveInTheLastWrite("paid")[0];
     cutPower();
     world.runFor(5 * SECOND);
-    disk(0).corrupt(LOG, journal(0).indexOf("paid"));
+    disk(0).corrupt(LOG, journal(0).indexOf(StoredIds.spelling("paid")));
     world.network().heal();
     for (int start = 1; start <= 2; start++) {
       for (int node : List.of(0, 2)) {
@@ -500,7 +501,7 @@ class JournalDamageTest {
       world.runFor(SECOND / 50);
     }
     world.runFor(SECOND / 10);
-    byte[] last = ids[ids.length - 1].getBytes(StandardCharsets.UTF_8);
+    byte[] last = StoredIds.spelling(ids[ids.length - 1]).getBytes(StandardCharsets.ISO_8859_1);
     for (SimulatedDisk disk : disks) {
       disk.respond();
       hangOnceSynced(disk, last);

@@ -11,6 +11,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.testkit.StoredIds;
 import io.tidemark.testkit.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -105,7 +106,8 @@ class LookUpClocksTest {
         .drop(
             (from, to, message) ->
                 message[0] == MessageTopic.ROUTE.code()
-                    && new String(message, StandardCharsets.ISO_8859_1).contains(HELD_UP));
+                    && new String(message, StandardCharsets.ISO_8859_1)
+                        .contains(StoredIds.spelling(HELD_UP)));
     EventWriter run = new EventWriter(64);
     run.add(Event.authorization(HELD_UP, KEY, 42).withSent(world.nowMicros()));
     List<Receipt> got = new ArrayList<>();

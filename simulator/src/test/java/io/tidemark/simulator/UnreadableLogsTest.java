@@ -14,6 +14,7 @@ import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
+import io.tidemark.testkit.StoredIds;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -243,7 +244,7 @@ class UnreadableLogsTest {
     SimulatedDisk disk = world.machine(node).disk();
     byte[] log = new byte[(int) disk.size(LOG)];
     disk.open(LOG).read(0, log, 0, log.length);
-    disk.corrupt(LOG, new String(log, StandardCharsets.ISO_8859_1).indexOf(id));
+    disk.corrupt(LOG, new String(log, StandardCharsets.ISO_8859_1).indexOf(StoredIds.spelling(id)));
     disk.lose("history/archive-");
   }
 

@@ -1,5 +1,8 @@
 package io.tidemark.bench.local;
 
+import io.tidemark.batch.ByteColumn;
+import io.tidemark.batch.EventColumns;
+import io.tidemark.batch.IdSpelling;
 import io.tidemark.bench.record.CopyStamp;
 import io.tidemark.bench.record.FailureKind;
 import io.tidemark.bench.record.Observations;
@@ -7,12 +10,12 @@ import io.tidemark.bench.record.UnknownCopies;
 import io.tidemark.bench.traffic.GeneratedEvent;
 import io.tidemark.cli.audit.CommittedLane;
 import io.tidemark.cli.audit.DataFolders;
-import io.tidemark.event.EventCursor;
+import io.tidemark.event.Event;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.PartitionSections;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.time.Stamp;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -75,21 +78,22 @@ final class LaneSearch {
   }
 
   private void search(LaneEntry entry) {
-    for (PartitionSections sections = entry.sections(); sections.next(); ) {
-      for (EventCursor event = sections.events().cursor(); event.next(); ) {
-        long serial = draw.serialOf(event);
-        if (doubtful.contains(serial)) {
-          enter(serial, event);
-        }
+    EventColumns events = entry.events();
+    ByteColumn ids = events.ids();
+    for (int row = 0; row < events.count(); row++) {
+      long serial = draw.serialOf(IdSpelling.text(ids.bytes(), ids.start(row), ids.length(row)));
+      if (doubtful.contains(serial)) {
+        enter(serial, events.event(row));
       }
     }
   }
 
   /** After an overload there may be millions, so those with one stamp share one object. */
-  private void enter(long serial, EventCursor event) {
-    if (seen.confirms(serial, event.toEvent())) {
+  private void enter(long serial, Event event) {
+    if (seen.confirms(serial, event)) {
       // Only a receipt tells what the node's own clock read.
-      CopyStamp copy = new CopyStamp(event.earliest(), event.latest(), CopyStamp.NO_NODE);
+      Stamp stamp = event.savedStamp();
+      CopyStamp copy = new CopyStamp(stamp.earliest(), stamp.latest(), CopyStamp.NO_NODE);
       if (previous == null || !previous.equals(copy)) {
         previous = copy;
       }

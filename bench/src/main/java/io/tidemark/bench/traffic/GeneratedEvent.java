@@ -3,7 +3,6 @@ package io.tidemark.bench.traffic;
 import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventCursor;
 import io.tidemark.event.Kind;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -79,8 +78,7 @@ public final class GeneratedEvent {
   }
 
   /** The serial number that a saved event's id stands for, if it is one of this run's. */
-  public long serialOf(EventCursor event) {
-    byte[] id = event.id();
+  public long serialOf(byte[] id) {
     if (id.length != workload.ids().length()) {
       return -1;
     }

@@ -45,7 +45,7 @@ class TrafficModelTest {
 
     for (GeneratedBatch batch : WorkloadFixtures.batches(traffic)) {
       for (EventCursor sent = new EventCursor(batch.toBytes()); sent.next(); ) {
-        assertThat(draw.at(draw.serialOf(sent)).toEvent()).isEqualTo(sent.toEvent());
+        assertThat(draw.at(draw.serialOf(sent.id())).toEvent()).isEqualTo(sent.toEvent());
         assertThat(batch.node() == draw.node()).isEqualTo(!batch.isResends());
         assertThat(batch.tick() - draw.tick()).isBetween(0, batch.isResends() ? 100 : 0);
       }
@@ -66,7 +66,7 @@ class TrafficModelTest {
               for (GeneratedBatch batch : WorkloadFixtures.batches(traffic)) {
                 for (EventCursor sent = new EventCursor(batch.toBytes()); sent.next(); ) {
                   assertThat(sent.toEvent().id()).matches(pattern);
-                  assertThat(draw.at(draw.serialOf(sent)).toEvent()).isEqualTo(sent.toEvent());
+                  assertThat(draw.at(draw.serialOf(sent.id())).toEvent()).isEqualTo(sent.toEvent());
                 }
               }
             });

@@ -2,13 +2,11 @@ package io.tidemark.cli.audit;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventCursor;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Disk;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.PartitionSections;
 import io.tidemark.lane.store.GivenUpEntries;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.server.runtime.FolderDisk;
@@ -39,9 +37,9 @@ final class GivenUpEvents {
   }
 
   private static void write(LaneEntry entry, ExportFile out) throws IOException {
-    for (PartitionSections sections = entry.sections(); sections.next(); ) {
-      for (EventCursor events = sections.events().cursor(); events.next(); ) {
-        out.write(Ndjson.record(events.toEvent()));
+    for (List<Event> copies : EntryDecoder.byPartition(entry).values()) {
+      for (Event copy : copies) {
+        out.write(Ndjson.record(copy));
       }
     }
   }

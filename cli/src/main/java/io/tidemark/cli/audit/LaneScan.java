@@ -2,14 +2,13 @@ package io.tidemark.cli.audit;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventCursor;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.PartitionSections;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Reads one lane's saved copies, and checks that each entry keeps the promises before it. */
@@ -34,7 +33,8 @@ final class LaneScan {
   }
 
   /**
-   * Gives the sink every section that has only sound copies, until the frontier reaches the end.
+   * Gives the sink each partition's copies of an entry if all are sound, until the frontier reaches
+   * the end.
    */
   void run(long endMicros, Sink sink) throws IOException {
     while (entries.hasNext() && frontier < endMicros) {
@@ -56,14 +56,9 @@ final class LaneScan {
   }
 
   private void scan(LaneEntry entry, Sink sink) throws IOException {
-    for (PartitionSections sections = entry.sections(); sections.next(); ) {
-      List<Event> copies = new ArrayList<>();
-      for (EventCursor events = sections.events().cursor(); events.next(); ) {
-        copies.add(check(events, sections.partition()));
-      }
-      if (!copies.isEmpty()) {
-        sink.accept(sections.partition(), copies);
-      }
+    for (Map.Entry<Integer, List<Event>> copies : EntryDecoder.byPartition(entry).entrySet()) {
+      copies.getValue().forEach(copy -> check(copy, copies.getKey()));
+      sink.accept(copies.getKey(), copies.getValue());
     }
     if (entry.frontier() < frontier) {
       damage("takes the frontier back from %d to %d".formatted(frontier, entry.frontier()));
@@ -77,16 +72,15 @@ final class LaneScan {
     committedFrontier = entries.isCommitted() ? frontier : committedFrontier;
   }
 
-  private Event check(EventCursor event, int partition) {
-    long width = event.latest() - event.earliest();
-    if (!event.hasStamp()
-        || width < 0
-        || width > layout.settings().maxUncertaintyMicros()
-        || event.earliest() <= Micros.BEGINNING
-        || event.earliest() >= Micros.NEVER) {
+  private void check(Event copy, int partition) {
+    Stamp stamp = copy.stamp();
+    if (stamp == null
+        || stamp.uncertainty() < 0
+        || stamp.uncertainty() > layout.settings().maxUncertaintyMicros()
+        || stamp.earliest() <= Micros.BEGINNING
+        || stamp.earliest() >= Micros.NEVER) {
       throw new MalformedException("An event has no valid stamp");
     }
-    Event copy = event.toEvent();
     if (!isText(copy.key(), Character.MAX_VALUE)
         || !isText(copy.id(), '~')
         || (copy.device() != null && !isText(copy.device(), Character.MAX_VALUE))) {
@@ -95,13 +89,12 @@ final class LaneScan {
     if (layout.partitionOf(copy.key()) != partition) {
       throw new MalformedException("Key " + copy.key() + " is in the wrong partition");
     }
-    if (event.earliest() < frontier) {
+    if (stamp.earliest() < frontier) {
       damage(
           "has event %s of key %s at %d, behind the frontier %d"
-              .formatted(copy.id(), copy.key(), event.earliest(), frontier));
+              .formatted(copy.id(), copy.key(), stamp.earliest(), frontier));
     }
-    reachMicros = Math.max(reachMicros, event.earliest());
-    return copy;
+    reachMicros = Math.max(reachMicros, stamp.earliest());
   }
 
   private static boolean isText(String text, char highest) {

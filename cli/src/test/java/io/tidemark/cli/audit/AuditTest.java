@@ -17,6 +17,7 @@ import io.tidemark.server.local.Folders;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.FolderDisk;
+import io.tidemark.testkit.StoredIds;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -287,7 +288,7 @@ class AuditTest {
 
   @Test
   void catchesAFlippedByteInALog() throws Exception {
-    flipByteOf(TARGET.id(), folders.get(2).resolve("lanes"));
+    flipByteOf(StoredIds.spelling(TARGET.id()), folders.get(2).resolve("lanes"));
     assertOnlyDamage("london-0", "damaged");
   }
 

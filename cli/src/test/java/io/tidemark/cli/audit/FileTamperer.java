@@ -1,9 +1,8 @@
 package io.tidemark.cli.audit;
 
+import io.tidemark.batch.EventColumns;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventCursor;
-import io.tidemark.event.EventWriter;
 import io.tidemark.history.Block;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalog;
@@ -15,8 +14,8 @@ import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Disk;
 import io.tidemark.host.TableHash;
+import io.tidemark.lane.EntryContent;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.PartitionSections;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.LaneLog;
@@ -161,24 +160,21 @@ final class FileTamperer {
   /** Puts other events in the place of each copy of the one with that id. */
   static Change replacing(String id, Function<Event, List<Event>> replacement) {
     return (term, entry, to) -> {
-      WireWriter out =
-          LaneEntry.header(entry.frontier(), entry.reachMicros(), entry.writtenAfterMicros(), 0);
-      for (PartitionSections sections = entry.sections(); sections.next(); ) {
-        EventCursor events = sections.events().cursor();
-        EventWriter run = new EventWriter(0);
-        boolean changed = false;
-        while (events.next()) {
-          Event event = events.toEvent();
-          changed |= event.id().equals(id);
-          (event.id().equals(id) ? replacement.apply(event) : List.of(event)).forEach(run::add);
-        }
-        if (changed) {
-          PartitionSections.write(out, sections.partition(), run.batch());
-        } else {
-          sections.copyTo(out);
+      EventColumns events = entry.events();
+      if (events.toEvents().stream().noneMatch(event -> event.id().equals(id))) {
+        to.append(term, entry);
+        return;
+      }
+      EntryContent content = new EntryContent(events.partition(events.count() - 1) + 1);
+      for (int row = 0; row < events.count(); row++) {
+        Event event = events.event(row);
+        for (Event put : event.id().equals(id) ? replacement.apply(event) : List.of(event)) {
+          content.events().add(events.partition(row), put, List.of());
         }
       }
-      to.append(term, new LaneEntry(out.toBytes()));
+      WireWriter out =
+          LaneEntry.header(entry.frontier(), entry.reachMicros(), entry.writtenAfterMicros(), 0);
+      to.append(term, new LaneEntry(content.writeTo(out).toBytes()));
     };
   }
 }

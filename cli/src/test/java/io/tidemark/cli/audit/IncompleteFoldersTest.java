@@ -10,6 +10,7 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.node.DiskLoss.Declaration;
 import io.tidemark.node.Node;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.testkit.StoredIds;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -150,7 +151,9 @@ class IncompleteFoldersTest {
       SimulatedDisk disk = world.machine(node).disk();
       byte[] log = new byte[(int) disk.size(LOG)];
       disk.open(LOG).read(0, log, 0, log.length);
-      disk.corrupt(LOG, new String(log, StandardCharsets.ISO_8859_1).indexOf("the-last"));
+      disk.corrupt(
+          LOG,
+          new String(log, StandardCharsets.ISO_8859_1).indexOf(StoredIds.spelling("the-last")));
     }
     world.machines().forEach(SimulatedMachine::start);
     world.runFor(10 * Micros.SECOND);

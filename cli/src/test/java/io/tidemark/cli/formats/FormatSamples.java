@@ -16,8 +16,8 @@ import io.tidemark.join.EventListPosition;
 import io.tidemark.join.PairCursor;
 import io.tidemark.join.PairList;
 import io.tidemark.join.PairListPosition;
+import io.tidemark.lane.EntryContent;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.PartitionSections;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -128,10 +128,13 @@ final class FormatSamples {
   }
 
   private static byte[] entry() {
-    WireWriter out = LaneEntry.header(WINDOW, WINDOW + 1, WINDOW + 2, 0);
-    changes(6).forEach(proposal -> PartitionSections.write(out, proposal));
-    PartitionSections.write(out, 300, events().batch());
-    return out.toBytes();
+    var content = new EntryContent(400);
+    changes(6).forEach(content::add);
+    EventColumns events = columns();
+    for (int row = 0; row < events.count(); row++) {
+      content.events().add(300 + row / 3, events, row);
+    }
+    return content.writeTo(LaneEntry.header(WINDOW, WINDOW + 1, WINDOW + 2, 0)).toBytes();
   }
 
   /** A node joins, and a founder leaves. */

@@ -40,7 +40,7 @@ final class WriterOutlines {
 
   /** Their bytes never leave the process, or only for files that each start deletes. */
   private static final String SCRATCH =
-      "wire/.*|join/SortedEvents|server/http/.*|owner/(Shard|answers/.*|pairs/.*|archive/SpillFiles|state/(Postponed|Spilled).*)";
+      "wire/.*|batch/SavedBatch|join/SortedEvents|server/http/.*|owner/(Shard|answers/.*|pairs/.*|archive/SpillFiles|state/(Postponed|Spilled).*)";
 
   /**
    * The first match gives a class's format. All else, and whatever has a topic, is a peer message.
@@ -50,7 +50,7 @@ final class WriterOutlines {
           Map.entry("host/StateFile", Format.FOLDER),
           Map.entry("event/.*", Format.EVENTS),
           Map.entry("batch/.*", Format.BATCH),
-          Map.entry("ingest/EntryBuilder|lane/LaneEntry", Format.LANE_ENTRY),
+          Map.entry("ingest/EntryBuilder|lane/(LaneEntry|RowEntries)", Format.LANE_ENTRY),
           Map.entry("lane/fenced/(LaneReplica|LaneEnding)", Format.MEMBERSHIP_RECORD),
           Map.entry("lane/store/StagedEntries", Format.LOSSES_FILE),
           Map.entry("lane/store/SyncedMark", Format.MARK_FILE),

@@ -1,10 +1,8 @@
 package io.tidemark.simulator.check;
 
 import io.tidemark.event.Event;
-import io.tidemark.event.EventCursor;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.PartitionSections;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -13,10 +11,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** One lane's committed entries, as the first holder to commit each of them had it. */
 final class LaneHistory {
+
+  private static final int NEWEST_TRIED = 8;
 
   /** Takes over from this history once entries may have been lost. */
   final RewrittenHistory rewritten = new RewrittenHistory();
@@ -27,6 +28,7 @@ final class LaneHistory {
   private final List<int[]> committedBy = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
   private final Map<Event, Integer> entryNumbers = new HashMap<>();
+  private final Map<Event, LaneEntry> newest = new HashMap<>();
   private final BitSet everHolders = new BitSet();
   private final Map<Integer, Lane> copies = new HashMap<>();
   private int[] holders = {};
@@ -65,6 +67,31 @@ final class LaneHistory {
   /** The first entry that has this copy, or 0. */
   int entryNumber(Event copy) {
     return entryNumbers.getOrDefault(copy, 0);
+  }
+
+  /**
+   * An entry that has this copy, if one is at hand. Receipts may go out before their entry has been
+   * read, so the newest that the home has in memory are tried too.
+   */
+  Optional<LaneEntry> entryWith(Event copy) {
+    if (entryNumber(copy) > 0) {
+      return Optional.of(entry(entryNumber(copy)));
+    }
+    Lane home = copies.get(lane);
+    if (home != null && !newest.containsKey(copy)) {
+      newest.clear();
+      long oldest = Math.max(0, home.committed() - NEWEST_TRIED);
+      for (long after = home.committed() - 1;
+          after >= oldest && !newest.containsKey(copy);
+          after--) {
+        home.read(after, 1, read -> read.forEach(this::noteNewest));
+      }
+    }
+    return Optional.ofNullable(newest.get(copy));
+  }
+
+  private void noteNewest(LaneEntry entry) {
+    eventsOf(entry).forEach(event -> newest.put(event, entry));
   }
 
   LaneEntry entry(int number) {
@@ -144,13 +171,7 @@ final class LaneHistory {
   }
 
   static List<Event> eventsOf(LaneEntry entry) {
-    List<Event> events = new ArrayList<>();
-    for (PartitionSections sections = entry.sections(); sections.next(); ) {
-      for (EventCursor cursor = sections.events().cursor(); cursor.next(); ) {
-        events.add(cursor.toEvent());
-      }
-    }
-    return events;
+    return entry.events().toEvents();
   }
 
   private void add(LaneEntry entry) {

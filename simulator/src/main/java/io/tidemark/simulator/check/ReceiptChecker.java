@@ -3,7 +3,6 @@ package io.tidemark.simulator.check;
 import io.tidemark.clock.ClockWitnesses;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
@@ -13,7 +12,6 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -149,7 +147,7 @@ public final class ReceiptChecker {
     Event event = copy.event;
     undecided.merge(copy.unstamped(), -1, Integer::sum);
     saved.add(new Copy(copy.lane, asSaved(event, stamp)));
-    replication.requireSynced(copy.lane, body(event), asSaved(event, stamp));
+    replication.requireSynced(copy.lane, asSaved(event, stamp));
     Promise.FAIR_JUDGEMENT.require(
         isWellFormed(event)
             && stamp.uncertainty() <= settings.maxUncertaintyMicros()
@@ -243,12 +241,5 @@ public final class ReceiptChecker {
   private static Event asSaved(Event event, @Nullable Stamp stamp) {
     return new Event(
         event.id(), event.key(), event.kind(), event.amount(), event.device(), null, stamp);
-  }
-
-  /** The bytes of an event that reach the disk unchanged. */
-  private static byte[] body(Event event) {
-    EventWriter writer = new EventWriter(64);
-    writer.add(asSaved(event, null));
-    return Arrays.copyOfRange(writer.array(), 1, writer.size());
   }
 }

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -135,21 +136,23 @@ public final class ReplicationChecker {
   }
 
   /**
-   * Requires a receipt's bytes to be synced on enough nodes. It may be given after the holders have
-   * changed, so former holders count here. Its entry is held to the voters that committed it.
+   * Requires an entry with a receipt's copy to be synced on enough nodes. The receipt may be given
+   * after the holders have changed, so former holders count here. Its entry is held to the voters
+   * that committed it.
    */
-  void requireSynced(int lane, byte[] bytes, Event copy) {
-    if (!wasRemovedAfterCommit(lane, copy)) {
-      requireSynced(
-          lane,
-          everHolders(lane),
-          holder -> world.machine(holder).disk(),
-          List.of(
-              disk -> disk.hasSyncedLately(bytes),
-              disk -> disk.hasSynced(bytes),
-              disk -> journal(disk).hasEntryWith(lane, bytes)),
-          copy);
+  void requireSynced(int lane, Event copy) {
+    if (wasRemovedAfterCommit(lane, copy)) {
+      return;
     }
+    List<Predicate<SimulatedDisk>> searches = new ArrayList<>();
+    Optional<LaneEntry> known = histories.get(lane).entryWith(copy);
+    if (known.isPresent()) {
+      searches.add(disk -> disk.hasSyncedLately(known.get().bytes()));
+      searches.add(disk -> disk.hasSynced(known.get().bytes()));
+    }
+    searches.add(
+        disk -> journal(disk).hasEntry(lane, entry -> LaneHistory.eventsOf(entry).contains(copy)));
+    requireSynced(lane, everHolders(lane), holder -> world.machine(holder).disk(), searches, copy);
   }
 
   /**

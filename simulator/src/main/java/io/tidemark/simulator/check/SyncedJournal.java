@@ -9,7 +9,6 @@ import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.testkit.world.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -69,14 +68,13 @@ final class SyncedJournal {
     }
   }
 
-  /** Whether these bytes lie together in any entry of the lane. */
-  boolean hasEntryWith(int lane, byte[] bytes) {
+  /** Whether any entry of the lane passes the test. The newest are tried first. */
+  boolean hasEntry(int lane, Predicate<LaneEntry> test) {
     try {
       Optional<SavedLane> saved = read(lane);
       for (Range range : saved.map(one -> one.ranges().newestFirst()).orElse(List.of())) {
-        for (long number = range.from() + 1; number <= range.until(); number++) {
-          Optional<StoredEntry> found = saved.get().entry(number);
-          if (found.isPresent() && text(found.get().entry().bytes()).contains(text(bytes))) {
+        for (long number = range.until(); number > range.from(); number--) {
+          if (saved.get().entry(number).map(StoredEntry::entry).filter(test).isPresent()) {
             return true;
           }
         }
@@ -85,10 +83,6 @@ final class SyncedJournal {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static String text(byte[] bytes) {
-    return new String(bytes, StandardCharsets.ISO_8859_1);
   }
 
   /** The paths of the files in which a lane's entries can be. */

@@ -1,6 +1,5 @@
 package io.tidemark.simulator.check;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,9 +15,6 @@ import org.junit.jupiter.api.Test;
 
 /** What a receipt is held to when it is given long after its entry was committed. */
 class LateReceiptTest {
-  /** Stands for an event's bytes after most disks have ceased to have them. */
-  private static final byte[] BYTES = "bytes that no disk has".getBytes(UTF_8);
-
   private final World world =
       new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "1s", "keep", "1s"))));
   private final SimulatedCluster nodes = new SimulatedCluster(world);
@@ -37,15 +33,20 @@ class LateReceiptTest {
   void onceKeepHasRemovedAnEntryOnlyTheEventsThatItHadPass() {
     world.runFor(30 * Micros.SECOND);
 
-    assertThatCode(() -> nodes.replication().requireSynced(0, BYTES, saved))
-        .doesNotThrowAnyException();
-    assertThatThrownBy(() -> nodes.replication().requireSynced(1, BYTES, saved))
+    assertThatCode(() -> nodes.replication().requireSynced(0, saved)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> nodes.replication().requireSynced(1, saved))
         .hasMessageStartingWith("SAVED_IS_SYNCED");
   }
 
   @Test
   void untilThenItsBytesMustStillBeOnMostDisks() {
-    assertThatThrownBy(() -> nodes.replication().requireSynced(0, BYTES, saved))
+    assertThatCode(() -> nodes.replication().requireSynced(0, saved)).doesNotThrowAnyException();
+    for (int node = 1; node < 3; node++) {
+      world.machine(node).disk().lose("lanes/");
+      world.machine(node).disk().lose("history/");
+    }
+
+    assertThatThrownBy(() -> nodes.replication().requireSynced(0, saved))
         .hasMessageStartingWith("SAVED_IS_SYNCED");
   }
 }

@@ -10,6 +10,7 @@ import io.tidemark.lane.store.Journal;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
+import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,7 +74,9 @@ class SyncedJournalTest {
   private void assertFound(int lane, long number, LaneEntry entry, boolean expected) {
     assertThat(synced.has(lane, number, entry)).isEqualTo(expected);
     if (expected || number != RECENT) {
-      assertThat(synced.hasEntryWith(lane, entry.bytes())).as("by its bytes").isEqualTo(expected);
+      assertThat(synced.hasEntry(lane, found -> Arrays.equals(found.bytes(), entry.bytes())))
+          .as("by its bytes")
+          .isEqualTo(expected);
     }
   }
 
