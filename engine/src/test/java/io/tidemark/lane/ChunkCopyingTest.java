@@ -403,6 +403,12 @@ class ChunkCopyingTest {
     LaneFixture fixture = new LaneFixture(1, 6, Map.of("away_after", "1s"));
     fixture.assertRecovers();
     int farthest = fixture.world.layout().holders(0)[2];
+    // A report would be a notice that lets it commit its last entry.
+    fixture
+        .world
+        .network()
+        .drop((from, to, message) -> to == farthest && LaneFixture.isReport(message));
+    fixture.world.runFor(100 * MILLI);
     fixture.world.network().isolate(farthest);
     fixture.away.add(farthest);
     fixture.world.runFor(3 * SECOND);
