@@ -3,6 +3,7 @@ package io.tidemark.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -58,6 +60,7 @@ final class LaneFixture {
   private final long[][] checked;
   private final List<Map<Long, byte[]>> history = new ArrayList<>();
   private final List<Set<Long>> confirmed = new ArrayList<>();
+  private Optional<Layout> placement = Optional.empty();
   private long serial;
   private boolean removing;
 
@@ -137,13 +140,26 @@ final class LaneFixture {
                 machine.host().loop().execute(() -> lanes[machine.node()].removeBefore(time)));
   }
 
+  /** Gives every node a layout of the same members with so many holders to a lane. */
+  void placeOn(int holders) {
+    Settings settings = Settings.of(Map.of("replicas", "" + holders));
+    placement = Optional.of(new Layout(Cluster.standard(lanes.length, settings)));
+    world.machines().stream()
+        .filter(SimulatedMachine::isUp)
+        .forEach(machine -> machine.host().adopt(placement.get()));
+  }
+
+  private int[] usualHolders(int lane) {
+    return placement.orElse(world.layout()).holders(lane);
+  }
+
   boolean atRest() {
     return IntStream.range(0, lanes.length)
         .allMatch(
             node ->
                 lane(node, node).leads()
                     && lanes[node].all().stream().allMatch(Lane::caughtUp)
-                    && Arrays.equals(lane(node, node).holders(), world.layout().holders(node)));
+                    && Arrays.equals(lane(node, node).holders(), usualHolders(node)));
   }
 
   /** Runs until every lane is back home, and the next disk may be lost. */
@@ -174,9 +190,7 @@ final class LaneFixture {
     Set<Long> expected = new HashSet<>(confirmed.get(lane));
     long beyond = lane(lane, lane).committed() + 10;
     BooleanSupplier spread =
-        () ->
-            Arrays.stream(world.layout().holders(lane))
-                .allMatch(node -> checked[node][lane] >= beyond);
+        () -> Arrays.stream(usualHolders(lane)).allMatch(node -> checked[node][lane] >= beyond);
     assertThat(world.runUntil(spread, 10 * Micros.SECOND))
         .as("lane %d goes on everywhere", lane)
         .isTrue();
@@ -186,6 +200,7 @@ final class LaneFixture {
 
   private NodeProgram.Receiver open(Host host) throws IOException {
     JournalFixture store = JournalFixture.open(host, SEGMENT_BYTES);
+    placement.ifPresent(host::adopt);
     FencedLanes opened =
         new FencedLanes(
             host,
