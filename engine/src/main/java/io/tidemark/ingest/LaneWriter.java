@@ -162,8 +162,8 @@ final class LaneWriter {
     List<EntryBuilder.Waiting> waiting = entryBuilder.clear();
     lastSubmissionCount = waiting.size();
     unconfirmedSubmissions += waiting.size();
-    unconfirmed.add(new Unconfirmed(host.loop().nowMicros(), entry.bytes().length));
-    unconfirmedBytes += entry.bytes().length;
+    unconfirmed.add(new Unconfirmed(host.loop().nowMicros(), entry.sizeBytes()));
+    unconfirmedBytes += entry.sizeBytes();
     lane.append(
         entry,
         committed -> {

@@ -5,8 +5,10 @@ import io.tidemark.batch.EventColumns;
 import io.tidemark.cluster.PartitionRange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -19,20 +21,40 @@ import java.util.function.Consumer;
  *
  * Partitions ascend. The two bytes are a varint in a spelling that no writer uses, so {@link
  * RowEntries} of version 1 can't begin with them.
+ *
+ * <p>It is a view, so that a follower keeps an entry in the message that brought it.
  */
-public record LaneEntry(byte[] bytes) {
+public record LaneEntry(byte[] array, int offset, int sizeBytes) {
   public static final int HEADER_BYTES = 24;
 
   static final byte[] COLUMNS_MARK = {(byte) 0x80, 0};
 
+  public LaneEntry(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public static LaneEntry of(Slices bytes) {
+    ByteBuffer whole = bytes.toBuffer();
+    return new LaneEntry(whole.array(), whole.arrayOffset(), whole.remaining());
+  }
+
+  public Slices slices() {
+    return new Slices().add(array, offset, sizeBytes);
+  }
+
+  /** For slow paths, since it may be a copy. */
+  public byte[] bytes() {
+    return slices().toBytes();
+  }
+
   /** No later entry has an event whose {@code earliest} is below this. It never falls. */
   public long frontier() {
-    return new WireReader(bytes).int64();
+    return new WireReader(array, offset, sizeBytes).int64();
   }
 
   /** The highest {@code earliest} in this entry and all before it, or {@code Micros.BEGINNING}. */
   public long reachMicros() {
-    WireReader in = new WireReader(bytes);
+    WireReader in = new WireReader(array, offset, sizeBytes);
     in.skip(8);
     return in.int64();
   }
@@ -42,7 +64,7 @@ public record LaneEntry(byte[] bytes) {
    * nothing is decided by it.
    */
   public long writtenAfterMicros() {
-    WireReader in = new WireReader(bytes);
+    WireReader in = new WireReader(array, offset, sizeBytes);
     in.skip(16);
     return in.int64();
   }
@@ -53,13 +75,15 @@ public record LaneEntry(byte[] bytes) {
 
   /** The same, but those outside the range may be left out. */
   public PartitionSections sections(PartitionRange wanted) {
-    int start = Math.min(bytes.length, HEADER_BYTES + COLUMNS_MARK.length);
-    if (bytes.length == HEADER_BYTES
-        || Arrays.equals(bytes, HEADER_BYTES, start, COLUMNS_MARK, 0, COLUMNS_MARK.length)) {
-      return new PartitionSections(bytes, start, bytes.length - start);
+    int end = offset + sizeBytes;
+    int start = Math.min(end, offset + HEADER_BYTES + COLUMNS_MARK.length);
+    if (sizeBytes == HEADER_BYTES
+        || Arrays.equals(
+            array, offset + HEADER_BYTES, start, COLUMNS_MARK, 0, COLUMNS_MARK.length)) {
+      return new PartitionSections(array, start, end - start);
     }
     return RowEntries.toColumns(
-        new WireReader(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES), wanted);
+        new WireReader(array, offset + HEADER_BYTES, sizeBytes - HEADER_BYTES), wanted);
   }
 
   /** All of its events, each with its partition, for slow paths. Its proposals are handed over. */

@@ -78,7 +78,7 @@ final class LaneFeeds {
       alarm.ringBy(host.loop().nowMicros());
       host.reached(Milestone.COMMITTED, host.layout().settings().windowOf(entry.frontier()));
     }
-    if (entry.reachMicros() > reachMicros || entry.bytes().length > LaneEntry.HEADER_BYTES) {
+    if (entry.reachMicros() > reachMicros || entry.sizeBytes() > LaneEntry.HEADER_BYTES) {
       activity.sawEvents();
       alarm.ringBy(pumpedAtMicros + FrontierSteps.longestBatchMicros(host.layout()));
     }

@@ -27,6 +27,8 @@ record AppendEntries(
     Optional<SkipPoint> skipTo,
     long[] terms,
     List<LaneEntry> entries) {
+  private static final int MIN_VIEW_BYTES = 2 << 10;
+
   static AppendEntries read(WireReader in) {
     long term = Terms.read(in);
     long committed = LogPosition.natural(in);
@@ -54,8 +56,8 @@ record AppendEntries(
     out.varint(terms.length);
     Slices message = Slices.of(out);
     for (int i = 0; i < terms.length; i++) {
-      byte[] entry = entries.get(i).bytes();
-      message.add(Terms.write(new WireWriter(20), terms[i]).varint(entry.length)).add(entry);
+      Slices entry = entries.get(i).slices();
+      message.add(Terms.write(new WireWriter(20), terms[i]).varint(entry.sizeBytes())).add(entry);
     }
     return message;
   }
@@ -67,16 +69,18 @@ record AppendEntries(
   int entryBytes() {
     int bytes = 0;
     for (LaneEntry entry : entries) {
-      bytes += entry.bytes().length;
+      bytes += entry.sizeBytes();
     }
     return bytes;
   }
 
   private static LaneEntry entry(WireReader in) {
-    byte[] bytes = in.bytes();
-    if (bytes.length < LaneEntry.HEADER_BYTES) {
-      throw new MalformedException("An entry has only " + bytes.length + " bytes.");
+    int length = in.count();
+    if (length < LaneEntry.HEADER_BYTES) {
+      throw new MalformedException("An entry has only " + length + " bytes.");
     }
-    return new LaneEntry(bytes);
+    var entry = new LaneEntry(in.array(), in.skip(length), length);
+    // A small one would keep a message of several times its size in memory.
+    return length < MIN_VIEW_BYTES ? new LaneEntry(entry.bytes()) : entry;
   }
 }

@@ -3,7 +3,7 @@ package io.tidemark.lane.store;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Worker;
-import io.tidemark.wire.Checksums;
+import io.tidemark.wire.Slices;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -98,7 +98,7 @@ final class JournalAppender {
   }
 
   JournalRecord add(
-      RecordHeader.Type type, int lane, long number, long term, long committed, byte[] body) {
+      RecordHeader.Type type, int lane, long number, long term, long committed, Slices body) {
     long batchStart = batch.isEmpty() ? end : batch.get(0).header().offset();
     RecordHeader header =
         new RecordHeader(
@@ -111,8 +111,8 @@ final class JournalAppender {
             term,
             committed,
             Math.toIntExact(end - batchStart),
-            body.length,
-            Checksums.of(body, 0, body.length));
+            body.sizeBytes(),
+            body.checksum());
     JournalRecord record = new JournalRecord(header, body);
     batch.add(record);
     addedBytes += header.end() - end;
@@ -215,7 +215,7 @@ final class JournalAppender {
     nextExists = false;
     abandoned = false;
     restate.run();
-    add(RecordHeader.Type.CHECKPOINT, 0, 0, 0, 0, JournalRecord.NO_BODY);
+    add(RecordHeader.Type.CHECKPOINT, 0, 0, 0, 0, new Slices());
     recordsInSegment = 0;
     long first = segment;
     sync(() -> deleteBefore(first));

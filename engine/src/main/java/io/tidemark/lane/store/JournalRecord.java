@@ -1,15 +1,24 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireWriter;
 
 /** One change to one lane, as the journal has it. */
-record JournalRecord(RecordHeader header, byte[] body) {
+record JournalRecord(RecordHeader header, Slices content) {
   static final byte[] NO_BODY = new byte[0];
+
+  JournalRecord(RecordHeader header, byte[] body) {
+    this(header, Slices.of(body));
+  }
+
+  byte[] body() {
+    return content.toBytes();
+  }
 
   /** Whether this stands for a record whose bytes could not be read. */
   boolean isDamaged() {
-    return body.length != header.lengthBytes();
+    return content.sizeBytes() != header.lengthBytes();
   }
 
   boolean hasEvents() {
@@ -22,6 +31,6 @@ record JournalRecord(RecordHeader header, byte[] body) {
   }
 
   WireWriter writeTo(WireWriter out) {
-    return header.writeTo(out).raw(body);
+    return header.writeTo(out).raw(body());
   }
 }

@@ -5,9 +5,9 @@ import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
+import io.tidemark.wire.Slices;
 import java.io.EOFException;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -94,11 +94,13 @@ final class JournalScrubber {
         }
         int start = at + RecordHeader.BYTES;
         at = start + header.lengthBytes();
-        byte[] body = Arrays.copyOfRange(bytes, start, at);
+        Slices body = new Slices().add(bytes, start, Math.min(at, bytes.length) - start);
         if (at > bytes.length) {
-          file.read(from + start, body, 0, body.length);
+          byte[] rest = new byte[at - bytes.length];
+          file.read(from + bytes.length, rest, 0, rest.length);
+          body.add(rest);
         }
-        if (!header.describes(body)) {
+        if (body.checksum() != header.bodyChecksum()) {
           return DAMAGED;
         }
       }

@@ -51,9 +51,10 @@ final class LaneState {
     written = true;
     switch (header.type()) {
       case ENTRY -> {
-        entries.add(new StoredEntry(header.number(), header.term(), new LaneEntry(record.body())));
-        entryBytes += record.body().length;
-        uncommittedBytes += record.body().length;
+        entries.add(
+            new StoredEntry(header.number(), header.term(), LaneEntry.of(record.content())));
+        entryBytes += header.lengthBytes();
+        uncommittedBytes += header.lengthBytes();
       }
       case TRUNCATE -> drop(header.number(), last());
       case SKIP -> {

@@ -64,7 +64,9 @@ final class SegmentWriter {
     Disk.File file = held.file();
     Slices gathered = new Slices();
     for (JournalRecord record : batch) {
-      gathered.add(record.header().writeTo(new WireWriter(RecordHeader.BYTES))).add(record.body());
+      gathered
+          .add(record.header().writeTo(new WireWriter(RecordHeader.BYTES)))
+          .add(record.content());
       if (gathered.sizeBytes() >= bufferBytes || record.header().end() == last.end()) {
         file.appendToLog(record.header().end() - gathered.sizeBytes(), gathered);
         gathered = new Slices();

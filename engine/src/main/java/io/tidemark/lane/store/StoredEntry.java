@@ -30,12 +30,13 @@ public record StoredEntry(long number, long term, LaneEntry entry) {
   public HistoryRecord toRecord() {
     WireWriter head = new WireWriter(20);
     head.varint(term).zigzag(entry.writtenAfterMicros() - entry.frontier());
-    Slices body = Slices.of(head).add(entry.bytes(), LaneEntry.HEADER_BYTES, sectionBytes());
+    Slices body =
+        Slices.of(head).add(entry.array(), entry.offset() + LaneEntry.HEADER_BYTES, sectionBytes());
     return new HistoryRecord(number - 1, entry.frontier(), entry.reachMicros(), body);
   }
 
   int sizeBytes() {
-    return entry.bytes().length;
+    return entry.sizeBytes();
   }
 
   int sectionBytes() {
