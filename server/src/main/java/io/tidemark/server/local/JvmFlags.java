@@ -29,9 +29,6 @@ public final class JvmFlags {
   /** Java reads flags from these by itself, but those on its command line would override them. */
   static final List<String> JAVA_VARIABLES = List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS");
 
-  /** With fewer to a process, an eager compiler would keep them from the nodes. */
-  private static final int CORES_TO_SPARE = 4;
-
   private JvmFlags() {}
 
   /** Prints the flags for a node with a machine to itself, for the launcher. */
@@ -139,10 +136,6 @@ public final class JvmFlags {
                 "-XX:ParallelGCThreads=" + Math.min(8, cores + 1),
                 "-XX:ConcGCThreads=" + (cores + 7) / 8,
                 "-XX:CICompilerCount=" + Math.min(4, cores + 1)));
-    if (cores >= CORES_TO_SPARE) {
-      // Code that runs once a tick would otherwise be compiled bit by bit, for minutes.
-      flags.addAll(List.of("-XX:CompileThresholdScaling=0.05", "-XX:Tier4LoadFeedback=30"));
-    }
     if (hugePagesOnRequest()) {
       flags.add("-XX:+UseTransparentHugePages");
     }
