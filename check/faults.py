@@ -61,8 +61,8 @@ class Faults:
     def note_placement(self):
         """Notes where work lies when all is well: once each lane and partition has as many copies as it should."""
         def usual():
-            self.usual, copies = self.placement(), min(self.rules.replicas, len(self.cluster.names))
-            return self.usual and self.cluster.spare_copies(copies) == 0 and self.placement() == self.usual and all(
+            self.usual, copies = self.placement(), min(self.rules.holders, len(self.cluster.names))
+            return self.usual and self.cluster.spare_copies(min(self.rules.replicas, copies)) == 0 and self.placement() == self.usual and all(
                 holders and len(holders) == copies and home in holders for home, (holders, _) in self.usual.items())
         if not web.eventually(usual, 3 * PATIENCE):
             raise Trouble(f"Lanes and partitions do not have their number of copies: {self.usual}")
@@ -286,7 +286,7 @@ class Faults:
         """Waits as long as the guide says that it takes to replace the nodes that are away, and notes each lane's holders."""
         web.sleep_until(began + seconds * SECOND)
         holders = self.cluster.holders(self.others(away))
-        self.client.note("holders", fault=self.name, away=away, copies=self.rules.replicas,
+        self.client.note("holders", fault=self.name, away=away, copies=self.rules.holders,
                          lanes={home: holders.get(home, []) for home in self.cluster.names})
 
     def absence_without_spare(self, by_cut, disk):
@@ -386,7 +386,7 @@ class Faults:
 
     def lose_quorum(self):
         """Kills a majority of one lane's holders, chosen so that some other lane keeps its own."""
-        holders, majority = self.holders(), self.rules.replicas // 2 + 1
+        holders, majority = self.holders(), self.rules.holders // 2 + 1
         def whole(victims):
             return [lane for lane in self.others(victims) if len(set(holders[lane]) - set(victims)) >= majority]
         choices = [list(some) for nodes in holders.values() for some in itertools.combinations(nodes, majority)]

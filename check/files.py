@@ -43,7 +43,7 @@ def keepers(cluster):
 def note_keepers(faults):
     """Once work has returned, former holders and owners must delete their files. Returns who has files then."""
     def freed():
-        return time.sleep(0.5) or all(len(nodes) <= faults.rules.replicas for nodes in keepers(faults.cluster).values())
+        return time.sleep(0.5) or all(len(nodes) <= faults.rules.copies(series) for series, nodes in keepers(faults.cluster).items())
     web.eventually(freed, 3 * PATIENCE)
     faults.client.note("keepers", fault=faults.name, series=(found := keepers(faults.cluster)))
     return found

@@ -209,7 +209,7 @@ def accept_loss(faults, machines_first):
     """
     cluster, before = faults.cluster, faults.cluster.nodes()
     names, victims = cluster.names, faults.random.sample(faults.holders()[faults.one()[0]], 2)
-    saving, failed_at = len(names) > faults.rules.replicas, web.now()
+    saving, failed_at = len(names) > faults.rules.holders, web.now()
     cluster.signal(victims[:1], signal.SIGKILL)
     time.sleep(BETWEEN_LOSSES)
     cluster.signal(victims[1:], signal.SIGKILL)

@@ -500,7 +500,7 @@ def led_lanes(status):
 @promise(78, "No lane ever runs with fewer than `replicas` voters")
 def lanes_never_shrink(history):
     for line in history.answered("status"):
-        yield from ((len(set(lane["holders"])) >= history.rules.replicas, (line["node"], line["at"], lane)) for lane in led_lanes(line))
+        yield from ((len(set(lane["holders"])) >= history.rules.holders, (line["node"], line["at"], lane)) for lane in led_lanes(line))
 
 
 @promise(79, "Without a spare node an absent holder keeps its seat, and a second node's restart waits for it")
@@ -635,7 +635,7 @@ def files_are_mended(history):
 def disks_are_freed(history):
     yield from seen(history, "frees its disk")
     for line in history.of["keepers"]:
-        yield from ((len(nodes) <= history.rules.replicas, (line["fault"], series, nodes)) for series, nodes in line["series"].items())
+        yield from ((len(nodes) <= history.rules.copies(series), (line["fault"], series, nodes)) for series, nodes in line["series"].items())
 
 
 @promise(100, "Queries and gossip go round broken links")

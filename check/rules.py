@@ -50,12 +50,17 @@ class Rules:
         for name in ("window", "within", "horizon", "max_uncertainty", "grace"):
             setattr(self, name, micros(setting[name]))
         self.replicas = int(setting.get("replicas", 3))
+        self.holders = int(setting.get("holders", self.replicas))  # no setting: a trial notes what the running cluster says
         self.wrong_clocks = setting.get("clock_faults", "auto")
         spec = importlib.util.spec_from_file_location("reference", ROOT / "reference" / "results.py")
         self.reference = importlib.util.module_from_spec(spec)
         spec.loader.exec_module(self.reference)
         vars(self.reference).update(WINDOW=self.window, WITHIN=self.within, HORIZON=self.horizon,
                                     MATCH_DEVICE=setting.get("match_device") == "true")
+
+    def copies(self, series):
+        """How many nodes keep the files of a lane or of an archive."""
+        return self.holders if series.startswith("lane") else self.replicas
 
     def clock_faults(self, region_size):
         return max(1, region_size // 10) if self.wrong_clocks == "auto" else int(self.wrong_clocks)

@@ -28,7 +28,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Lags are in simulated time, so they do not depend on the machine. */
+/**
+ * With owners in all regions: {@link HubFeedsTest} has hubs. Lags are in simulated time, so they do
+ * not depend on the machine.
+ */
 @Tag("slow")
 class FeedRoutingTest {
   private static final int FEED = 1;
@@ -37,7 +40,7 @@ class FeedRoutingTest {
   private RouteFixture fixture;
 
   private void start(long seed, int nodes) {
-    fixture = new RouteFixture(seed, nodes);
+    fixture = new RouteFixture(seed, nodes, Settings.of(Map.of("replicas", "3")));
     fixture.world.runFor(8 * SECOND);
   }
 

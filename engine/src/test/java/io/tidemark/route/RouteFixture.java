@@ -42,10 +42,6 @@ final class RouteFixture {
   private final List<Event> saved = new ArrayList<>();
   private int sent;
 
-  RouteFixture(long seed, int nodes) {
-    this(seed, nodes, Settings.DEFAULTS);
-  }
-
   RouteFixture(long seed, int nodes, Settings settings) {
     world = new World(seed, Cluster.standard(nodes, settings));
     sinks = new Sink[nodes];

@@ -66,7 +66,13 @@ final class FormatSamples {
               placement(7, 3),
               placement(12, 5),
               placement(48, 3),
-              placement(400, 3));
+              placement(400, 3),
+              placement(12, 0, Map.of()),
+              placement(50, 3, Map.of()),
+              placement(400, 0, Map.of()),
+              placement(48, 0, Map.of("survive", "one")),
+              placement(48, 0, Map.of("survive", "two-regions")),
+              placement(48, 2, Map.of("owner_regions", "all")));
       case SETTINGS -> List.copyOf(Settings.DEFAULTS.toMap().keySet());
       case DIGEST -> digests();
       case PAIR_CURSOR ->
@@ -151,14 +157,18 @@ final class FormatSamples {
   }
 
   private static String placement(int nodes, int replicas) {
-    var layout =
-        new Layout(Cluster.standard(nodes, Settings.of(Map.of("replicas", "" + replicas))));
+    return placement(nodes, 0, Map.of("replicas", "" + replicas));
+  }
+
+  private static String placement(int nodes, int zones, Map<String, String> settings) {
+    var layout = new Layout(Cluster.standard(nodes, zones, Settings.of(settings)));
     List<String> hashes = new ArrayList<>(List.of(hash(layout)));
     for (Proposal change : changes(nodes)) {
       layout = layout.after(change);
       hashes.add(hash(layout));
     }
-    return "%d nodes and %d replicas, and after each change: %s".formatted(nodes, replicas, hashes);
+    return "%d nodes in %d zones with %s, and after each change: %s"
+        .formatted(nodes, zones, settings, hashes);
   }
 
   private static String hash(Layout layout) {

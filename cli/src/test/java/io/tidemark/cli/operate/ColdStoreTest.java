@@ -67,8 +67,7 @@ class ColdStoreTest {
       cluster.awaitReady();
       String emptied = cluster.address(1);
       calls.awaitFinalSum(emptied, calls.save(emptied, "new", 5), 5);
-      assertThat(calls.call("GET", emptied + old + "?local=true", "").statusCode())
-          .isEqualTo(503);
+      assertThat(calls.call("GET", emptied + old + "?local=true", "").statusCode()).isEqualTo(503);
 
       s3.start();
       until(() -> calls.get(emptied + "/v1/status").path("whole").asBoolean());
