@@ -309,7 +309,7 @@ paths:
                   items:
                     type: object
                     required: [name, region, peer, client]
-                    properties: {name: {type: string}, region: {type: string}, peer: {type: string}, client: {type: string}}
+                    properties: {name: {type: string}, region: {type: string}, zone: {type: [string, "null"]}, peer: {type: string}, client: {type: string}}
                 dry_run: {type: boolean}
       responses:
         "200":
@@ -722,6 +722,13 @@ components:
       properties:
         node: {type: string}
         region: {type: string}
+        zone: {type: [string, "null"]}
+        survive: {enum: [one, two-nodes, two-regions], description: What the cluster is laid out to survive.}
+        survives: {enum: [none, one, two-nodes, two-regions], description: "The highest level that it meets now, if stand-ins have replaced the nodes that are away."}
+        survives_nodes: {type: integer, description: How many more nodes may fail at once without stopping finals.}
+        survives_regions: {type: integer, description: The same for regions.}
+        holders: {type: integer, description: How many voters each lane has.}
+        owner_regions: {type: array, items: {type: string}, description: The regions that compute keys when all are well.}
         ready: {type: boolean}
         not_ready: {type: array, items: {type: string}, description: Why not.}
         found_code: {type: [string, "null"], description: "What `/v1/found` needs. Null unless the node waits for a cluster to be founded."}
@@ -781,7 +788,13 @@ components:
       properties:
         seen_from: {type: string}
         version: {type: integer, description: How many changes to the members there have been.}
-        replicas: {type: integer, description: How many voters each lane has.}
+        replicas: {type: integer, description: How many owners each partition has.}
+        survive: {enum: [one, two-nodes, two-regions], description: What the cluster is laid out to survive.}
+        survives: {enum: [none, one, two-nodes, two-regions], description: "The highest level that it meets now, by the copies that work."}
+        survives_nodes: {type: integer, description: How many more nodes may fail at once without stopping finals.}
+        survives_regions: {type: integer, description: The same for regions.}
+        holders: {type: integer, description: How many voters each lane has.}
+        owner_regions: {type: array, items: {type: string}, description: The regions that compute keys when all are well.}
         whole: {type: boolean, description: "Whether every node answered and is whole, but for joining nodes that do not answer."}
         regions: {type: array, items: {type: string}}
         nodes:
@@ -792,6 +805,7 @@ components:
             properties:
               name: {type: string}
               region: {type: string}
+              zone: {type: [string, "null"]}
               http: {type: string}
               state: {enum: [joining, active, leaving]}
               answered: {type: boolean}
