@@ -170,6 +170,15 @@ final class FeedPaths {
         .toArray();
   }
 
+  /** For a relay that has been put beside a feeder. Of equally near holders, that goes first. */
+  int[] nearestFirst(int region, int[] holders) {
+    return IntStream.of(withBestFeederFirst(holders))
+        .boxed()
+        .sorted(Comparator.comparingLong(node -> oneWayMicros(region, cluster.region(node))))
+        .mapToInt(node -> node)
+        .toArray();
+  }
+
   /** For a lane without its home. Empty if it makes no known difference. */
   OptionalInt bestLeader(Placement placement, List<Integer> holders) {
     int[] lane = regionsOf(holders.stream().mapToInt(node -> node).toArray());

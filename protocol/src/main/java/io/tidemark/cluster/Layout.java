@@ -238,7 +238,10 @@ public final class Layout {
 
   /** A lane's present holders, in the order in which a relay on that node asks them for entries. */
   public int[] feedersOf(int relay, int lane, int[] holders) {
-    return paths.soonestFirst(cluster.region(relay), lane, holders);
+    int region = cluster.region(relay);
+    return placement().hasHubs()
+        ? paths.soonestFirst(region, lane, holders)
+        : paths.nearestFirst(region, holders);
   }
 
   /**

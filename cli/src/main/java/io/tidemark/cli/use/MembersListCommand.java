@@ -15,7 +15,6 @@ import picocli.CommandLine.Option;
         "Shows each node's state, the copies that are missing, the work under way, and which single failure would now stall finals.",
     footer = {"%nExample:", "  tidemark members list --dir /tmp/six"})
 final class MembersListCommand implements Runnable {
-  private static final String ROW = "%-16s %-12s %-8s %-10s %5s %10s  %s%n";
   private static final int MAX_LINES = 20;
 
   @Mixin private ClusterOptions options;
@@ -30,13 +29,14 @@ final class MembersListCommand implements Runnable {
     if (options.json) {
       out.println(members.json());
     } else {
-      out.printf(ROW, "NODE", "REGION", "STATE", "HEALTH", "LANES", "PARTITIONS", "ADDRESS");
+      int width = members.nodes().stream().mapToInt(node -> placeOf(node).length()).reduce(12, Math::max);
+      String row = "%-16s %-" + width + "s %-8s %-10s %5s %10s  %s%n";
+      out.printf(row, "NODE", "REGION", "STATE", "HEALTH", "LANES", "PARTITIONS", "ADDRESS");
       for (JsonNode node : members.nodes()) {
         out.printf(
-            ROW,
+            row,
             node.get("name").asText(),
-            node.get("region").asText()
-                + (node.hasNonNull("zone") ? "@" + node.get("zone").asText() : ""),
+            placeOf(node),
             node.get("state").asText(),
             healthOf(node),
             node.path("lanes").asText(),
@@ -84,6 +84,11 @@ final class MembersListCommand implements Runnable {
     } else if (otherwise != null) {
       out.printf("%n%s%n", otherwise);
     }
+  }
+
+  private static String placeOf(JsonNode node) {
+    String region = node.get("region").asText();
+    return node.hasNonNull("zone") ? region + "@" + node.get("zone").asText() : region;
   }
 
   private static String healthOf(JsonNode node) {
