@@ -29,7 +29,8 @@ final class MembersListCommand implements Runnable {
     if (options.json) {
       out.println(members.json());
     } else {
-      int width = members.nodes().stream().mapToInt(node -> placeOf(node).length()).reduce(12, Math::max);
+      int width =
+          members.nodes().stream().mapToInt(node -> placeOf(node).length()).reduce(12, Math::max);
       String row = "%-16s %-" + width + "s %-8s %-10s %5s %10s  %s%n";
       out.printf(row, "NODE", "REGION", "STATE", "HEALTH", "LANES", "PARTITIONS", "ADDRESS");
       for (JsonNode node : members.nodes()) {
