@@ -510,7 +510,7 @@ class JournalDamageTest {
   }
 
   private void hangOnceSynced(SimulatedDisk disk, byte[] bytes) {
-    if (disk.hasSyncedLately(bytes)) {
+    if (disk.hasSyncedLately(bytes, 8 << 10)) {
       disk.hang(SimulatedDisk.Hang.BEFORE_JOBS);
     } else {
       world.loop().schedule(10, () -> hangOnceSynced(disk, bytes));

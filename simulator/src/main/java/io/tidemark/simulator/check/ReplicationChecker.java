@@ -30,6 +30,12 @@ import java.util.stream.IntStream;
 
 /** Watches every holder of every lane, and keeps the one history that they must all agree on. */
 public final class ReplicationChecker {
+  /** How far back in a journal an entry is looked for, before the whole disk is read. */
+  private static final int JUST_NOW_BYTES = 8 << 10;
+
+  /** A node in a hub writes seven lanes' entries, and a far holder's sync takes a while to show. */
+  private static final int LATELY_BYTES = 128 << 10;
+
   private static final int READ_BYTES = 1 << 16;
   private static final long READ_AGAIN_MICROS = 200 * Micros.MILLI;
 
@@ -147,7 +153,8 @@ public final class ReplicationChecker {
     List<Predicate<SimulatedDisk>> searches = new ArrayList<>();
     Optional<LaneEntry> known = histories.get(lane).entryWith(copy);
     if (known.isPresent()) {
-      searches.add(disk -> disk.hasSyncedLately(known.get().bytes()));
+      searches.add(disk -> disk.hasSyncedLately(known.get().bytes(), JUST_NOW_BYTES));
+      searches.add(disk -> disk.hasSyncedLately(known.get().bytes(), LATELY_BYTES));
       searches.add(disk -> disk.hasSynced(known.get().bytes()));
     }
     searches.add(
@@ -224,7 +231,8 @@ public final class ReplicationChecker {
         histories.get(lane).votersOf(number),
         voter -> diskOfVoter(lane, voter),
         List.of(
-            disk -> disk.hasSyncedLately(entry.bytes()),
+            disk -> disk.hasSyncedLately(entry.bytes(), JUST_NOW_BYTES),
+            disk -> disk.hasSyncedLately(entry.bytes(), LATELY_BYTES),
             disk -> journal(disk).has(lane, number, entry),
             disk -> disk.hasSynced(entry.bytes()),
             disk ->

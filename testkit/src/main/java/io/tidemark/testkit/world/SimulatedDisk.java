@@ -54,7 +54,6 @@ public final class SimulatedDisk implements Disk {
   public static final long USUAL_DELAY_MICROS = Micros.MILLI;
 
   private static final int RECENT_LOGS = 5;
-  private static final int RECENT_BYTES = 8 << 10;
 
   private final SplittableRandom random;
   private final LongConsumer trace;
@@ -217,12 +216,12 @@ public final class SimulatedDisk implements Disk {
     return false;
   }
 
-  /** A quick form of {@link #hasSynced} that looks only at the ends of the newest logs. */
-  public boolean hasSyncedLately(byte[] bytes) {
+  /** A quick form of {@link #hasSynced} that looks only so far back in the newest logs. */
+  public boolean hasSyncedLately(byte[] bytes, int backBytes) {
     int left = RECENT_LOGS;
     for (Map.Entry<String, SimulatedFile> file : files.descendingMap().entrySet()) {
       if (file.getKey().endsWith(".log")) {
-        if (file.getValue().durable().contains(bytes, RECENT_BYTES)) {
+        if (file.getValue().durable().contains(bytes, backBytes)) {
           return true;
         } else if (--left == 0) {
           break;
