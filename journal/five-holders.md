@@ -63,15 +63,22 @@ The same sum gives three of three, so one rule serves both (`LaneConfiguration.h
 - **SPIN's first counterexample was the check's own fault.** It asks whether a log *could* be elected, and took a replaced process's vote together with that of a node which knew the replacement. A real vote carries that knowledge.
   With three holders, all of which hear of a start, the case can't arise.
 
+On twelve real processes under load, all were killed and eleven started again. Finals were current after 29 s with no operator, and no key was wrong. That machine was overloaded, so the time says little.
+
 ## Takeovers
 
-The slowest window's totals in ms, at 12 nodes with `--clocks everyday --for 3`, for a victim in each of the six regions. Calm windows take 206 to 298.
+The slowest window's totals in ms, at 12 nodes with `--clocks everyday --for 3`, for a victim in each of four or six regions. Calm windows take 206 to 298.
 
 | `--fault` | `survive` | |
 |---|---|---|
+| `PAUSE` | two-nodes | 503, 462, 377, 233, 221, 250 |
+| `REGION_CUT` | two-nodes | 693, 543, 401, 519 |
+| `TWO_SLOW`, both at home, `--for 4` | two-nodes | 697, 575, 683, 788 |
 | `TWO_PAUSED`, both at home | two-nodes | 698, 576, 279, 575, 623, 250 |
 | `REGION_AND_NODE` | two-regions | 271, 290, 412, 516, 271, 260 |
 | `TWO_REGIONS` | two-regions | 482, 594, 669, 755, 411, 565 |
+
+Pairs took up to 921 ms at 24 nodes, while relays still read from the leader. A pause just after the early steps meets the full 400 ms of silence.
 
 An election among three far holders takes four ways between them: the reports, the votes, the first entry and its notices. So the timeouts stayed as they were.
 
