@@ -30,6 +30,7 @@ public final class StreamSender {
   private long creditedAtMicros;
   private long sentAtMicros;
   private long sentBytes;
+  private long windowBytes;
   private long number;
   private boolean ended;
 
@@ -39,6 +40,7 @@ public final class StreamSender {
     this.consumerNode = consumerNode;
     this.stream = stream;
     this.credit = credit;
+    windowBytes = credit.bytes();
     this.allowedMessages = allowedMessages;
     this.opening = host.random().nextInt();
     this.openedAtMicros = host.loop().nowMicros();
@@ -95,6 +97,11 @@ public final class StreamSender {
     return credit.bytes() - sentBytes;
   }
 
+  /** How much that was when the consumer last allowed more. */
+  public long windowBytes() {
+    return windowBytes;
+  }
+
   public StreamCredit credit() {
     return credit;
   }
@@ -112,6 +119,7 @@ public final class StreamSender {
   }
 
   void take(StreamCredit newer, long allowedMessages) {
+    windowBytes = newer.bytes() > credit.bytes() ? newer.bytes() - sentBytes : windowBytes;
     credit = newer;
     this.allowedMessages = allowedMessages;
     creditedAtMicros = host.loop().nowMicros();
