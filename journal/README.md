@@ -57,6 +57,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [replay-stalls.md](replay-stalls.md) | Why did some replays of the lanes never end, and who says so if one can't? |
 | [stalls-and-memory.md](stalls-and-memory.md) | Does memory stay bounded in a long stall, a long run and under a hot merchant? |
 | [one-budget.md](one-budget.md) | How do queues, caches and state share one budget without a deadlock? |
+| [copies-and-garbage.md](copies-and-garbage.md) | How often must an event be copied between ingest and owner, and what made receipts late? |
 | [stand-in-owners.md](stand-in-owners.md) | How does another node take over a key, and get its history? |
 | [snapshots.md](snapshots.md) | Why does a new owner copy events from another, and not replay the lanes? |
 | [catching-up-under-load.md](catching-up-under-load.md) | Why did catching up stall a busy cluster, and when does it still? |

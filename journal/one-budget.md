@@ -49,11 +49,15 @@ One run each, on four shared cores, with the first compiler only.
 |---|---|---|---|---|
 | Before | 4 of 6 | 326,089 | 22.7 s / 25.6 s | 14,000 to 18,000 |
 | Queues, caches, links and clients on the budget, but not yet the state | 1 of 6 | 0 | 0.58 s / 1.1 s | about 60,000 |
+| The state too, in columns and without previews | 0 of 6 | 0 | 0.68 s / 2.0 s | about 60,000 |
+
+In the last run the most resident memory was 438 MB, and there was one full collection in all, where there had been 166. Some 89,000 copies were still refused as `overloaded`, and sent again.
 
 ## Wrong guesses
 
 - A merge for one owner first split that owner's credit among the row's lanes. That is exact, but a replay then missed its time in `FeedRoutingTest`, even with memory to spare.
   Each lane now gets an even part of a quarter of the feeds' ceiling, and less when the owner's credit is small.
+- A holder read no more than was left of its credit. Each window then ended in small reads, which fetched whole blocks. It now goes by the size of the window.
 - Entries that a start finds only in the journal were charged as a cache. The simulator's new check (`MEMORY_BOUNDED`) failed on a full disk, where they can't be dropped.
 - The reproduction did not start at first. The JVM rounds `-Xmx307m` up to 308, the node chose that as its first size, and the user's flag then came last and was smaller.
 
