@@ -15,13 +15,14 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Posts events over HTTP on a fixed schedule, whatever the cluster does, and never resends. A batch
  * that finds all connections to its node busy opens another, up to 400. Arguments: the first port,
- * the nodes, events to a batch, then steps such as 200000x20 (rate x s).
+ * the nodes, events to a batch, then steps such as 200000x20 (rate x s). With -Dspaces=true, the
+ * JSON has spaces as Python writes them.
  */
 public final class HttpLoad {
   private static final int MOST_CONNECTIONS = 400;
   private static final long PROMPT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final String EVENT =
-      "{\"id\":\"iiiiiiiiiiiiiiii\",\"key\":\"mkkkk\",\"sent\":ssssssssssssssss,\"kind\":";
+      spaced("{\"id\":\"iiiiiiiiiiiiiiii\",\"key\":\"mkkkk\",\"sent\":ssssssssssssssss,\"kind\":");
 
   private static final LongAdder SAVED = new LongAdder();
   private static final LongAdder SAVED_LATE = new LongAdder();
@@ -58,6 +59,10 @@ public final class HttpLoad {
       report(rate, seconds, firstPort);
     }
     System.exit(0);
+  }
+
+  private static String spaced(String json) {
+    return Boolean.getBoolean("spaces") ? json.replaceAll("[:,]", "$0 ") : json;
   }
 
   private static void post(int port, long due) {
@@ -116,9 +121,9 @@ public final class HttpLoad {
       in = new BufferedInputStream(socket.getInputStream());
       List<String> all = new ArrayList<>();
       for (int i = 0; i < batch; i++) {
-        all.add(EVENT + (i % 2 == 0 ? "\"authorization\",\"amount\":1250}" : "\"signal\"}"));
+        all.add(EVENT + spaced(i % 2 == 0 ? "\"authorization\",\"amount\":1250}" : "\"signal\"}"));
       }
-      String body = "[" + String.join(",", all) + "]";
+      String body = "[" + String.join(spaced(","), all) + "]";
       String text =
           "POST /v1/events HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
               + ("Content-Length: " + body.length() + "\r\n\r\n" + body);

@@ -23,6 +23,7 @@ public final class Fuzz {
           new Listed("restart", 1, DataFolder::restart),
           new Listed("saved-events", 3, SavedEvents::new),
           new Listed("http", 30, HttpRequests::new),
+          new Listed("json", 200, JsonBodies::new),
           new Listed("binary-requests", 30, BinaryRequests::new),
           new Listed("client-replies", 20, ClientReplies::new),
           new Listed("journal", 30, DataFolder::journal),

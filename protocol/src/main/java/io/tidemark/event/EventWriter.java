@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class EventWriter {
   private final WireWriter out;
   private final byte[] packedId = new byte[IdCodec.ROOM_BYTES];
+  private final RowParts parts = new RowParts();
   private int count;
   private boolean stampWritten;
   private long lastEarliest;
@@ -34,52 +35,71 @@ public final class EventWriter {
    * @throws IllegalArgumentException for a signal with an amount, which the format can't carry
    */
   public void add(Event event) {
-    requireNoAmountOfSignal(event.kind(), event.amount());
-    byte[] id = WireWriter.utf8(event.id());
-    int form = IdCodec.pack(id, 0, id.length, packedId, 0);
-    int flags =
-        form
-            | (event.kind() == Kind.SIGNAL ? EventFlags.SIGNAL : 0)
-            | (event.device() != null ? EventFlags.DEVICE : 0)
-            | (event.stamp() != null ? EventFlags.STAMPED : 0)
-            | (event.sent() != null ? EventFlags.SENT : 0);
     Stamp stamp = event.stamp();
-    head(
-        flags,
-        stamp == null ? 0 : stamp.earliest(),
-        stamp == null ? 0 : stamp.latest(),
-        event.sent() == null ? 0 : event.sent());
-    out.string(event.key());
-    writeId(form, id);
-    if (event.device() != null) {
-      out.string(event.device());
-    }
-    if (event.kind() == Kind.AUTHORIZATION) {
-      out.zigzag(event.amount());
-    }
+    parts.hasStamp = stamp != null;
+    parts.earliest = stamp == null ? 0 : stamp.earliest();
+    parts.latest = stamp == null ? 0 : stamp.latest();
+    parts.hasSent = event.sent() != null;
+    parts.sent = event.sent() == null ? 0 : event.sent();
+    add(
+        event.kind(),
+        WireWriter.utf8(event.key()),
+        WireWriter.utf8(event.id()),
+        event.device() == null ? null : WireWriter.utf8(event.device()),
+        event.amount());
   }
 
   /** Writes an event without a stamp, and makes no objects. {@code device} may be null. */
   public void add(
       Kind kind, byte[] key, byte[] id, byte @Nullable [] device, long amount, long sent) {
+    parts.hasStamp = false;
+    parts.hasSent = true;
+    parts.sent = sent;
+    add(kind, key, id, device, amount);
+  }
+
+  private void add(Kind kind, byte[] key, byte[] id, byte @Nullable [] device, long amount) {
     requireNoAmountOfSignal(kind, amount);
-    int form = IdCodec.pack(id, 0, id.length, packedId, 0);
+    parts.isSignal = kind == Kind.SIGNAL;
+    parts.amount = amount;
+    parts.key.set(key);
+    parts.id.set(id);
+    parts.hasDevice = device != null;
+    if (device != null) {
+      parts.device.set(device);
+    }
+    add(parts);
+  }
+
+  /** Writes an event whose names lie in other arrays. A signal's amount is ignored. */
+  public void add(RowParts event) {
+    RowParts.Text id = event.id;
+    int form = IdCodec.pack(id.bytes, id.offset, id.length, packedId, 0);
     head(
         form
-            | (kind == Kind.SIGNAL ? EventFlags.SIGNAL : 0)
-            | (device != null ? EventFlags.DEVICE : 0)
-            | EventFlags.SENT,
-        0,
-        0,
-        sent);
-    out.bytes(key);
-    writeId(form, id);
-    if (device != null) {
-      out.bytes(device);
+            | (event.isSignal ? EventFlags.SIGNAL : 0)
+            | (event.hasDevice ? EventFlags.DEVICE : 0)
+            | (event.hasStamp ? EventFlags.STAMPED : 0)
+            | (event.hasSent ? EventFlags.SENT : 0),
+        event.earliest,
+        event.latest,
+        event.sent);
+    write(event.key.bytes, event.key.offset, event.key.length);
+    if (form == IdCodec.TEXT) {
+      write(id.bytes, id.offset, id.length);
+    } else {
+      write(packedId, 0, IdCodec.packedLength(form, id.length));
     }
-    if (kind == Kind.AUTHORIZATION) {
-      out.zigzag(amount);
+    if (event.hasDevice) {
+      write(event.device.bytes, event.device.offset, event.device.length);
     }
+    if (!event.isSignal) {
+      out.zigzag(event.amount);
+    }
+  }
+
+  private void write(byte[] name, int offset, int length) {
+    out.varint(length).raw(name, offset, length);
   }
 
   /** Copies a body, and any saved events behind it that share its stamp. They count as one. */
@@ -96,11 +116,6 @@ public final class EventWriter {
         event.latest(),
         event.sent());
     out.raw(event.array(), event.bodyOffset(), event.bodyLength());
-  }
-
-  private void writeId(int form, byte[] text) {
-    int length = IdCodec.packedLength(form, text.length);
-    out.varint(length).raw(form == IdCodec.TEXT ? text : packedId, 0, length);
   }
 
   private static void requireNoAmountOfSignal(Kind kind, long amount) {

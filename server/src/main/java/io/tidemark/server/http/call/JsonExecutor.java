@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
 
 /** The threads that parse and render large bodies, so that no node's loop waits for JSON. */
 public final class JsonExecutor {
-  private static final int THREADS = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+  /** Each takes millions of events a second. The other cores are left to save and count them. */
+  private static final int THREADS = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
 
   /** For jobs that hold little. One that holds a body or an answer goes through {@link #of}. */
   public static final ThreadPoolExecutor POOL =
@@ -20,7 +21,7 @@ public final class JsonExecutor {
           new LinkedBlockingQueue<>(),
           new DefaultThreadFactory("http-json", true));
 
-  private static final int SMALL_BYTES = 8 << 10;
+  private static final int SMALL_BYTES = 16 << 10;
 
   private JsonExecutor() {}
 

@@ -10,6 +10,7 @@ public final class RequestBody {
   public static final int MAX_BYTES = 32 << 20;
 
   private final int limitBytes;
+  private final int expectedBytes;
   private final Lease lease;
   private byte[] bytes = new byte[0];
   private int length;
@@ -18,13 +19,15 @@ public final class RequestBody {
     this.limitBytes = limitBytes;
     this.lease = lease;
     requireWithinLimit(declaredLength);
+    expectedBytes = declaredLength > 0 ? (int) declaredLength : limitBytes;
   }
 
   public void append(ByteBuf content) {
     int more = content.readableBytes();
     requireWithinLimit((long) length + more);
     if (length + more > bytes.length) {
-      int capacity = Math.min(limitBytes, Math.max(length + more, 2 * length));
+      // A declared length is not taken on trust, since that would cost its sender nothing.
+      int capacity = Math.max(length + more, Math.min(expectedBytes, 2 * (length + more)));
       lease.take(Resource.REQUEST_BYTES, capacity - bytes.length);
       bytes = Arrays.copyOf(bytes, capacity);
     }

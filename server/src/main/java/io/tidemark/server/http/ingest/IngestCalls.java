@@ -13,6 +13,7 @@ import io.tidemark.server.http.call.JsonExecutor;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.RequestBody;
 import io.tidemark.server.limits.Lease;
+import io.tidemark.server.limits.Resource;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +44,11 @@ public final class IngestCalls {
           "This node is being sent far more than the cluster can take. Nothing was read or saved."
               + " Slow down, and send it again.");
     }
-    return PostedEvents.parse(body.array(), body.length(), engine.settings(), lease);
+    return PostedEvents.parse(
+        body.array(),
+        body.length(),
+        engine.settings(),
+        bytes -> lease.take(Resource.REQUEST_BYTES, bytes));
   }
 
   private CompletableFuture<List<Receipts>> submit(PostedEvents batch, HttpCall call) {

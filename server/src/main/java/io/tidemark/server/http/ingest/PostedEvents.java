@@ -3,29 +3,30 @@ package io.tidemark.server.http.ingest;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import io.tidemark.batch.ByteColumn;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
+import io.tidemark.event.RowParts;
 import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
 import io.tidemark.server.http.call.NameValidator;
 import io.tidemark.server.http.call.Problem;
-import io.tidemark.server.limits.Lease;
-import io.tidemark.server.limits.Resource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /**
  * The body of {@code POST /v1/events}, turned into runs for the engine. Elements that are not even
  * shaped like events are refused here, each by itself.
  */
-final class PostedEvents {
+public final class PostedEvents {
   static final int MAX_EVENTS = 500_000;
 
   /** A huge batch goes to the engine in runs, so that it never holds up the node's loop. */
@@ -43,26 +44,92 @@ final class PostedEvents {
   /** A receipt repeats even an id that is too long, but not one that would make the reply huge. */
   private static final int MAX_ECHOED_ID_LENGTH = 4 * Event.MAX_NAME_LENGTH;
 
+  /** Jackson starts anew for each unusual element. If there are many, it had better read all. */
+  private static final int UNUSUAL_ONE_IN = 8;
+
+  private static final int FEW_UNUSUAL = 16;
+
   private final Settings settings;
-  private final Lease lease;
-  private final List<String> ids = new ArrayList<>();
+  private final LongConsumer charge;
+  private final byte[] body;
+  private final int length;
+
+  /** Each element's id as a JSON value, for its receipt. */
+  private final ByteColumn ids = new ByteColumn();
+
   private final Map<Integer, Receipt> malformed = new HashMap<>();
   private final List<EventWriter> runs = new ArrayList<>();
-  private int unchargedBytes;
+  private long neededBytes;
+  private long chargedBytes;
 
-  private PostedEvents(Settings settings, Lease lease) {
-    this.lease = lease;
+  private PostedEvents(byte[] body, int length, Settings settings, LongConsumer charge) {
+    this.body = body;
+    this.length = length;
     this.settings = settings;
+    this.charge = charge;
   }
 
-  static PostedEvents parse(byte[] body, int length, Settings settings, Lease lease) {
+  /**
+   * Reads a body, which it may change.
+   *
+   * @param charge is told of the memory that the events and their receipts take, and may throw
+   */
+  public static PostedEvents parse(
+      byte[] body, int length, Settings settings, LongConsumer charge) {
+    PostedEvents batch = new PostedEvents(body, length, settings, charge);
+    return batch.readPlainly() ? batch : batch.readWithJackson();
+  }
+
+  /** The same by the general parser alone, to check the quick one against. */
+  public static PostedEvents parseWithJackson(byte[] body, int length, Settings settings) {
+    return new PostedEvents(body, length, settings, bytes -> {}).readWithJackson();
+  }
+
+  /** False if the body is not an array of mostly plain events, or is not valid JSON. */
+  private boolean readPlainly() {
+    PlainEventReader in = new PlainEventReader(body, length, settings);
+    if (!in.take('[')) {
+      return false;
+    }
+    int unusual = 0;
+    do {
+      if (in.readEvent()) {
+        RowParts event = in.event();
+        requireRoom();
+        run().add(event);
+        ids.add(body, event.id.offset - 1, event.id.length + 2);
+        charge(EVENT_BYTES);
+      } else if (++unusual > FEW_UNUSUAL + ids.count() / UNUSUAL_ONE_IN || !readUnusual(in)) {
+        return false;
+      }
+    } while (in.take(','));
+    return in.take(']') && in.skipSpace();
+  }
+
+  private boolean readUnusual(PlainEventReader in) {
+    int start = in.position();
+    if (!in.skipObject()) {
+      return false;
+    }
+    try (JsonParser element = Json.FACTORY.createParser(body, start, in.position() - start)) {
+      element.nextToken();
+      add(EventFields.read(element, settings));
+      return element.nextToken() == null;
+    } catch (IOException broken) {
+      // A reading of the whole body says where.
+      return false;
+    }
+  }
+
+  private PostedEvents readWithJackson() {
     try {
       try {
-        return read(body, length, settings, lease);
+        readAll();
       } catch (StreamConstraintsException tooDeep) {
         blankOutDeepValues(body, length);
-        return read(body, length, settings, lease);
+        readAll();
       }
+      return this;
     } catch (IOException e) {
       throw Json.broken(e);
     }
@@ -90,48 +157,64 @@ final class PostedEvents {
     }
   }
 
-  private static PostedEvents read(byte[] body, int length, Settings settings, Lease lease)
-      throws IOException {
-    PostedEvents batch = new PostedEvents(settings, lease);
+  private void readAll() throws IOException {
+    ids.truncate(0);
+    malformed.clear();
+    runs.clear();
+    neededBytes = 0;
     try (JsonParser in = Json.FACTORY.createParser(body, 0, length)) {
       if (in.nextToken() != JsonToken.START_ARRAY) {
         throw Problem.malformed(
             null, "The body must be a JSON array of events. Put even a single one in [ ].");
       }
       while (in.nextToken() != JsonToken.END_ARRAY) {
-        batch.add(EventFields.read(in, settings), length);
+        add(EventFields.read(in, settings));
       }
       if (in.nextToken() != null) {
         throw Problem.malformed(null, "The body goes on after its array. Nothing was saved.");
       }
     }
-    return batch;
   }
 
-  private void add(EventFields fields, int bodyLength) {
-    if (ids.size() == MAX_EVENTS) {
+  private void add(EventFields fields) {
+    requireRoom();
+    String fault = fields.fault();
+    if (fault != null) {
+      malformed.put(ids.count(), new Receipt.Refused(Refusal.MALFORMED, fault));
+    } else {
+      run().add(fields.toEvent());
+    }
+    String id = fields.id();
+    byte[] echoed =
+        ReceiptJson.value(
+            id == null || id.length() <= MAX_ECHOED_ID_LENGTH ? id : NameValidator.shortened(id));
+    ids.add(echoed);
+    charge(fault == null ? EVENT_BYTES : EVENT_BYTES + 2 * (fault.length() + echoed.length));
+  }
+
+  private void requireRoom() {
+    if (ids.count() == MAX_EVENTS) {
       throw Problem.tooLarge(
           "The array has over " + MAX_EVENTS + " events. Nothing was saved: send less at a time.");
     }
-    String fault = fields.fault();
-    if (fault != null) {
-      malformed.put(ids.size(), new Receipt.Refused(Refusal.MALFORMED, fault));
-    } else {
-      if (runs.isEmpty() || runs.get(runs.size() - 1).count() == RUN_EVENTS) {
-        runs.add(new EventWriter(Math.min(bodyLength / 2, 32 * RUN_EVENTS)));
-      }
-      runs.get(runs.size() - 1).add(fields.toEvent());
+  }
+
+  private EventWriter run() {
+    if (runs.isEmpty() || runs.get(runs.size() - 1).count() == RUN_EVENTS) {
+      runs.add(new EventWriter(Math.min(length / 2, 32 * RUN_EVENTS)));
     }
-    String id = fields.id();
-    ids.add(id == null || id.length() <= MAX_ECHOED_ID_LENGTH ? id : NameValidator.shortened(id));
-    unchargedBytes += fault == null ? EVENT_BYTES : EVENT_BYTES + 2 * fault.length();
-    if (unchargedBytes >= CHARGED_AT_ONCE_BYTES) {
-      lease.take(Resource.REQUEST_BYTES, unchargedBytes);
-      unchargedBytes = 0;
+    return runs.get(runs.size() - 1);
+  }
+
+  private void charge(int bytes) {
+    neededBytes += bytes;
+    if (neededBytes - chargedBytes >= CHARGED_AT_ONCE_BYTES) {
+      charge.accept(neededBytes - chargedBytes);
+      chargedBytes = neededBytes;
     }
   }
 
-  List<EventWriter> runs() {
+  public List<EventWriter> runs() {
     return runs;
   }
 
@@ -140,18 +223,18 @@ final class PostedEvents {
   }
 
   /** Puts the receipts of the runs, and the refusals made here, back in the producer's order. */
-  HttpReply reply(List<Receipts> ofRuns) {
-    List<Receipt> receipts = new ArrayList<>(ids.size());
-    int submitted = 0;
-    for (int position = 0; position < ids.size(); position++) {
+  public HttpReply reply(List<Receipts> ofRuns) {
+    Receipt[] receipts = new Receipt[ids.count()];
+    boolean allSaved = true;
+    for (int position = 0, submitted = 0; position < receipts.length; position++) {
       Receipt receipt = malformed.isEmpty() ? null : malformed.get(position);
       if (receipt == null) {
         receipt = ofRuns.get(submitted / RUN_EVENTS).get(submitted % RUN_EVENTS);
         submitted++;
       }
-      receipts.add(receipt);
+      receipts[position] = receipt;
+      allSaved &= receipt instanceof Receipt.Saved;
     }
-    boolean allSaved = receipts.stream().allMatch(Receipt.Saved.class::isInstance);
     return HttpReply.of(
         allSaved ? 200 : 207, HttpReply.JSON, ReceiptJson.array(ids, receipts, settings));
   }

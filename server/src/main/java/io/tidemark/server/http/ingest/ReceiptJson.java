@@ -1,62 +1,79 @@
 package io.tidemark.server.http.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.io.SerializedString;
+import io.tidemark.batch.ByteColumn;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.server.http.call.Json;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Receipts in the contract's JSON. */
 public final class ReceiptJson {
-  private static final SerializedString HEAD = new SerializedString("{\"id\":");
-  private static final int USUAL_BYTES = 176;
+  private static final byte[] HEAD = "{\"id\":".getBytes(UTF_8);
+  private static final byte[] NULL = "null".getBytes(UTF_8);
 
   private ReceiptJson() {}
+
+  /** An id as a JSON value. */
+  static byte[] value(@Nullable String id) {
+    if (id == null) {
+      return NULL;
+    }
+    return Event.isName(id) && id.indexOf('"') < 0 && id.indexOf('\\') < 0
+        ? ('"' + id + '"').getBytes(UTF_8)
+        : Json.write(2 * id.length(), out -> out.writeString(id));
+  }
 
   /**
    * Most of a batch shares one receipt, whose text is made once. Under overload that is a refusal,
    * which must cost far less than the work that it sheds.
+   *
+   * @param ids each as a {@link #value}
    */
-  static byte[] array(List<String> ids, List<Receipt> receipts, Settings settings) {
-    return Json.write(ids.size() * USUAL_BYTES, out -> writeArray(out, ids, receipts, settings));
-  }
-
-  private static void writeArray(
-      JsonGenerator out, List<String> ids, List<Receipt> receipts, Settings settings)
-      throws IOException {
-    Receipt shared = null;
-    SerializedString tail = null;
-    out.writeRaw('[');
-    for (int i = 0; i < ids.size(); i++) {
-      if (i > 0) {
-        out.writeRaw(',');
-      }
-      Receipt receipt = receipts.get(i);
-      if (receipt != shared && i > 0 && receipt == receipts.get(i - 1)) {
-        shared = receipt;
-        tail = tail(receipt, settings);
-      }
-      if (receipt == shared) {
-        out.writeRaw(HEAD);
-        out.writeString(ids.get(i));
-        out.writeRaw(tail);
-      } else {
-        write(out, ids.get(i), receipt, settings);
-      }
+  static byte[] array(ByteColumn ids, Receipt[] receipts, Settings settings) {
+    byte[][] tails = tails(receipts, settings);
+    int size = ids.sizeBytes() + Math.max(1, tails.length) + "[\n".length();
+    for (byte[] tail : tails) {
+      size += HEAD.length + tail.length;
     }
-    out.writeRaw("]\n");
+    ByteBuffer out = ByteBuffer.allocate(size).put((byte) '[');
+    for (int i = 0; i < tails.length; i++) {
+      if (i > 0) {
+        out.put((byte) ',');
+      }
+      out.put(HEAD).put(ids.bytes(), ids.start(i), ids.length(i)).put(tails[i]);
+    }
+    return out.put((byte) ']').put((byte) '\n').array();
   }
 
-  /** All that follows the id. */
-  private static SerializedString tail(Receipt receipt, Settings settings) {
-    byte[] whole = Json.write(256, out -> write(out, null, receipt, settings));
-    int start = HEAD.charLength() + "null".length();
-    return new SerializedString(
-        new String(whole, start, whole.length - start, StandardCharsets.UTF_8));
+  /** Of each receipt, all that follows its id. */
+  private static byte[][] tails(Receipt[] receipts, Settings settings) {
+    byte[][] tails = new byte[receipts.length][];
+    ByteArrayOutputStream text = new ByteArrayOutputStream(256);
+    try (JsonGenerator out = Json.FACTORY.createGenerator(text).setRootValueSeparator(null)) {
+      for (int i = 0; i < receipts.length; i++) {
+        if (i > 0 && Objects.equals(receipts[i], receipts[i - 1])) {
+          tails[i] = tails[i - 1];
+        } else {
+          text.reset();
+          write(out, null, receipts[i], settings);
+          out.flush();
+          tails[i] = Arrays.copyOfRange(text.toByteArray(), HEAD.length + NULL.length, text.size());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return tails;
   }
 
   /** {@code id} is null for an event that had none. */

@@ -2,6 +2,7 @@ package io.tidemark.server.http.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.batch.ByteColumn;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Receipt;
 import java.nio.charset.StandardCharsets;
@@ -11,10 +12,11 @@ import org.junit.jupiter.api.Test;
 class ReceiptJsonTest {
   @Test
   void anUnknownReceiptShowsTheSentThatItGivesBack() {
-    List<Receipt> receipts =
-        List.of(new Receipt.Unknown("Again.", 42L), new Receipt.Unknown("Again."));
+    Receipt[] receipts = {new Receipt.Unknown("Again.", 42L), new Receipt.Unknown("Again.")};
+    ByteColumn ids = new ByteColumn();
+    List.of("a", "b").forEach(id -> ids.add(ReceiptJson.value(id)));
 
-    assertThat(ReceiptJson.array(List.of("a", "b"), receipts, Settings.DEFAULTS))
+    assertThat(ReceiptJson.array(ids, receipts, Settings.DEFAULTS))
         .asString(StandardCharsets.UTF_8)
         .isEqualToIgnoringWhitespace(
             """

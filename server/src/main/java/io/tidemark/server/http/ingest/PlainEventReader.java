@@ -1,0 +1,286 @@
+package io.tidemark.server.http.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Names;
+import io.tidemark.event.RowParts;
+import io.tidemark.wire.LittleEndian;
+import io.tidemark.wire.WireWriter;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/**
+ * Reads well-formed events straight from the bytes of a JSON body, several times faster than
+ * Jackson. It judges nothing: at anything unusual it gives up, and {@link EventFields} reads that
+ * element. What it does take, it must read as they would, which the fuzz target {@code json}
+ * checks.
+ */
+final class PlainEventReader {
+  private static final int ID = Event.MEMBERS.indexOf("id");
+  private static final int KEY = Event.MEMBERS.indexOf("key");
+  private static final int KIND = Event.MEMBERS.indexOf("kind");
+  private static final int AMOUNT = Event.MEMBERS.indexOf("amount");
+  private static final int DEVICE = Event.MEMBERS.indexOf("device");
+  private static final int SENT = Event.MEMBERS.indexOf("sent");
+  private static final int EARLIEST = Event.MEMBERS.indexOf("earliest");
+  private static final int LATEST = Event.MEMBERS.indexOf("latest");
+  private static final int NEEDED = 1 << ID | 1 << KEY | 1 << KIND;
+
+  /** Each member's name in quotes, its first eight bytes, and a mask of those that it has. */
+  private static final byte[][] NAMES =
+      Event.MEMBERS.stream().map(name -> ('"' + name + '"').getBytes(UTF_8)).toArray(byte[][]::new);
+
+  private static final long[] HEADS =
+      Arrays.stream(NAMES).mapToLong(name -> LittleEndian.getLongOrLess(name, 0)).toArray();
+  private static final long[] MASKS =
+      Arrays.stream(HEADS).map(head -> -1L >>> (Long.numberOfLeadingZeros(head) & ~7)).toArray();
+
+  private static final byte[] NULL = "null".getBytes(UTF_8);
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final long TOP_BITS = EACH_BYTE << 7;
+
+  /** Any number with no more fits in a long. */
+  private static final int MAX_DIGITS = 18;
+
+  private final byte[] body;
+  private final int end;
+  private final byte[] authorizationKind;
+  private final byte[] signalKind;
+  private final RowParts event = new RowParts();
+  private final RowParts.Text kind = new RowParts.Text();
+  private final long[] numbers = new long[NAMES.length];
+  private int at;
+
+  PlainEventReader(byte[] body, int length, Settings settings) {
+    this.body = body;
+    end = length;
+    authorizationKind = plainKind(settings.authorizationKind());
+    signalKind = plainKind(settings.signalKind());
+  }
+
+  /** A name that JSON can't have unescaped becomes one that no string's bytes equal. */
+  private static byte[] plainKind(String name) {
+    return (Names.keyFault("kind", name) == null ? name : "\"").getBytes(UTF_8);
+  }
+
+  int position() {
+    return at;
+  }
+
+  /** Steps over white space, and then over that character if it comes next. */
+  boolean take(char wanted) {
+    if (peek() != wanted) {
+      skipSpace();
+      if (peek() != wanted) {
+        return false;
+      }
+    }
+    at++;
+    return true;
+  }
+
+  /** Steps over white space, and returns whether the body ends there. */
+  boolean skipSpace() {
+    for (int next = peek();
+        next == ' ' || next == '\n' || next == '\r' || next == '\t';
+        next = peek()) {
+      at++;
+    }
+    return at == end;
+  }
+
+  private int peek() {
+    return at < end ? body[at] : 0;
+  }
+
+  /** What {@link #readEvent} has read. Its id needs no escape in JSON. */
+  RowParts event() {
+    return event;
+  }
+
+  /** Reads the next element if it is a plain event. If not, it stays where it was. */
+  boolean readEvent() {
+    int start = at;
+    if (take('{') && readMembers()) {
+      return true;
+    }
+    at = start;
+    return false;
+  }
+
+  private boolean readMembers() {
+    int seen = 0;
+    int given = 0;
+    do {
+      int member = readName();
+      if (member < 0 || (seen & 1 << member) != 0 || !take(':')) {
+        return false;
+      }
+      seen |= 1 << member;
+      skipSpace();
+      if (peek() == 'n' && take(NULL)) {
+        continue;
+      } else if (!readValue(member)) {
+        return false;
+      }
+      given |= 1 << member;
+    } while (take(','));
+    return take('}') && (given & NEEDED) == NEEDED && finish(given);
+  }
+
+  private boolean finish(int given) {
+    event.isSignal = isKind(signalKind);
+    event.hasDevice = (given & 1 << DEVICE) != 0;
+    event.hasSent = (given & 1 << SENT) != 0;
+    event.hasStamp = (given & 1 << EARLIEST) != 0;
+    event.amount = event.isSignal ? 0 : numbers[AMOUNT];
+    event.sent = numbers[SENT];
+    event.earliest = numbers[EARLIEST];
+    event.latest = numbers[LATEST];
+    return (event.isSignal || isKind(authorizationKind))
+        && event.isSignal == ((given & 1 << AMOUNT) == 0)
+        && event.hasStamp == ((given & 1 << LATEST) != 0)
+        && (!event.hasStamp || event.earliest <= event.latest);
+  }
+
+  private boolean isKind(byte[] name) {
+    return Arrays.equals(body, kind.offset, kind.offset + kind.length, name, 0, name.length);
+  }
+
+  /** Its place in {@link Event#MEMBERS}, or -1. */
+  private int readName() {
+    skipSpace();
+    long word = LittleEndian.getLongOrLess(body, at);
+    for (int member = 0; member < HEADS.length; member++) {
+      if ((word & MASKS[member]) == HEADS[member]) {
+        if (NAMES[member].length > Long.BYTES) {
+          return take(NAMES[member]) ? member : -1;
+        }
+        at += NAMES[member].length;
+        return member;
+      }
+    }
+    return -1;
+  }
+
+  private boolean take(byte[] text) {
+    boolean comes =
+        text.length <= end - at && Arrays.equals(body, at, at + text.length, text, 0, text.length);
+    at += comes ? text.length : 0;
+    return comes;
+  }
+
+  private boolean readValue(int member) {
+    if (member == ID) {
+      return readString(event.id) && Names.isId(body, event.id.offset, event.id.length);
+    } else if (member == KEY || member == DEVICE) {
+      RowParts.Text name = member == KEY ? event.key : event.device;
+      return (readString(name) || (peek() == '\\' && readEscaped(name)))
+          && Names.isKey(name.bytes, name.offset, name.length);
+    }
+    return member == KIND ? readString(kind) : readNumber(member);
+  }
+
+  /** If it fails, it is at a backslash within the string, or else at the end of the body. */
+  private boolean readString(RowParts.Text into) {
+    if (peek() != '"') {
+      at = end;
+      return false;
+    }
+    int start = ++at;
+    skipUnescaped();
+    into.set(body, start, at - start);
+    return peek() == '"' && take('"');
+  }
+
+  /** Goes to the next quote or backslash, eight bytes at a time. */
+  private void skipUnescaped() {
+    for (; at < end; at += Long.BYTES) {
+      long word = LittleEndian.getLongOrLess(body, at);
+      long found = firstZero(word ^ '"' * EACH_BYTE) | firstZero(word ^ '\\' * EACH_BYTE);
+      if (found != 0) {
+        at += Long.numberOfTrailingZeros(found) / Byte.SIZE;
+        break;
+      }
+    }
+    at = Math.min(at, end);
+  }
+
+  /** Its lowest bit lies in the first byte that is zero. */
+  private static long firstZero(long word) {
+    return (word - EACH_BYTE) & ~word & TOP_BITS;
+  }
+
+  /** Goes on from a backslash. Python escapes every accent, and PHP every slash. */
+  private boolean readEscaped(RowParts.Text text) {
+    StringBuilder read = new StringBuilder(new String(body, text.offset, text.length, UTF_8));
+    while (peek() == '\\' && read.length() <= Event.MAX_KEY_BYTES) {
+      at++;
+      int escaped = peek();
+      at++;
+      if (escaped == 'u') {
+        escaped = 0;
+        for (int digits = 0; digits < 4; digits++, at++) {
+          if (peek() < 0 || !HexFormat.isHexDigit(peek())) {
+            return false;
+          }
+          escaped = escaped << 4 | HexFormat.fromHexDigit(peek());
+        }
+      } else if (escaped != '"' && escaped != '\\' && escaped != '/') {
+        return false;
+      }
+      int start = at;
+      skipUnescaped();
+      read.append((char) escaped).append(new String(body, start, at - start, UTF_8));
+    }
+    text.set(WireWriter.utf8(read.toString()));
+    return peek() == '"' && take('"');
+  }
+
+  private boolean readNumber(int member) {
+    boolean negative = peek() == '-';
+    int start = negative ? at + 1 : at;
+    long value = 0;
+    for (at = start; at + Long.BYTES <= end; at += Long.BYTES) {
+      long digits = LittleEndian.getLong(body, at) ^ '0' * EACH_BYTE;
+      if ((((digits + 0x76 * EACH_BYTE) | digits) & TOP_BITS) != 0) {
+        break;
+      }
+      digits = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+      digits = (digits * 100 + (digits >>> 16)) & 0x0000FFFF0000FFFFL;
+      value = value * 100_000_000 + ((digits * 10_000 + (digits >>> 32)) & 0xFFFFFFFFL);
+    }
+    for (int next = peek(); next >= '0' && next <= '9'; next = peek()) {
+      value = value * 10 + (next - '0');
+      at++;
+    }
+    numbers[member] = negative ? -value : value;
+    return at > start && at - start <= MAX_DIGITS && (body[start] != '0' || at - start == 1);
+  }
+
+  /**
+   * Steps over the object that comes next, by its quotes and brackets alone. False if none does, or
+   * if it has a byte 0, from which Jackson would guess another encoding.
+   */
+  boolean skipObject() {
+    if (!take('{')) {
+      return false;
+    }
+    boolean inString = false;
+    for (int depth = 1; depth > 0; at++) {
+      int next = peek();
+      if (next == 0) {
+        return false;
+      } else if (next == '"') {
+        inString = !inString;
+      } else if (inString) {
+        at += next == '\\' ? 1 : 0;
+      } else {
+        depth += next == '{' || next == '[' ? 1 : next == '}' || next == ']' ? -1 : 0;
+      }
+    }
+    return true;
+  }
+}
