@@ -22,6 +22,7 @@ final class EntryBuilder {
 
   private final int partitionCount;
   private EntryContent content;
+  private WireWriter sections = new WireWriter(0);
   private List<Waiting> waiting = new ArrayList<>();
   private long lowestEarliest = Micros.NEVER;
   private long highestEarliest = Micros.BEGINNING;
@@ -78,10 +79,13 @@ final class EntryBuilder {
   }
 
   LaneEntry toEntry(long frontier, long reachBeforeMicros, long writtenAfterMicros) {
-    WireWriter out =
-        LaneEntry.header(
-            frontier, Math.max(reachBeforeMicros, highestEarliest), writtenAfterMicros, bytes());
-    return new LaneEntry(content.writeTo(out).toBytes());
+    sections.clear();
+    content.writeTo(sections);
+    long reachMicros = Math.max(reachBeforeMicros, highestEarliest);
+    return new LaneEntry(
+        LaneEntry.header(frontier, reachMicros, writtenAfterMicros, sections.size())
+            .raw(sections.array(), 0, sections.size())
+            .array());
   }
 
   /** Starts afresh, and returns who was waiting. */
@@ -91,6 +95,7 @@ final class EntryBuilder {
     }
     if (content.events().memoryBytes() > KEPT_BYTES) {
       content = new EntryContent(partitionCount);
+      sections = new WireWriter(0);
     }
     content.clear();
     awaitedEvents = 0;

@@ -44,7 +44,7 @@ public final class SectionWriter {
     for (int next = end; next < limit; next++) {
       int count = order.count(next, next + 1);
       if (count >= MANY_EVENTS
-          || (count > 0 && !wanted.test(next))
+          || (!wanted.test(next) && count > 0)
           || order.count(first, next + 1) > BlockWriter.MAX_EVENTS) {
         break;
       }

@@ -37,7 +37,10 @@ public final class BlockWriter {
   private long[] runStamps = {};
   private long[] runEvents = {};
   private long[] amounts = {};
+  private int[] runStarts = {};
+  private int runs;
   private int stamps;
+  private int authorizations;
 
   /** Writes all rows as those of one partition, with the authorizations first. */
   public void write(EventColumns events, WireWriter out) {
@@ -77,11 +80,8 @@ public final class BlockWriter {
     for (int start = from; start < to; start += MAX_EVENTS) {
       int end = Math.min(to, start + MAX_EVENTS);
       reserve(end - start);
-      int runs = findRuns(events, rows, start, end);
-      int authorizations = gatherAmounts(events, rows, start, runs);
-      for (int run = 0; run < runs; run++) {
-        runSides[run] = (runSides[run] & sideMask) - firstSide;
-      }
+      findRuns(events, rows, start, end);
+      describeRuns(events, rows, sideMask, firstSide);
       boolean hasDevices = events.devices().hasAny(rows, start, end);
       boolean hasFields = events.fields().hasAny(rows, start, end);
 
@@ -113,23 +113,48 @@ public final class BlockWriter {
       runStamps = new long[capacity];
       runEvents = new long[capacity];
       amounts = new long[capacity];
+      runStarts = new int[capacity + 1];
     }
   }
 
-  private int findRuns(EventColumns events, int[] rows, int from, int to) {
-    stamps = 0;
-    int runs = 0;
-    for (int start = from, end; start < to; start = end, runs++) {
-      int row = rows[start];
-      end = start + 1;
-      while (end < to && events.isSameRun(row, rows[end])) {
-        end++;
-      }
-      runSides[runs] = events.sides()[row];
-      runStamps[runs] = list(events.earliest()[row], events.latest()[row] - events.earliest()[row]);
-      runEvents[runs] = (long) end - start;
+  /** Gathers the amounts too. Runs may be of any length, so nothing here branches on their ends. */
+  private void findRuns(EventColumns events, int[] rows, int from, int to) {
+    long[] allEarliest = events.earliest();
+    long[] allLatest = events.latest();
+    long[] allAmounts = events.amounts();
+    int[] sides = events.sides();
+    int found = 0;
+    int gathered = 0;
+    long lastEarliest = 0;
+    long lastLatest = 0;
+    int lastSide = -1;
+    for (int i = from; i < to; i++) {
+      int row = rows[i];
+      long change =
+          (allEarliest[row] ^ lastEarliest)
+              | (allLatest[row] ^ lastLatest)
+              | (sides[row] ^ lastSide);
+      lastEarliest = allEarliest[row];
+      lastLatest = allLatest[row];
+      lastSide = sides[row];
+      runStarts[found] = i;
+      found += (int) ((change | -change) >>> 63);
+      amounts[gathered] = allAmounts[row];
+      gathered += ~lastSide & 1;
     }
-    return runs;
+    runStarts[found] = to;
+    runs = found;
+    authorizations = gathered;
+  }
+
+  private void describeRuns(EventColumns events, int[] rows, int sideMask, int firstSide) {
+    stamps = 0;
+    for (int run = 0; run < runs; run++) {
+      int row = rows[runStarts[run]];
+      runSides[run] = (long) (events.sides()[row] & sideMask) - firstSide;
+      runStamps[run] = list(events.earliest()[row], events.latest()[row] - events.earliest()[row]);
+      runEvents[run] = (long) runStarts[run + 1] - runStarts[run];
+    }
   }
 
   private int list(long earliestMicros, long widthMicros) {
@@ -143,18 +168,5 @@ public final class BlockWriter {
     earliest[stamps] = earliestMicros;
     widths[stamps] = widthMicros;
     return stamps++;
-  }
-
-  private int gatherAmounts(EventColumns events, int[] rows, int from, int runs) {
-    long[] all = events.amounts();
-    int count = 0;
-    for (int run = 0, start = from; run < runs; run++) {
-      int end = start + (int) runEvents[run];
-      for (int i = (runSides[run] & 1) == 0 ? start : end; i < end; i++) {
-        amounts[count++] = all[rows[i]];
-      }
-      start = end;
-    }
-    return count;
   }
 }

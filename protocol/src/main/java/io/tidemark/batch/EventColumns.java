@@ -96,7 +96,7 @@ public final class EventColumns {
     return end;
   }
 
-  boolean isSameRun(int row, int other) {
+  private boolean isSameRun(int row, int other) {
     return earliest[row] == earliest[other]
         && latest[row] == latest[other]
         && sides[row] == sides[other];

@@ -76,19 +76,31 @@ public final class IdSpelling {
     ids.endValue(at + 1 + size);
   }
 
+  /** The first three words are taken without a loop, which would cost more than its turns. */
   private static boolean packSixBits(byte[] text, int offset, int length, byte[] out, int at) {
-    long all = 0;
-    for (int i = 0; i < length; i += Long.BYTES, at += 6) {
-      long word = LittleEndian.getPadded(text, offset + i, length - i, DASHES);
-      long bits =
-          BITS_OF_PAIR[(char) word]
-              | (long) BITS_OF_PAIR[(char) (word >>> 16)] << 12
-              | (long) BITS_OF_PAIR[(char) (word >>> 32)] << 24
-              | (long) BITS_OF_PAIR[(char) (word >>> 48)] << 36;
-      LittleEndian.setLong(out, at, bits);
-      all |= bits;
+    long all = packEight(text, offset, length, out, at);
+    if (length > 8) {
+      all |= packEight(text, offset + 8, length - 8, out, at + 6);
+    }
+    if (length > 16) {
+      all |= packEight(text, offset + 16, length - 16, out, at + 12);
+    }
+    for (int i = 24; i < length; i += 8) {
+      all |= packEight(text, offset + i, length - i, out, at + i / 8 * 6);
     }
     return all >= 0;
+  }
+
+  /** Returns their 48 bits, or a negative number if one of the characters has none. */
+  private static long packEight(byte[] text, int offset, int left, byte[] out, int at) {
+    long word = LittleEndian.getPadded(text, offset, left, DASHES);
+    long bits =
+        BITS_OF_PAIR[(char) word]
+            | (long) BITS_OF_PAIR[(char) (word >>> 16)] << 12
+            | (long) BITS_OF_PAIR[(char) (word >>> 32)] << 24
+            | (long) BITS_OF_PAIR[(char) (word >>> 48)] << 36;
+    LittleEndian.setLong(out, at, bits);
+    return bits;
   }
 
   /** The id as its producer gave it. */
@@ -110,16 +122,23 @@ public final class IdSpelling {
       LittleEndian.copyShort(spelled, offset + 1, out, at, length - 1);
       return length - 1;
     }
-    for (int from = offset + 1; from < offset + length; from += 6, at += Long.BYTES) {
-      long bits = LittleEndian.getLongOrLess(spelled, from);
-      long word =
-          PAIR_OF_BITS[(int) bits & 0xFFF]
-              | (long) PAIR_OF_BITS[(int) (bits >>> 12) & 0xFFF] << 16
-              | (long) PAIR_OF_BITS[(int) (bits >>> 24) & 0xFFF] << 32
-              | (long) PAIR_OF_BITS[(int) (bits >>> 36) & 0xFFF] << 48;
-      LittleEndian.setLong(out, at, word);
+    unpackEight(spelled, offset + 1, out, at);
+    unpackEight(spelled, offset + 7, out, at + 8);
+    unpackEight(spelled, offset + 13, out, at + 16);
+    for (int word = 3; 1 + 6 * word < length; word++) {
+      unpackEight(spelled, offset + 1 + 6 * word, out, at + 8 * word);
     }
     return charactersOf(form, length - 1);
+  }
+
+  private static void unpackEight(byte[] packed, int offset, byte[] out, int at) {
+    long bits = LittleEndian.getLongOrLess(packed, offset);
+    long word =
+        PAIR_OF_BITS[(int) bits & 0xFFF]
+            | (long) PAIR_OF_BITS[(int) (bits >>> 12) & 0xFFF] << 16
+            | (long) PAIR_OF_BITS[(int) (bits >>> 24) & 0xFFF] << 32
+            | (long) PAIR_OF_BITS[(int) (bits >>> 36) & 0xFFF] << 48;
+    LittleEndian.setLong(out, at, word);
   }
 
   private static int charactersOf(int form, int packedBytes) {

@@ -35,15 +35,17 @@ public final class IdCodec {
     if (length == UUID_LENGTH && text[offset + 8] == '-') {
       return packUuid(text, offset, out, at) ? UUID : TEXT;
     }
-    for (int i = 0; i < length; i += Long.BYTES) {
-      long packed =
-          packEight(LittleEndian.getPadded(text, offset + i, length - i, '0' * EACH_BYTE));
-      if (packed < 0) {
-        return TEXT;
-      }
-      LittleEndian.setLong(out, at + i / 2, packed);
+    boolean isHex = packSome(text, offset, length, out, at);
+    for (int i = Long.BYTES; isHex && i < length; i += Long.BYTES) {
+      isHex = packSome(text, offset + i, length - i, out, at + i / 2);
     }
-    return HEX;
+    return isHex ? HEX : TEXT;
+  }
+
+  private static boolean packSome(byte[] text, int offset, int left, byte[] out, int at) {
+    long packed = packEight(LittleEndian.getPadded(text, offset, left, '0' * EACH_BYTE));
+    LittleEndian.setLong(out, at, packed);
+    return packed >= 0;
   }
 
   private static boolean packUuid(byte[] text, int offset, byte[] out, int at) {

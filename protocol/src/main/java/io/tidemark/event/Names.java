@@ -68,14 +68,25 @@ public final class Names {
             || keyFault("key", new String(bytes, offset, length, StandardCharsets.UTF_8)) == null);
   }
 
-  /** Eight bytes at a time: a byte's top bit ends up set if it is below ' ' or above '~'. */
+  /** Most names take three overlapping words and no loop, which would cost more than its turns. */
   private static boolean isPrintable(byte[] bytes, int offset, int length) {
-    long outside = 0;
-    for (int i = 0; i < length; i += Long.BYTES) {
-      long word = LittleEndian.getPadded(bytes, offset + i, length - i, ' ' * EACH_BYTE);
-      outside |= word | (word - ' ' * EACH_BYTE) | (word + EACH_BYTE);
+    if (length <= Long.BYTES) {
+      return unprintable(LittleEndian.getPadded(bytes, offset, length, ' ' * EACH_BYTE)) == 0;
     }
-    return (outside & (EACH_BYTE << 7)) == 0;
+    int last = offset + length - Long.BYTES;
+    long found =
+        unprintable(LittleEndian.getLong(bytes, offset))
+            | unprintable(LittleEndian.getLong(bytes, Math.min(offset + Long.BYTES, last)))
+            | unprintable(LittleEndian.getLong(bytes, last));
+    for (int at = offset + 2 * Long.BYTES; at < last; at += Long.BYTES) {
+      found |= unprintable(LittleEndian.getLong(bytes, at));
+    }
+    return found == 0;
+  }
+
+  /** Not 0 if any byte is below ' ' or above '~'. */
+  private static long unprintable(long word) {
+    return (word | (word - ' ' * EACH_BYTE) | (word + EACH_BYTE)) & (EACH_BYTE << 7);
   }
 
   private static int compare(String one, String other) {
