@@ -129,7 +129,7 @@ public final class FinalsCheck {
 
     CheckStatistics.Counts check() {
       recount.byMerchant(window, this::add);
-      finals.compare(window, expected, seen.failures());
+      finals.compare(window, expected, plan.workload().keys(), seen.failures());
       return counts;
     }
 

@@ -5,6 +5,7 @@ import io.tidemark.bench.record.FailureLog;
 import io.tidemark.bench.record.Observations;
 import io.tidemark.bench.traffic.HexKeys;
 import io.tidemark.bench.traffic.StatelessRandom;
+import io.tidemark.bench.workload.KeyStyle;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.result.KeyFilter;
@@ -83,11 +84,12 @@ public final class FinalsChecksums implements ReceivedFinals {
   }
 
   @Override
-  public void compare(long window, Int2ObjectMap<ResultFigures> expected, FailureLog failures) {
+  public void compare(
+      long window, Int2ObjectMap<ResultFigures> expected, KeyStyle style, FailureLog failures) {
     Map<Place, Sums> right = new HashMap<>();
     expected.forEach(
         (merchant, figures) -> {
-          long key = KeyHash.hash(HexKeys.of(merchant));
+          long key = KeyHash.hash(HexKeys.of(merchant, style));
           for (Stage stage : Observations.STAGES) {
             right.merge(
                 new Place(window, stage, KeyFilter.shareOf(key, Workload.REGIONS)),

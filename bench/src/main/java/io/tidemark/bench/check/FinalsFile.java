@@ -1,6 +1,7 @@
 package io.tidemark.bench.check;
 
 import io.tidemark.bench.record.FailureLog;
+import io.tidemark.bench.workload.KeyStyle;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -74,8 +75,9 @@ public final class FinalsFile implements ReceivedFinals, Closeable {
   }
 
   @Override
-  public void compare(long window, Int2ObjectMap<ResultFigures> expected, FailureLog failures) {
-    WindowComparison comparison = new WindowComparison(window, expected, busiest, failures);
+  public void compare(
+      long window, Int2ObjectMap<ResultFigures> expected, KeyStyle style, FailureLog failures) {
+    WindowComparison comparison = new WindowComparison(window, expected, style, busiest, failures);
     for (Kept kept : keptFor(window)) {
       comparison.add(kept.subscriber, kept.stage, withBytes(kept.label, read(kept)));
     }

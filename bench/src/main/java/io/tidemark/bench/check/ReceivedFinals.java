@@ -1,6 +1,7 @@
 package io.tidemark.bench.check;
 
 import io.tidemark.bench.record.FailureLog;
+import io.tidemark.bench.workload.KeyStyle;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -13,5 +14,6 @@ public interface ReceivedFinals {
   /**
    * Compares one window, which has reached every subscriber, with what it should be by merchant.
    */
-  void compare(long window, Int2ObjectMap<ResultFigures> expected, FailureLog failures);
+  void compare(
+      long window, Int2ObjectMap<ResultFigures> expected, KeyStyle style, FailureLog failures);
 }

@@ -4,6 +4,7 @@ import io.tidemark.bench.record.FailureKind;
 import io.tidemark.bench.record.FailureLog;
 import io.tidemark.bench.record.Observations;
 import io.tidemark.bench.traffic.HexKeys;
+import io.tidemark.bench.workload.KeyStyle;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.result.KeyFilter;
@@ -49,6 +50,7 @@ final class WindowComparison {
   WindowComparison(
       long window,
       Int2ObjectMap<ResultFigures> expected,
+      KeyStyle style,
       Set<String> busiest,
       FailureLog failures) {
     this.window = window;
@@ -57,7 +59,8 @@ final class WindowComparison {
     keys = new HashMap<>(2 * expected.size());
     expected.forEach(
         (merchant, figures) ->
-            keys.computeIfAbsent(HexKeys.of(merchant), name -> new Key()).expected = figures);
+            keys.computeIfAbsent(HexKeys.of(merchant, style), name -> new Key()).expected =
+                figures);
   }
 
   void add(int subscriber, Stage stage, ResultBlock block) {

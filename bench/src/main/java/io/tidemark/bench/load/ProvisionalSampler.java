@@ -4,6 +4,7 @@ import io.tidemark.bench.record.FailureKind;
 import io.tidemark.bench.record.Observations;
 import io.tidemark.bench.record.Samples;
 import io.tidemark.bench.traffic.HexKeys;
+import io.tidemark.bench.workload.KeyStyle;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
@@ -28,7 +29,7 @@ final class ProvisionalSampler implements Subscription.Listener {
     List<String> keys =
         IntStream.range(0, all.size())
             .filter(i -> i / Samples.WATCHED_PER_REGION == site.part().index())
-            .mapToObj(i -> HexKeys.of(all.get(i)))
+            .mapToObj(i -> HexKeys.of(all.get(i), seen.plan().workload().keys()))
             .toList();
     if (!keys.isEmpty()) {
       site.reader()
@@ -43,7 +44,7 @@ final class ProvisionalSampler implements Subscription.Listener {
   public void onProvisional(ResultBlock block, int owner) {
     long now = WallClock.nowMicros();
     for (ResultCursor result = block.cursor(); result.next(); ) {
-      int merchant = (int) HexKeys.read(block.bytes(), result.keyOffset(), result.keyLength());
+      int merchant = (int) HexKeys.read(block.bytes(), result.keyOffset(), KeyStyle.DIGITS);
       seen.samples()
           .provisionals()
           .add(

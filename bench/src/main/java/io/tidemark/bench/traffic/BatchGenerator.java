@@ -121,7 +121,12 @@ public final class BatchGenerator {
       HexKeys.write(event.device(), device, 0);
     }
     out.add(
-        event.isSignal() ? Kind.SIGNAL : Kind.AUTHORIZATION, key, id, device, event.amount(), sent);
+        event.isSignal() ? Kind.SIGNAL : Kind.AUTHORIZATION,
+        HexKeys.withName(key, plan.workload().keys().nameLength(event.merchant())),
+        id,
+        device,
+        event.amount(),
+        sent);
   }
 
   private void gatherResend(GeneratedEvent event, int firstTick) {

@@ -185,7 +185,7 @@ public final class GeneratedEvent {
     IdText.write(workload.ids(), id(), id);
     return new Event(
         new String(id, StandardCharsets.US_ASCII),
-        role() == EventCase.KEYLESS ? "" : HexKeys.of(merchant()),
+        role() == EventCase.KEYLESS ? "" : HexKeys.of(merchant(), workload.keys()),
         isSignal() ? Kind.SIGNAL : Kind.AUTHORIZATION,
         amount(),
         plan.settings().matchDevice() ? HexKeys.of(device()) : null,

@@ -1,10 +1,15 @@
 package io.tidemark.bench.traffic;
 
+import io.tidemark.bench.workload.KeyStyle;
 import io.tidemark.wire.LittleEndian;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
-/** Keys and devices are 8 hexadecimal digits. */
+/** Devices are 8 hexadecimal digits, and keys begin with 8. */
 public final class HexKeys {
+  private static final byte[] NAME =
+      " EXEMPLO COMERCIO E DISTRIBUICAO DE MATERIAIS E FERRAGEM"
+          .getBytes(StandardCharsets.US_ASCII);
 
   private HexKeys() {}
 
@@ -20,9 +25,23 @@ public final class HexKeys {
   }
 
   public static String of(int value) {
-    byte[] digits = new byte[8];
-    write(value, digits, 0);
-    return new String(digits, StandardCharsets.US_ASCII);
+    return of(value, KeyStyle.HEX);
+  }
+
+  public static String of(int merchant, KeyStyle style) {
+    byte[] digits = new byte[KeyStyle.DIGITS];
+    write(merchant, digits, 0);
+    return new String(withName(digits, style.nameLength(merchant)), StandardCharsets.US_ASCII);
+  }
+
+  /** It is the array of the digits itself, if nothing follows them. */
+  static byte[] withName(byte[] digits, int nameLength) {
+    if (nameLength == 0) {
+      return digits;
+    }
+    byte[] key = Arrays.copyOf(digits, digits.length + nameLength);
+    System.arraycopy(NAME, 0, key, digits.length, nameLength);
+    return key;
   }
 
   /** What eight digits stand for, from 0 to 2^32 - 1, or a negative number if they are none. */

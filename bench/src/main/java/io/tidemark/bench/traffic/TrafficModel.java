@@ -124,7 +124,7 @@ public final class TrafficModel {
             entry ->
                 IntStream.range(0, workload.hot().get(entry).merchants())
                     .map(member -> hotRank(entry, member)))
-        .mapToObj(rank -> HexKeys.of(merchantOfRank(rank)));
+        .mapToObj(rank -> HexKeys.of(merchantOfRank(rank), plan.workload().keys()));
   }
 
   /** The keys that every subscriber gets: those with the most traffic at their peak. */
@@ -142,7 +142,7 @@ public final class TrafficModel {
     return shares.keySet().stream()
         .sorted(Comparator.comparingDouble(rank -> -requireNonNull(shares.get(rank))))
         .limit(BUSIEST)
-        .map(rank -> HexKeys.of(merchantOfRank(rank)))
+        .map(rank -> HexKeys.of(merchantOfRank(rank), plan.workload().keys()))
         .toList();
   }
 

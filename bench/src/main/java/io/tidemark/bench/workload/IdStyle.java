@@ -6,7 +6,7 @@ public enum IdStyle {
   HEX(16),
   /** A random UUID, which nodes pack into 16 bytes. */
   UUID(36),
-  /** {@code evt_} and 16 letters and digits, which nodes can't pack. */
+  /** {@code evt_} and 16 letters and digits, which nodes pack into 12 bytes. */
   TEXT(20);
 
   private final int length;

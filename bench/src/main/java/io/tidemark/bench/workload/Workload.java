@@ -29,6 +29,7 @@ public record Workload(
     List<Hot> hot,
     ClockSpec.Limits clocks,
     IdStyle ids,
+    KeyStyle keys,
     List<WorkloadFault> faults) {
 
   public static final int REGIONS = 6;

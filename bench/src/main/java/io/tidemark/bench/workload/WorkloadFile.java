@@ -102,6 +102,7 @@ public final class WorkloadFile {
         hot(file, merchants),
         file.object("clocks", WorkloadFile::clocks),
         ids(file),
+        keys(file),
         faults(file));
   }
 
@@ -195,6 +196,14 @@ public final class WorkloadFile {
       throw file.bad("ids", "is '" + name + "', but must be hex, uuid or text");
     }
     return IdStyle.valueOf(name.toUpperCase(Locale.ROOT));
+  }
+
+  private static KeyStyle keys(StrictJsonObject file) {
+    String name = file.has("keys") ? file.text("keys") : "hex";
+    if (!List.of("hex", "names").contains(name)) {
+      throw file.bad("keys", "is '" + name + "', but must be hex or names");
+    }
+    return KeyStyle.valueOf(name.toUpperCase(Locale.ROOT));
   }
 
   private static ClockSpec.Limits clocks(StrictJsonObject clocks) {
