@@ -39,6 +39,8 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [journal-format.md](journal-format.md) | How did lanes first lie on disk, and how is a torn tail told from damage? |
 | [one-history.md](one-history.md) | How do lanes and archives share one file format, copier, policy and scrubber? |
 | [chunks.md](chunks.md) | Why is each entry of a lane written twice, and what does that cost? |
+| [columns.md](columns.md) | How are saved events encoded once, and kept small when a section has two of them? |
+| [json-ingest.md](json-ingest.md) | Why do posted events have a second parser, and what keeps the two alike? |
 | [format-versions.md](format-versions.md) | How does old data stay readable, how does a test notice a changed format, and what does an upgrade cost? |
 | [copying-history.md](copying-history.md) | How does a new holder vote at once, and get a lane's past afterwards? |
 | [lost-history.md](lost-history.md) | How does `--gone` know what it would lose, and what becomes of history that no disk has? |

@@ -1,0 +1,63 @@
+package io.tidemark.cli.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.event.Event;
+import io.tidemark.lane.EntryContent;
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.time.Stamp;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class EntryDecoderTest {
+  private static final List<String> ALPHABETS = List.of("09af", "-_0Az", "a :~");
+
+  private final Random random = new Random(1);
+
+  @Test
+  void itReadsWhatNodesWriteInSharedSectionsAndInTheirOwn() {
+    for (int count = 1; count < 5_000; count *= 3) {
+      EntryContent content = new EntryContent(40);
+      Map<Integer, List<Event>> written = new TreeMap<>();
+      for (int i = 0; i < count; i++) {
+        int partition = random.nextBoolean() ? 7 : random.nextInt(40);
+        Event event = anyEvent();
+        content.events().add(partition, event, i % 50 == 9 ? List.of("EUR") : List.of());
+        written.computeIfAbsent(partition, first -> new ArrayList<>()).add(event);
+      }
+      written.values().forEach(events -> events.sort(Comparator.comparing(Event::kind)));
+      LaneEntry entry = new LaneEntry(content.writeTo(LaneEntry.header(0, 0, 0)).toBytes());
+
+      assertThat(EntryDecoder.byPartition(entry)).isEqualTo(written);
+    }
+  }
+
+  private Event anyEvent() {
+    String id =
+        random.nextInt(4) == 0
+            ? new UUID(random.nextLong(), random.nextLong()).toString()
+            : text(ALPHABETS.get(random.nextInt(ALPHABETS.size())), 64);
+    String key = "shop " + text("a\u00e9", 125);
+    Event event =
+        random.nextBoolean()
+            ? Event.signal(id, key)
+            : Event.authorization(id, key, random.nextInt());
+    long earliest = 1_800_000_000_000_000L + random.nextInt(300);
+    event = event.withStamp(new Stamp(earliest, earliest + random.nextInt(2)));
+    return random.nextInt(9) == 0 ? event.withDevice(text("dD", 256)) : event;
+  }
+
+  private String text(String alphabet, int longest) {
+    StringBuilder text = new StringBuilder();
+    random
+        .ints(1L + random.nextInt(longest), 0, alphabet.length())
+        .forEach(i -> text.append(alphabet.charAt(i)));
+    return text.toString();
+  }
+}
