@@ -27,6 +27,7 @@ final class SegmentWriter {
   private HeldFile held;
   private @Nullable HeldFile markFile;
   private boolean markIsSynced;
+  private SyncedMark syncedUpTo = SyncedMark.START;
   private long segment;
   private long size;
   private long meanBatchBytes;
@@ -46,7 +47,7 @@ final class SegmentWriter {
   }
 
   /**
-   * If it fails before the sync, it may be called again with the same batch.
+   * Unless a sync has failed, it may be called again with the same batch.
    *
    * @return false if the segment has been deleted or replaced, so that the batch is not saved
    */
@@ -61,6 +62,28 @@ final class SegmentWriter {
       size = first.offset();
       previous.file().close();
     }
+    SyncedMark end = new SyncedMark(last.segment(), last.end());
+    // Written again, the zeros after each piece would for a moment hide records that a mark covers.
+    if (!end.equals(syncedUpTo)) {
+      appendAndSync(batch, first, last);
+      syncedUpTo = end;
+    }
+    if (held.isDisplaced()) {
+      clusterFile.requireFolder();
+      return false;
+    }
+    noteEnds(batch);
+    boolean hasEvents = batch.stream().anyMatch(JournalRecord::hasEvents);
+    mark(last, hasEvents && outerMark.isEmpty());
+    if (outerMark.isPresent()) {
+      // The batch waits for this one, since an old one would vouch for an old snapshot.
+      outerMark.get().write(end, hasEvents);
+    }
+    return true;
+  }
+
+  private void appendAndSync(List<JournalRecord> batch, RecordHeader first, RecordHeader last)
+      throws IOException {
     Disk.File file = held.file();
     Slices gathered = new Slices();
     for (JournalRecord record : batch) {
@@ -80,18 +103,6 @@ final class SegmentWriter {
       }
     }
     file.sync();
-    if (held.isDisplaced()) {
-      clusterFile.requireFolder();
-      return false;
-    }
-    noteEnds(batch);
-    boolean hasEvents = batch.stream().anyMatch(JournalRecord::hasEvents);
-    mark(last, hasEvents && outerMark.isEmpty());
-    if (outerMark.isPresent()) {
-      // The batch waits for this one, since an old one would vouch for an old snapshot.
-      outerMark.get().write(new SyncedMark(last.segment(), last.end()), hasEvents);
-    }
-    return true;
   }
 
   private void noteEnds(List<JournalRecord> records) {

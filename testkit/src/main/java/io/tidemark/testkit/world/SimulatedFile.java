@@ -3,6 +3,7 @@ package io.tidemark.testkit.world;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.wire.Slices;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ final class SimulatedFile implements Disk.File {
   private static final int LARGEST_HOLE = 2 << 20;
 
   private static final int SECTOR = 512;
+  private static final int BLOCK = 4096;
 
   /** A write, or with no bytes a truncation. */
   private record Change(int position, byte @Nullable [] bytes) {}
@@ -67,6 +69,16 @@ final class SimulatedFile implements Disk.File {
     times = disk.timesOfWrite();
     cache.write(Math.toIntExact(position), from, offset, length);
     unsynced.add(new Change((int) position, Arrays.copyOfRange(from, offset, offset + length)));
+  }
+
+  /** As on a real disk, zeros take the place of whatever else is in the last block. */
+  @Override
+  public void appendToLog(long position, Slices bytes) throws IOException {
+    int end = Math.toIntExact(position + bytes.sizeBytes());
+    byte[] rest = new byte[Math.max(0, Math.min(-end & BLOCK - 1, cache.size() - end))];
+    cache.read(end, rest, 0, rest.length);
+    byte[] zeros = new byte[rest.length];
+    writeOnce(position, Arrays.equals(rest, zeros) ? bytes : new Slices().add(bytes).add(zeros));
   }
 
   @Override
