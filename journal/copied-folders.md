@@ -81,11 +81,12 @@ The second is what kept `mark_dir` off. Receipts wait for it, and a missing mark
 | **The seal's serial, noted beside the cluster file** | Originals, and snapshots from before the last seal | One rename every 10 s, on no receipt's path. A missing note says nothing |
 | **`adopt` breaks the seal of an original that it can see** | A copy of the cluster file with its data | The original stays adoptable, so a wrong guess loses nothing |
 
-The note is a counter and no time, so clocks have no say. Each seal takes a number beyond the note's, which covers a folder that was emptied in between.
+The note is a counter, so no clock can hide an old folder. Each seal takes a number beyond the note's, which covers a folder that was emptied in between.
 It is written after the seal is durable, so no power cut puts it ahead. Only a current holder writes it: otherwise one start on a copy, or on an unmounted volume, would condemn the real folder.
 A quarter of the simulation's seeds have notes, and the others keep the harder case.
 
-One false alarm is known. A volume that leaves a machine, is emptied elsewhere and comes back may have a lower number than that machine's note. Its node then catches up by itself.
+A bare counter [raised a false alarm](bugs/note-condemns-a-newer-folder.md) for a folder that was begun on another machine. So a holder's number is at least the clock's seconds.
+The alarm remains if the first machine's clock was once far ahead.
 
 ## Two more ways to lose without a word
 

@@ -117,8 +117,9 @@ public final class FolderCheck {
     boolean hasRecords = !replay.scan().records().isEmpty();
     boolean isBehindNote =
         hasRecords && seal.isPresent() && seal.get().serial() < SealNote.read(disk);
-    // Release 926ea8bf notes nothing, so its folder may be the later one all the same.
-    if (isBehindNote && seal.get().serial() > 0) {
+    // Release 926ea8bf notes nothing, so its folder may be the later one all the same. So may one
+    // with the first seal, which a crash can leave on the way to a serial beyond the note.
+    if (isBehindNote && seal.get().serial() > 1) {
       return FolderFinding.SUPERSEDED;
     }
     if (seal.isEmpty()

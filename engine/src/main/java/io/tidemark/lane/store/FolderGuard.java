@@ -220,6 +220,7 @@ public final class FolderGuard {
         new Seal.Facts(now, true, appender.syncedUpTo(), needed, old.markId(), old.hasOuterMark());
     boolean isHolder = holdsEntries();
     SyncedMark proven = isHolder && now == FolderFinding.NONE ? facts.synced() : SyncedMark.START;
+    long leastSerial = isHolder ? SealNote.leastSerial(host.clock()) : 0;
     worker.attempt(
         () -> {
           clusterFile.requireFolder();
@@ -229,7 +230,7 @@ public final class FolderGuard {
                     appender.replace(
                         "may have been overwritten with a backup", () -> renew(now, needed, true));
           }
-          Seal renewed = last.renew(host.disk(), facts);
+          Seal renewed = last.renew(host.disk(), facts, leastSerial);
           Optional<String> unnoted =
               isHolder ? SealNote.write(host.disk(), renewed) : Optional.empty();
           return () -> {

@@ -105,10 +105,15 @@ record Seal(long serial, long changedNanos, Seal.Facts facts) {
    * Its serial is beyond the {@link SealNote}, so a folder must be judged before this.
    */
   Seal renew(Disk disk, Facts newer) throws IOException {
+    return renew(disk, newer, 0);
+  }
+
+  /** The same, with a serial of at least that much. */
+  Seal renew(Disk disk, Facts newer, long leastSerial) throws IOException {
     long noted = SealNote.read(disk);
     // The first serial is always 1, by which a folder that has never been sealed is known.
-    Seal last = serial == 0 && noted > 0 ? write(disk, 1, newer) : this;
-    return write(disk, Math.max(last.serial, noted) + 1, newer);
+    Seal last = serial == 0 && Math.max(noted, leastSerial) > 0 ? write(disk, 1, newer) : this;
+    return write(disk, Math.max(leastSerial, Math.max(last.serial, noted) + 1), newer);
   }
 
   private static Seal write(Disk disk, long serial, Facts facts) throws IOException {

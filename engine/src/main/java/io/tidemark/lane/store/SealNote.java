@@ -1,7 +1,10 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.host.ClockSource;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +21,16 @@ final class SealNote {
   private static final String PREFIX = "seal-";
 
   private SealNote() {}
+
+  /**
+   * A holder's serial keeps up with the clock's seconds. So a folder that was begun or restored
+   * elsewhere is not behind this machine's note of an earlier one. No order on one machine rests on
+   * that, and a wrong clock hides nothing.
+   */
+  static long leastSerial(ClockSource clock) {
+    Stamp now = clock.read();
+    return now == null ? 0 : now.earliest() / Micros.SECOND;
+  }
 
   /** 0 if there is none, or it can't be read. */
   static long read(Disk data) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -140,6 +141,76 @@ class FolderGuardTest {
       disk.rollBackTo(snapshot);
       assertStartFinds(FolderFinding.SUPERSEDED);
       machine.crash();
+    }
+  }
+
+  /** The first machine's note is from a long life of an earlier folder. */
+  @Test
+  void aFolderThatWasBegunOnAnotherMachineCanBeMovedToTheFirst() throws IOException {
+    SimulatedDisk notes = disk.addNoteDevice();
+    begin();
+    world.runFor(100 * SECOND);
+    machine.crash();
+    SimulatedDisk firstMachine = notes.snapshot();
+    notes.wipe();
+    disk.wipe();
+    world.runFor(20 * SECOND);
+    begin();
+    machine.crash();
+
+    notes.rollBackTo(firstMachine);
+    move();
+
+    assertThat(FolderCheck.adopt(disk, false)).isEmpty();
+    assertStartFinds(FolderFinding.ADOPTED);
+  }
+
+  @Test
+  void aClockThatGoesBackHidesNoSnapshot() {
+    disk.addNoteDevice();
+    begin();
+    SimulatedDisk snapshot = disk.snapshot();
+    machine.clock().jump(-3600 * SECOND);
+    world.runFor(11 * SECOND);
+    assertStartFinds(FolderFinding.NONE);
+    machine.crash();
+    disk.rollBackTo(snapshot);
+
+    assertStartFinds(FolderFinding.SUPERSEDED);
+  }
+
+  @Test
+  void noPowerCutKeepsAFolderWithADamagedSealFromBeingAdopted() throws IOException {
+    disk.addNoteDevice();
+    for (int change = 1; change <= 15; change++) {
+      begin();
+      machine.crash();
+      disk.corrupt("lanes/seal", 6);
+      cutPowerAt(change);
+
+      assertThat(FolderCheck.adopt(disk, false)).isEmpty();
+    }
+  }
+
+  /** Each record is a write of its own here, as each megabyte usually is. */
+  @Test
+  void aBatchThatWaitsForTheOuterMarkIsNotDamagedByAnotherTry() {
+    machine.setTuning(size -> size == SizeLimit.JOURNAL_WRITE_BYTES ? 1 : size.usual());
+    SimulatedDisk device = disk.addMarkDevice();
+    for (int round = 0; round < 40; round++) {
+      begin();
+      for (int entry = 0; entry < 4; entry++) {
+        log().append(0, new LaneEntry(LaneEntry.header(0, 0, 0).raw(new byte[40]).toBytes()));
+      }
+      device.refuseCall(1);
+      requireNonNull(journal).sync(() -> {});
+      world.runFor(SECOND / 10);
+      disk.cutPowerAtChange(2);
+      world.runFor(SECOND);
+      disk.repair();
+
+      assertStartFinds(FolderFinding.NONE);
+      assertThat(requireNonNull(journal).hasSetAsideData()).isFalse();
     }
   }
 
