@@ -12,3 +12,4 @@ A holder heard its own earlier incarnation, took itself for replaced, and exited
 **Three false alarms.** If nobody knows the first life, the lane rightly begins again. Seeds 42000944 and 42005080 then failed `LOGS_AGREE`, because the check forgot the first life only entry by entry, and only while the node was joining.
 In `--disasters` seed 52000149 every disk was lost, and only the nodes' own layouts had it joining again.
 The check now keeps each life apart, and lets only an entry without events begin one. An entry that differs from the present life's, and is in no earlier one, still fails.
+So does one from an earlier life if either has events. Once a node has joined, its lane may begin again only while no running node knows that.

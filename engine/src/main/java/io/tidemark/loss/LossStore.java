@@ -1,10 +1,12 @@
 package io.tidemark.loss;
 
+import io.tidemark.cluster.Settings;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.History;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
+import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
 import io.tidemark.host.StateSaver;
 import io.tidemark.host.UnusableFolderException;
@@ -44,6 +46,11 @@ public final class LossStore {
     staging = host.worker("salvage", host.loop());
     records = state.records();
     saver = new StateSaver<>(host, LossState.FILE, this::onSaved);
+  }
+
+  /** Whether a start on that folder must first bring it in line with a record. It blocks. */
+  public static boolean awaitsInstall(Disk disk, Settings settings) throws IOException {
+    return LossState.savedOn(disk, settings).stage() instanceof LossState.Installing;
   }
 
   /** No peer could give them back, and the incomplete windows would pass for final. */

@@ -121,9 +121,9 @@ public final class FaultAllowances {
     copied.set(node);
   }
 
-  /** Whether a start may have to note that the folder is a copy, or act on the record of a loss. */
-  boolean mustWriteAtStart(int node) {
-    return copied.get(node) || entriesLost;
+  /** Whether a start may have to note that the folder is a copy. */
+  boolean isCopied(int node) {
+    return copied.get(node);
   }
 
   /** An operator gives this disk up, and its node is then started on it all the same. */

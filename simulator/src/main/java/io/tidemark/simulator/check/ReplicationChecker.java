@@ -436,8 +436,14 @@ public final class ReplicationChecker {
   }
 
   /** If every disk is lost, the nodes' own layouts may go back to before the node had joined. */
-  private static boolean isJoining(Layout layout, Lane lane) {
-    return lane.id() < layout.cluster().size() && layout.state(lane.id()) == MemberState.JOINING;
+  private boolean mayBeginAgain(Lane lane) {
+    return !hasJoined(world.layout(), lane)
+        || world.machines().stream()
+            .noneMatch(machine -> machine.isUp() && hasJoined(machine.host().layout(), lane));
+  }
+
+  private static boolean hasJoined(Layout layout, Lane lane) {
+    return lane.id() < layout.cluster().size() && layout.state(lane.id()) != MemberState.JOINING;
   }
 
   private long removed(Lane lane) {
@@ -460,11 +466,7 @@ public final class ReplicationChecker {
             number++;
             if (allowances.mayHaveLostEntries()) {
               history.rewritten.read(
-                  lane,
-                  number,
-                  entry,
-                  isJoining(world.layout(), lane) || isJoining(host.layout(), lane),
-                  world.nowMicros());
+                  lane, number, entry, () -> mayBeginAgain(lane), world.nowMicros());
             } else if (history.read(host.self(), number, entry)) {
               requireSynced(lane.id(), number, entry);
               requireTimely(lane, entry);

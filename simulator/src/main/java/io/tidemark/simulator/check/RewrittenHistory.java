@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * All that a lane has committed since it may have lost entries. Its log may be cut and written anew
@@ -44,7 +45,8 @@ final class RewrittenHistory {
   }
 
   /** The lane of a joining node has no events, and may be begun again with the same numbers. */
-  void read(Lane copy, long number, LaneEntry entry, boolean isJoining, long nowMicros) {
+  void read(
+      Lane copy, long number, LaneEntry entry, BooleanSupplier mayBeginAgain, long nowMicros) {
     EntryId id = new EntryId(copy.termAt(number), number);
     byte[] first = entries.putIfAbsent(id, entry.bytes().clone());
     if (!Arrays.equals(first, entry.bytes())) {
@@ -55,11 +57,10 @@ final class RewrittenHistory {
         }
       }
       promised(entry.frontier());
-      if (first == null
-          || earlierLives.stream().anyMatch(life -> Arrays.equals(life.get(id), entry.bytes()))) {
+      if (first == null || isHarmlessRelic(id, entry, new LaneEntry(first))) {
         return;
       }
-      if (isJoining && LaneHistory.eventsOf(entry).isEmpty()) {
+      if (LaneHistory.eventsOf(entry).isEmpty() && mayBeginAgain.getAsBoolean()) {
         earlierLives.add(Map.copyOf(entries));
         entries.clear();
         entries.put(id, entry.bytes().clone());
@@ -67,6 +68,13 @@ final class RewrittenHistory {
         conflicts.add("lane %d has two entries %s".formatted(copy.id(), id));
       }
     }
+  }
+
+  /** An earlier life's entry may stand in the present one's place only if no event is at stake. */
+  private boolean isHarmlessRelic(EntryId id, LaneEntry entry, LaneEntry present) {
+    return earlierLives.stream().anyMatch(life -> Arrays.equals(life.get(id), entry.bytes()))
+        && LaneHistory.eventsOf(entry).isEmpty()
+        && LaneHistory.eventsOf(present).isEmpty();
   }
 
   void promised(long frontier) {

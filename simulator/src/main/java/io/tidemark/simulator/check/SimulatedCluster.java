@@ -18,6 +18,7 @@ import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.loss.LossStore;
 import io.tidemark.node.GracefulShutdown;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeStatus;
@@ -33,6 +34,7 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -538,6 +540,15 @@ public final class SimulatedCluster {
     return value -> world.loop().schedule(CLIENT_DELAY_MICROS, () -> client.accept(value));
   }
 
+  private boolean hasRecordToInstall(int node) {
+    try {
+      return LossStore.awaitsInstall(
+          world.machine(node).disk().snapshot(), world.layout().settings());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /**
    * A failed sync is a cause, and so are flipped bytes that only a restart can get past. A start
    * may also be refused if the disk can't be read, or is both full and not yet whole.
@@ -549,7 +560,8 @@ public final class SimulatedCluster {
     if (cause instanceof DiskUnavailableException error) {
       boolean needsRoom =
           allowances.wasCorrupted(node)
-              || allowances.mustWriteAtStart(node)
+              || allowances.isCopied(node)
+              || hasRecordToInstall(node)
               || !world.machine(node).disk().paths().contains("lanes/cluster");
       Promise.NO_HALTS.require(
           starting && (needsRoom || !(error.getCause() instanceof SimulatedDisk.NoSpace)),

@@ -314,6 +314,9 @@ final class Disasters {
             case DAMAGED -> damageJournal(node, disk);
             case MISLAID -> nodes.allowances().mislaid(node);
           }
+          if (harm == Harm.RESTORED || harm == Harm.REVERTED || harm == Harm.MOVED) {
+            nodes.allowances().copied(node);
+          }
         });
     if (!lost.isEmpty()) {
       nodes.losses().strike();
