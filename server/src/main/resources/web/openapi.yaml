@@ -337,6 +337,32 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Effect"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/configure:
+    post:
+      operationId: configure
+      x-right: administer
+      summary: Change where copies go. `moving` is true in status and in the list of members until they have arrived.
+      description: Repeating it is safe, at any node. 409 says why it is refused, and 503 that it can't be decided now, as during a stall.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [settings]
+              properties:
+                settings:
+                  type: object
+                  description: "`survive`, `owner_regions`, `region.NAME` or `zone.NODE`. All are changed, or none."
+                  additionalProperties: {type: string}
+                  example: {survive: two-nodes, region.sydney: "tokyo:105,singapore:92"}
+                dry_run: {type: boolean}
+      responses:
+        "200":
+          description: What moves, and `survive`, `survives` and `owner_regions` as they will be afterwards.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Effect"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/members/gone:
     post:
       operationId: declareGone
@@ -727,6 +753,7 @@ components:
         survives: {enum: [none, one, two-nodes, two-regions], description: "The highest level that it meets now, if stand-ins have replaced the nodes that are away."}
         survives_nodes: {type: integer, description: How many more nodes may fail at once without stopping finals.}
         survives_regions: {type: integer, description: The same for regions.}
+        moving: {type: boolean, description: "Holders or owners are moving after `/v1/configure`. Meanwhile `survives` is no more than the old placement did."}
         holders: {type: integer, description: How many voters each lane has.}
         owner_regions: {type: array, items: {type: string}, description: The regions that compute keys when all are well.}
         ready: {type: boolean}
@@ -793,10 +820,12 @@ components:
         survives: {enum: [none, one, two-nodes, two-regions], description: "The highest level that it meets now, by the copies that work."}
         survives_nodes: {type: integer, description: How many more nodes may fail at once without stopping finals.}
         survives_regions: {type: integer, description: The same for regions.}
+        moving: {type: boolean, description: "Holders or owners are moving after `/v1/configure`. Meanwhile `survives` is no more than the old placement did."}
         holders: {type: integer, description: How many voters each lane has.}
         owner_regions: {type: array, items: {type: string}, description: The regions that compute keys when all are well.}
         whole: {type: boolean, description: "Whether every node answered and is whole, but for joining nodes that do not answer."}
         regions: {type: array, items: {type: string}}
+        round_trip_ms: {type: array, items: {type: array, items: {type: integer}}, description: "Between the regions, in their order."}
         nodes:
           type: array
           items:
@@ -846,6 +875,14 @@ components:
         partition_copies: {type: integer, description: "The partitions, times the owners of each."}
         partition_copies_moved: {type: integer}
         lane_copies_moved: {type: integer}
+        version: {type: integer, description: The list of members has the change from this version on.}
+        survive: {enum: [one, two-nodes, two-regions], description: "From here on: only of `/v1/configure`, and as in `Members` once the copies have moved."}
+        survives: {enum: [none, one, two-nodes, two-regions]}
+        survives_nodes: {type: integer}
+        survives_regions: {type: integer}
+        moving: {type: boolean, description: Whether holders or owners have yet to move.}
+        holders: {type: integer}
+        owner_regions: {type: array, items: {type: string}}
 
     Problem:
       type: object

@@ -10,6 +10,7 @@ import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.UpCommand;
 import io.tidemark.cli.use.AdoptCommand;
 import io.tidemark.cli.use.ClockCommand;
+import io.tidemark.cli.use.ConfigureCommand;
 import io.tidemark.cli.use.EventsCommand;
 import io.tidemark.cli.use.FoundCommand;
 import io.tidemark.cli.use.GetCommand;
@@ -53,6 +54,7 @@ public final class Main {
           DownCommand.class,
           FaultCommand.class,
           MembersCommand.class,
+          ConfigureCommand.class,
           AdoptCommand.class,
           RestoreCommand.class,
           AuditCommand.class,

@@ -8,6 +8,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.SilenceLimit;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
@@ -40,7 +41,7 @@ public final class RegionFailureDetector {
   private static final long GONE_AFTER_MICROS = 3 * Timing.EXPIRY_MICROS;
 
   private final Host host;
-  private final List<Region> regions;
+  private final List<Region> regions = new ArrayList<>();
   private final Alarm alarm;
   private BooleanSupplier idle = () -> true;
   private IntConsumer suspect = node -> {};
@@ -50,7 +51,6 @@ public final class RegionFailureDetector {
 
   RegionFailureDetector(Host host) {
     this.host = host;
-    regions = host.layout().cluster().regions().names().stream().map(name -> new Region()).toList();
     alarm = new Alarm(host.loop(), this::review);
   }
 
@@ -67,8 +67,16 @@ public final class RegionFailureDetector {
       long now = host.loop().nowMicros();
       returnedAtMicros = now - heardAnyAtMicros > Timing.FAILOVER_MICROS ? now : returnedAtMicros;
       heardAnyAtMicros = now;
-      regions.get(host.layout().cluster().region(node)).heard(node, now);
+      regionOf(node).heard(node, now);
     }
+  }
+
+  private Region regionOf(int node) {
+    int region = host.layout().cluster().region(node);
+    while (regions.size() <= region) {
+      regions.add(new Region());
+    }
+    return regions.get(region);
   }
 
   /** Whether this node hears no other region, or its connections are only just coming back. */
@@ -76,7 +84,7 @@ public final class RegionFailureDetector {
     long now = host.loop().nowMicros();
     return (now - heardAnyAtMicros > CUT_OFF_AFTER_MICROS
             || now - returnedAtMicros < Timing.FAILOVER_MICROS)
-        && IntStream.range(0, regions.size())
+        && IntStream.range(0, host.layout().cluster().regions().names().size())
                 .filter(region -> host.layout().nodesIn(region).length > 0)
                 .count()
             >= MIN_REGIONS;

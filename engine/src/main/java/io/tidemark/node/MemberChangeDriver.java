@@ -20,8 +20,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Finishes the changes that operators begin. It activates a joining node once its lane runs, and
- * retires a leaving node once its lane is closed and no copy depends on it any more.
+ * Finishes the changes that operators begin. It activates a joining node once its lane runs,
+ * retires a leaving node once its lane is closed and no copy depends on it any more, and ends a
+ * move once every lane and partition has arrived.
  *
  * <p>To save messages, only the first active node that is up asks the others how far they are, and
  * a few more join in if that takes long, since it may not get every answer. It is not in charge: if
@@ -63,9 +64,10 @@ final class MemberChangeDriver {
     Layout layout = host.layout();
     int[] joining = layout.nodes(MemberState.JOINING);
     int[] leaving = layout.nodes(MemberState.LEAVING);
-    roundsUnfinished = joining.length + leaving.length > 0 ? roundsUnfinished + 1 : 0;
+    boolean copiesMove = leaving.length > 0 || layout.movingFrom().isPresent();
+    roundsUnfinished = joining.length > 0 || copiesMove ? roundsUnfinished + 1 : 0;
     if (roundsUnfinished > 0 && isAmongFirstUp(layout) && !proposing) {
-      int[] asked = leaving.length > 0 ? layout.members() : joining;
+      int[] asked = copiesMove ? layout.members() : joining;
       survey.ask(asked, periodMicros, seen -> judge(layout, seen));
     }
   }
@@ -79,6 +81,9 @@ final class MemberChangeDriver {
               .collect(Collectors.toMap(PeerStatus::node, PeerStatus::copies));
       activate(layout.nodes(MemberState.JOINING), reports);
       retire(layout, reports);
+      if (!proposing && layout.movingFrom().isPresent() && hasMoved(layout, reports)) {
+        propose(new MemberChange.Settle(layout.version()));
+      }
     }
   }
 
@@ -166,6 +171,39 @@ final class MemberChangeDriver {
             .toList();
     return going.size() > layout.holdersPerLane() / 2
         && going.stream().anyMatch(node -> layout.isMember(node) && !failureDetector.isAway(node));
+  }
+
+  /**
+   * Whether each open lane and each partition works on the nodes that the layout names. One that is
+   * down or impaired has a stand-in, as at any other time. History may still be on its way.
+   */
+  private boolean hasMoved(Layout layout, Map<Integer, ReplicaStatus> reports) {
+    IntPredicate isWell =
+        node -> !failureDetector.isAway(node) && !failureDetector.isImpaired(node);
+    IntPredicate hasAllItsWork =
+        node ->
+            reports.containsKey(node)
+                && reports
+                    .get(node)
+                    .partitions()
+                    .containsAll(IntList.of(layout.partitionsOf(node)));
+    Map<Integer, List<Integer>> holders = new TreeMap<>();
+    for (ReplicaStatus report : reports.values()) {
+      report.lanes().stream()
+          .filter(ReplicaStatus.HeldLane::leads)
+          .forEach(copy -> holders.put(copy.lane(), copy.holders()));
+    }
+    int[] active = layout.nodes(MemberState.ACTIVE);
+    return IntStream.of(active).filter(isWell).allMatch(hasAllItsWork)
+        && IntStream.of(active)
+            .allMatch(
+                lane -> {
+                  List<Integer> present = holders.getOrDefault(lane, List.of());
+                  return present.size() == layout.holdersPerLane()
+                      && IntStream.of(layout.holders(lane))
+                          .filter(isWell)
+                          .allMatch(present::contains);
+                });
   }
 
   private static boolean isMajority(int[] nodes, IntPredicate test) {

@@ -51,6 +51,10 @@ public final class Redundancy {
     IntStream.of(layout.members()).filter(this::isAwaited).forEach(this::judgeLane);
     judgePartitions();
     judgeClocks();
+    // A lane that is between two sets of holders lists both, and survives only what each does.
+    layout
+        .movingFrom()
+        .ifPresent(old -> survival = survival.min(Survival.of(layout, seen::containsKey)));
     for (PeerStatus one : seen.values()) {
       one.copies().missing().forEach(what -> missingCopies.add(name(one.node()) + ": " + what));
     }

@@ -82,8 +82,15 @@ final class OtherOwners {
                 stays.and(failureDetector::isAvailable), failureDetector::hasRoomToStandIn));
   }
 
+  /** Those, and the nodes from which it is moving, which may be the only ones that have it. */
+  private IntStream likelyOwners(int partition) {
+    return IntStream.concat(
+        IntStream.of(placed(partition)),
+        host.layout().formerOwners(partition).filter(failureDetector::isAvailable));
+  }
+
   void announce(int partition, OwnerStatus own) {
-    IntStream.concat(IntStream.of(host.layout().owners(partition)), IntStream.of(placed(partition)))
+    IntStream.concat(IntStream.of(host.layout().owners(partition)), likelyOwners(partition))
         .distinct()
         .filter(node -> node != host.self())
         .forEach(
@@ -154,8 +161,7 @@ final class OtherOwners {
   /** Whether there is news from every other node that should compute the partition. */
   boolean haveAllAnswered(int partition) {
     Map<Integer, Heard> news = heard.getOrDefault(partition, Map.of());
-    return IntStream.of(placed(partition))
-        .allMatch(node -> node == host.self() || news.containsKey(node));
+    return likelyOwners(partition).allMatch(node -> node == host.self() || news.containsKey(node));
   }
 
   boolean anyCaughtUp(int partition) {

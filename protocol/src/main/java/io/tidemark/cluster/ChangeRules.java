@@ -5,6 +5,7 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -24,6 +25,12 @@ final class ChangeRules {
     } else if (change instanceof MemberChange.Leave leave) {
       return unlessIn(layout, leave.nodes(), EnumSet.of(MemberState.JOINING, MemberState.ACTIVE))
           .or(() -> tooFewLeft(layout, leave.nodes()));
+    } else if (change instanceof MemberChange.Configure configure) {
+      return toConfigure(layout.tables(), configure.values());
+    } else if (change instanceof MemberChange.Settle settle) {
+      return layout.movingFrom().isPresent() && settle.version() == layout.version()
+          ? Optional.empty()
+          : Optional.of("Another change came first.");
     }
     List<MemberChange.ClosedLane> lanes = ((MemberChange.Retire) change).lanes();
     if (lanes.stream().anyMatch(one -> !Micros.isTime(one.reachMicros()))) {
@@ -33,6 +40,16 @@ final class ChangeRules {
         layout,
         lanes.stream().map(MemberChange.ClosedLane::lane).toList(),
         EnumSet.of(MemberState.LEAVING));
+  }
+
+  private static Optional<String> toConfigure(LayoutTables tables, Map<String, String> values) {
+    try {
+      return Reconfiguration.of(tables, values).changesNothingIn(tables)
+          ? Optional.of(Layout.CONFIGURED_ALREADY)
+          : Optional.empty();
+    } catch (IllegalArgumentException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
   }
 
   private static Optional<String> toJoin(Cluster cluster, List<MemberChange.Joiner> joiners) {

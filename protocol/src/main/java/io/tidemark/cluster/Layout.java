@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who holds which lane and who owns which keys. It is a pure function of the cluster as it was
@@ -28,9 +30,13 @@ public final class Layout {
    */
   public static final long ACTIVATION_DELAY_MICROS = 3 * Micros.SECOND;
 
+  /** The {@link #objection} to a {@link MemberChange.Configure} that would change nothing. */
+  public static final String CONFIGURED_ALREADY = "The cluster has these values already.";
+
   private final Cluster founding;
   private final List<Proposal> history;
   private final LayoutTables tables;
+  private final @Nullable Layout movingFrom;
   private final Cluster cluster;
   private final int[][] nodesByRegion;
   private final int activeCount;
@@ -46,13 +52,15 @@ public final class Layout {
 
   /** The layout of a new cluster. */
   public Layout(Cluster founding) {
-    this(founding, List.of(), LayoutTables.found(founding));
+    this(founding, List.of(), LayoutTables.found(founding), null);
   }
 
-  private Layout(Cluster founding, List<Proposal> history, LayoutTables tables) {
+  private Layout(
+      Cluster founding, List<Proposal> history, LayoutTables tables, @Nullable Layout movingFrom) {
     this.founding = founding;
     this.history = history;
     this.tables = tables;
+    this.movingFrom = movingFrom;
     cluster = tables.cluster();
     nodesByRegion = LayoutTables.activeByRegion(cluster, tables.members());
     activeCount = Placement.count(nodesByRegion);
@@ -84,7 +92,13 @@ public final class Layout {
     }
     List<Proposal> longer = new ArrayList<>(history);
     longer.add(proposal);
-    return new Layout(founding, List.copyOf(longer), Rebalancer.apply(tables, proposal));
+    if (proposal.change() instanceof MemberChange.Settle) {
+      return new Layout(founding, List.copyOf(longer), tables, null);
+    }
+    LayoutTables next = Rebalancer.apply(tables, proposal);
+    boolean beginsMove =
+        proposal.change() instanceof MemberChange.Configure && !next.hasSameCopiesAs(tables);
+    return new Layout(founding, List.copyOf(longer), next, beginsMove ? this : movingFrom);
   }
 
   /** Whether another node's {@link #history} is the start of this one, or goes on from it. */
@@ -133,6 +147,22 @@ public final class Layout {
     return founding;
   }
 
+  /**
+   * The same, with the nodes that have joined up to that one, as they joined. No later change
+   * alters it, so the regions that were added for them have only their names.
+   */
+  public Cluster foundingUpTo(int node) {
+    List<Member> members =
+        Stream.concat(founding.members().stream(), joiners().map(MemberChange.Joiner::member))
+            .limit(Math.max(founding.size(), node + 1))
+            .toList();
+    int regions = 1 + members.stream().mapToInt(Member::region).max().orElseThrow();
+    return new Cluster(
+        members,
+        founding.regions().withNames(cluster.regions().names().subList(0, regions), 0),
+        founding.settings());
+  }
+
   /** The accepted changes, in order. */
   public List<Proposal> history() {
     return history;
@@ -141,6 +171,18 @@ public final class Layout {
   /** How many changes have been accepted. Layouts of one cluster and version are the same. */
   public int version() {
     return history.size();
+  }
+
+  /**
+   * The layout before the latest {@link MemberChange.Configure}, until the nodes have said that all
+   * lanes and partitions have moved. That one may have been moving too.
+   */
+  public Optional<Layout> movingFrom() {
+    return Optional.ofNullable(movingFrom);
+  }
+
+  LayoutTables tables() {
+    return tables;
   }
 
   /** Every node that ever was a member, removed ones too, so that numbers never change. */
@@ -197,17 +239,18 @@ public final class Layout {
 
   /** What a node's {@link MemberChange.Joiner} said of it. Empty for a founder. */
   public Map<String, String> details(int node) {
-    return history.stream()
-        .flatMap(
-            one -> (one.change() instanceof MemberChange.Join j ? j.nodes() : noJoiners()).stream())
+    return joiners()
         .filter(joiner -> joiner.name().equals(cluster.name(node)))
         .map(MemberChange.Joiner::details)
         .findFirst()
         .orElse(Map.of());
   }
 
-  private static List<MemberChange.Joiner> noJoiners() {
-    return List.of();
+  private Stream<MemberChange.Joiner> joiners() {
+    return history.stream()
+        .flatMap(
+            one ->
+                one.change() instanceof MemberChange.Join j ? j.nodes().stream() : Stream.empty());
   }
 
   /**
@@ -294,6 +337,16 @@ public final class Layout {
   /** The same, with a stand-in for each that is not available, as far as there are nodes left. */
   public int[] owners(int partition, Availability available) {
     return standIns.replace(owners(partition), available, absent -> absent);
+  }
+
+  /** The other members that may still compute a partition, since it is moving away from them. */
+  public IntStream formerOwners(int partition) {
+    return movingFrom == null
+        ? IntStream.empty()
+        : IntStream.concat(
+                IntStream.of(movingFrom.owners(partition)), movingFrom.formerOwners(partition))
+            .filter(node -> isMember(node) && !Nodes.contains(owners(partition), node))
+            .distinct();
   }
 
   /** How long after a window's end a node hears from the farthest lane, by distance alone. */

@@ -109,6 +109,10 @@ record LayoutTables(
         .toArray(int[][]::new);
   }
 
+  boolean hasSameCopiesAs(LayoutTables other) {
+    return Arrays.deepEquals(holders, other.holders) && Arrays.deepEquals(owners, other.owners);
+  }
+
   boolean isActive(int node) {
     return members.get(node).state() == MemberState.ACTIVE;
   }

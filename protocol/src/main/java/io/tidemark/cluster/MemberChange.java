@@ -9,8 +9,12 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * A change to a running cluster. Operators ask for {@link Join} and {@link Leave}; the nodes
- * themselves follow with {@link Activate} and {@link Retire} when the work is done.
+ * A change to a running cluster. Operators ask for {@link Join}, {@link Leave} and {@link
+ * Configure}; the nodes themselves follow with {@link Activate}, {@link Retire} and {@link Settle}
+ * when the work is done.
+ *
+ * <p>A new kind needs its bytes here, a rule in {@link ChangeRules} and an effect in {@link
+ * Layout#after}. Lanes, feeds, disks and clients carry all kinds alike.
  */
 public sealed interface MemberChange {
   /**
@@ -64,6 +68,16 @@ public sealed interface MemberChange {
    */
   record ClosedLane(int lane, long reachMicros) {}
 
+  /** Changes where copies go. {@link Reconfiguration} says what the names and values mean. */
+  record Configure(Map<String, String> values) implements MemberChange {
+    public Configure {
+      values = Collections.unmodifiableMap(new TreeMap<>(values));
+    }
+  }
+
+  /** Says that every lane and partition has moved to where that version of the layout has it. */
+  record Settle(int version) implements MemberChange {}
+
   /** In words, for a log. {@code cluster} must have all the nodes that it names. */
   default String describe(Cluster cluster) {
     if (this instanceof Join join) {
@@ -72,6 +86,10 @@ public sealed interface MemberChange {
       return activate.nodes().stream().map(cluster::name).toList() + " active";
     } else if (this instanceof Leave leave) {
       return leave.nodes().stream().map(cluster::name).toList() + " leaving";
+    } else if (this instanceof Configure configure) {
+      return configure.values() + " configured";
+    } else if (this instanceof Settle) {
+      return "holders and owners have moved";
     }
     return ((Retire) this).lanes().stream().map(one -> cluster.name(one.lane())).toList()
         + " removed";
@@ -84,6 +102,10 @@ public sealed interface MemberChange {
       return writeNodes(out.int8(1), activate.nodes());
     } else if (this instanceof Leave leave) {
       return writeNodes(out.int8(2), leave.nodes());
+    } else if (this instanceof Configure configure) {
+      return ClusterCodec.writeMap(out.int8(4), configure.values());
+    } else if (this instanceof Settle settle) {
+      return out.int8(5).varint(settle.version());
     }
     return out.int8(3)
         .list(((Retire) this).lanes(), (to, one) -> to.varint(one.lane()).int64(one.reachMicros()));
@@ -96,6 +118,8 @@ public sealed interface MemberChange {
       case 1 -> new Activate(in.list(WireReader::natural));
       case 2 -> new Leave(in.list(WireReader::natural));
       case 3 -> new Retire(in.list(one -> new ClosedLane(one.natural(), one.int64())));
+      case 4 -> new Configure(ClusterCodec.readMap(in));
+      case 5 -> new Settle(in.natural());
       default -> throw new MalformedException("There is no change of type " + type + ".");
     };
   }

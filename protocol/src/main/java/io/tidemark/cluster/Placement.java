@@ -6,8 +6,8 @@ import java.util.stream.IntStream;
 
 /**
  * The rule by which a {@link Layout} places copies: the settings {@code survive} and {@code
- * owner_regions}, with each {@code auto} decided. It is decided at the founding, and then stays
- * while members come and go, unless a hub loses too many of its nodes.
+ * owner_regions}, with each {@code auto} decided. It is decided at the founding or by {@code
+ * configure}, and then stays while members come and go, unless a hub loses too many of its nodes.
  *
  * @param hubs where owners are. A hub is a region, or a few neighbouring ones, and has one owner of
  *     every partition, or more if hubs are fewer than {@code replicas}. None if owners are spread
@@ -22,7 +22,14 @@ public record Placement(Survive survive, List<List<Integer>> hubs) {
 
   /** What the cluster's settings ask for, given each region's active nodes. */
   static Placement of(Cluster cluster, int[][] nodesByRegion) {
-    Survive survive = cluster.settings().survive().orElseGet(() -> fitting(cluster, nodesByRegion));
+    return of(cluster, nodesByRegion, surviveOf(cluster, nodesByRegion));
+  }
+
+  static Survive surviveOf(Cluster cluster, int[][] nodesByRegion) {
+    return cluster.settings().survive().orElseGet(() -> fitting(cluster, nodesByRegion));
+  }
+
+  static Placement of(Cluster cluster, int[][] nodesByRegion, Survive survive) {
     OwnerRegions asked = cluster.settings().ownerRegions();
     boolean spreads =
         asked.equals(OwnerRegions.ALL)

@@ -72,6 +72,8 @@ final class Rebalancer {
       next.activate(activate.nodes(), proposal.timeMicros() + Layout.ACTIVATION_DELAY_MICROS);
     } else if (change instanceof MemberChange.Leave leave) {
       next.leave(leave.nodes());
+    } else if (change instanceof MemberChange.Configure configure) {
+      next.configure(Reconfiguration.of(before, configure.values()));
     } else {
       ((MemberChange.Retire) change).lanes().forEach(next::retire);
     }
@@ -114,6 +116,35 @@ final class Rebalancer {
     count();
     nodes.forEach(this::addToRow);
     place(placement.after(cluster, nodesByRegion), nodes);
+  }
+
+  private void configure(Reconfiguration asked) {
+    cluster = asked.cluster();
+    count();
+    boolean leavesHubs = placement.hasHubs() && !asked.placement().hasHubs();
+    place(asked.placement(), leavesHubs ? IntStream.of(active).boxed().toList() : List.of());
+    if (!placement.hasHubs()) {
+      separateZones();
+    }
+  }
+
+  /** Gives up each owner that shares a zone with another, if its region has a better place. */
+  private void separateZones() {
+    for (int partition = 0; partition < owners.length; partition++) {
+      for (int place = 0; place < owners[partition].length; place++) {
+        int node = owners[partition][place];
+        int[] others = replaced(owners[partition], place, -1);
+        Optional<Integer> better =
+            IntStream.of(nodesByRegion[cluster.region(node)])
+                .filter(other -> !contains(others, other))
+                .filter(other -> cluster.inZoneOf(other, others) < cluster.inZoneOf(node, others))
+                .boxed()
+                .min(Comparator.comparingInt(other -> partitionsOwned[other]));
+        if (better.isPresent()) {
+          setOwners(partition, replaced(others, place, better.get()));
+        }
+      }
+    }
   }
 
   /**

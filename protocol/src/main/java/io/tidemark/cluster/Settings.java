@@ -192,6 +192,13 @@ public record Settings(
         new ColdSettings(text(all, "cold"), durationMicros(all, "keep_local")));
   }
 
+  /** These settings, but for {@code values}. Throws a message fit for the user. */
+  public Settings with(Map<String, String> values) {
+    Map<String, String> all = toMap();
+    all.putAll(values);
+    return of(all);
+  }
+
   /** Whether some settings name {@code survive} or {@code owner_regions}. */
   private static boolean namesPlacement(Map<String, String> values) {
     return values.containsKey("survive") || values.containsKey("owner_regions");
@@ -224,11 +231,21 @@ public record Settings(
     return map;
   }
 
-  /** The settings that affect results, on which all nodes and their disks must agree. */
+  /**
+   * The settings on which all nodes and their disks must agree: those that affect results, and
+   * those from which the layout starts.
+   */
   public Map<String, String> binding() {
     Map<String, String> map = toMap();
     map.keySet().removeAll(FREE);
     return map;
+  }
+
+  /** What to add when a cluster file differs in that, since a user may have meant to change it. */
+  public static String adviceOn(String changed) {
+    return changed.matches(".*(survive|owner_regions|regions|round_trip_ms)")
+        ? " The file keeps what the cluster was founded with, and `tidemark configure` changes that while it runs."
+        : "";
   }
 
   /** A period, or a lag of frontiers, as the {@code pace} setting stretches it. */

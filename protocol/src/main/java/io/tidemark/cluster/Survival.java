@@ -25,8 +25,16 @@ public record Survival(int nodes, int regions) {
     return new Survival(Math.max(0, working.length - needed), regions);
   }
 
-  /** Once stand-ins have taken the places of the nodes that are not available. */
+  /**
+   * Once stand-ins have taken the places of the nodes that are not available. While copies move,
+   * some may be where they were, so the old placement counts too.
+   */
   public static Survival of(Layout layout, Availability available) {
+    Survival moved = onceMoved(layout, available);
+    return layout.movingFrom().map(old -> moved.min(of(old, available))).orElse(moved);
+  }
+
+  public static Survival onceMoved(Layout layout, Availability available) {
     Survival least = ANYTHING;
     int majority = layout.holdersPerLane() / 2 + 1;
     for (int lane : layout.nodes(MemberState.ACTIVE)) {

@@ -92,7 +92,9 @@ class LayoutTest {
     Layout layout = new Layout(cluster);
     for (int partition = 0; partition < layout.partitions(); partition++) {
       for (int reader = 0; reader < 6; reader++) {
-        int owner = HedgedReads.at(reader, () -> layout, null, null).soonestOwner(partition);
+        int owner =
+            HedgedReads.at(reader, () -> layout, (node, query, wait, reply) -> () -> {}, null)
+                .soonestOwner(partition);
         assertThat(layout.fedAfterMicros(owner) + cluster.roundTripMicros(reader, owner) / 2)
             .isLessThanOrEqualTo(173_000);
       }

@@ -140,6 +140,9 @@ final class RecoveryCheck {
       return List.of(
           "its finals wait for " + nodes.status(node).heldBackBy() + nodes.notReady(node));
     }
+    if (world.layout().movingFrom().isPresent()) {
+      return List.of("holders and owners are moving", nodes.status(node).copies().toString());
+    }
     // A removal waits for the other nodes, so what they lack is the likely cause.
     return world.layout().nodes(MemberState.LEAVING).length == 0
         ? List.of()

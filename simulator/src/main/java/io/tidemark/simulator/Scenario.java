@@ -10,6 +10,7 @@ import io.tidemark.simulator.fault.FaultSequence;
 import io.tidemark.simulator.fault.RandomDraws;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ record Scenario(
   private static final int LARGE = 40;
 
   private static final int SEEDS_PER_DISASTER = 8;
+  private static final int SEEDS_PER_CONFIGURE = 7;
 
   private static final List<Fault> WRONG_CLOCKS = List.of(Fault.NODE_CLOCK, Fault.REGION_CLOCKS);
   private static final List<Fault> OUTAGES =
@@ -221,11 +223,16 @@ record Scenario(
         batchGapMicros);
   }
 
-  /** The same, with a placement that the seed chooses. */
+  /** The same, with a placement that the seed chooses, and that an operator may change. */
   Scenario withPlacement(long seed) {
+    boolean changes =
+        seed % SEEDS_PER_CONFIGURE == 0
+            && (isChaos() || sequence == FaultSequence.SUCCESSIVE_DISK_LOSSES);
+    int share = changes ? 1 + faults.size() / 3 : 0;
     return new Scenario(
         cluster.size() > LARGE ? cluster : PlacementDraw.of(cluster, seed, tolerable),
-        faults,
+        Stream.concat(faults.stream(), Collections.nCopies(share, Fault.CONFIGURE).stream())
+            .toList(),
         sequence,
         tolerable,
         durationMicros,

@@ -442,7 +442,7 @@ public final class DataFolders extends AuditSource {
       clusterId = saved.get().clusterId();
     } else if (!saved.get().clusterId().equals(clusterId)
         || !startAlike(cluster.members(), layout.founding().members())
-        || !cluster.settings().binding().equals(layout.settings().binding())) {
+        || !cluster.settings().binding().equals(layout.founding().settings().binding())) {
       throw new SetupException(
           "%s and %s are of different clusters. Audit one at a time."
               .formatted(

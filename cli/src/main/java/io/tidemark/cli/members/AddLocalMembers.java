@@ -99,7 +99,7 @@ public final class AddLocalMembers {
     for (NewNode node : nodes) {
       int place = listed.numberOf(node.name()) >= 0 ? listed.numberOf(node.name()) : next++;
       newcomers.add(
-          new LocalCluster.AddedNode(node.memberOf(listed), node.addresses(), clocks.apply(place)));
+          new LocalCluster.AddedNode(node.joined(), node.addresses(), clocks.apply(place)));
       if (alone.contains(place)) {
         aloneByName.add(node.name());
       }
@@ -113,7 +113,11 @@ public final class AddLocalMembers {
     MembersResponse members = client.list();
     if (region != null && !members.regions().contains(region)) {
       throw new SetupException(
-          "There is no region '" + region + "'. The regions are " + members.regions() + ".");
+          "There is no region '"
+              + region
+              + "'. The regions are "
+              + members.regions()
+              + ", and `tidemark configure region.NAME=...` adds one.");
     }
     List<NewNode> chosen = new ArrayList<>(unfinished(members));
     int left =

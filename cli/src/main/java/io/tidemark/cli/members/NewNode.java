@@ -3,8 +3,8 @@ package io.tidemark.cli.members;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
+import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeAddresses;
 import io.tidemark.server.runtime.SetupException;
@@ -45,8 +45,8 @@ public record NewNode(String name, String region, String zone, NodeAddresses add
         + addresses.client();
   }
 
-  public Member memberOf(Cluster cluster) {
-    return new Member(name, cluster.regions().names().indexOf(region), zone);
+  public ClusterFile.Joined joined() {
+    return new ClusterFile.Joined(name, region, zone);
   }
 
   ObjectNode toJson() {

@@ -6,6 +6,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.ClusterSize;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
+import io.tidemark.cluster.RegionChanges;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.cluster.Survival;
@@ -40,6 +41,9 @@ import picocli.CommandLine.Option;
       "  tidemark init --dir prod --renew london-0"
     })
 public final class InitCommand implements Callable<Integer> {
+  /** The round trip to a region that is not one of the six, until the operator gives it. */
+  private static final int GUESSED_MS = 100;
+
   @Option(names = "--dir", required = true, paramLabel = "D", description = "Where they go.")
   private Path dir;
 
@@ -48,7 +52,7 @@ public final class InitCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "HOST[@REGION[@ZONE]]",
       description =
-          "One for each node: at least three, or one for development. Without a region, they take the six in turn. Default: three on loopback.")
+          "One for each node: at least three, or one for development. A region may have any name. Without one, they take the usual six in turn. Default: three on loopback.")
   private List<String> hosts = List.of("127.0.0.1", "127.0.0.1", "127.0.0.1");
 
   @Option(
@@ -63,7 +67,10 @@ public final class InitCommand implements Callable<Integer> {
       description = "Each node keeps its data in FOLDER/NAME. Default: D/data.")
   private Path data = Path.of("data");
 
-  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a setting.")
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "Overrides a setting, or gives round trips: region.NAME=OTHER:MS,...")
   private Map<String, String> settings = new LinkedHashMap<>();
 
   @Option(
@@ -101,12 +108,15 @@ public final class InitCommand implements Callable<Integer> {
   private void create(Path path) throws IOException {
     List<Member> members = new ArrayList<>();
     List<NodeEntry> nodes = new ArrayList<>();
+    Regions regions = regions();
     for (String host : hosts) {
-      Member member = member(host, members);
+      Member member = member(host, regions, members);
       members.add(member);
       nodes.add(entry(host.replaceFirst("@.*", ""), member.name(), nodes));
     }
-    var cluster = new Cluster(members, Regions.STANDARD, Settings.of(settings));
+    Map<String, String> values = new LinkedHashMap<>(settings);
+    values.keySet().removeIf(RegionChanges::isOne);
+    var cluster = new Cluster(members, regions, Settings.of(values));
     long bound = Micros.parse(clockBound);
     Files.createDirectories(dir);
     SecurityConfig security = insecure ? null : new Credentials(dir).create(cluster, nodes);
@@ -138,20 +148,57 @@ public final class InitCommand implements Callable<Integer> {
         path.toAbsolutePath().getParent());
   }
 
-  private static Member member(String host, List<Member> earlier) {
-    List<String> regions = Regions.STANDARD.names();
+  /** The six whose round trips are known, and then any others that the hosts are in. */
+  private Regions regions() {
+    List<String> named =
+        hosts.stream()
+            .filter(host -> host.contains("@"))
+            .map(host -> host.split("@", 3)[1])
+            .distinct()
+            .toList();
+    for (String name : named) {
+      if (!Regions.isValidName(name)) {
+        throw new SetupException("The region '" + name + "' " + Regions.NAME_RULE + ".");
+      }
+    }
+    Regions regions =
+        RegionChanges.apply(
+            Regions.STANDARD.withNames(named, GUESSED_MS), settings, region -> false);
+    for (String name : named) {
+      if (!Regions.STANDARD.names().contains(name)) {
+        List<String> guessed =
+            named.stream()
+                .filter(other -> !other.equals(name) && !gives(name, other) && !gives(other, name))
+                .toList();
+        if (!guessed.isEmpty()) {
+          System.err.printf(
+              "Warning: %s is not one of %s, so its round trips to %s are taken as %d ms. Give them with --set region.%1$s=%s:MS, or later with `tidemark configure`.%n",
+              name,
+              Regions.STANDARD.names(),
+              String.join(" and ", guessed),
+              GUESSED_MS,
+              guessed.get(0));
+        }
+      }
+    }
+    return regions;
+  }
+
+  private boolean gives(String region, String other) {
+    return ("," + settings.get(RegionChanges.PREFIX + region))
+        .replace(" ", "")
+        .contains("," + other + ":");
+  }
+
+  private static Member member(String host, Regions table, List<Member> earlier) {
+    List<String> regions = table.names();
     String[] parts = host.split("@", 3);
-    int region = parts.length > 1 ? regions.indexOf(parts[1]) : earlier.size() % regions.size();
+    int region =
+        parts.length > 1
+            ? regions.indexOf(parts[1])
+            : earlier.size() % Regions.STANDARD.names().size();
     if (parts.length > 2 && !Member.isValidZone(parts[2])) {
       throw new SetupException("The zone of " + host + " " + Member.ZONE_RULE + ".");
-    }
-    if (region < 0) {
-      throw new SetupException(
-          "The region of "
-              + host
-              + " is not one of "
-              + regions
-              + ". For others, edit the cluster file afterwards.");
     }
     long place = earlier.stream().filter(member -> member.region() == region).count();
     return new Member(

@@ -7,7 +7,6 @@ import io.tidemark.cli.members.AddLocalMembers;
 import io.tidemark.cli.members.AddMembers;
 import io.tidemark.cli.members.MembersClient;
 import io.tidemark.cli.members.NewNode;
-import io.tidemark.cluster.Cluster;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.NodeRegistration;
 import io.tidemark.server.runtime.ClockSpec;
@@ -119,7 +118,6 @@ final class MembersAddCommand implements Callable<Integer> {
     ObjectNode outcome = addition.agree(nodes);
     if (folder.isPresent() && folder.get().file().simulated()) {
       folder.get().forget(removed);
-      Cluster cluster = folder.get().cluster();
       folder
           .get()
           .add(
@@ -127,7 +125,7 @@ final class MembersAddCommand implements Callable<Integer> {
                   .map(
                       node ->
                           new LocalCluster.AddedNode(
-                              node.memberOf(cluster), node.addresses(), ClockSpec.EXACT))
+                              node.joined(), node.addresses(), ClockSpec.EXACT))
                   .toList(),
               Set.of());
     } else {
@@ -173,8 +171,7 @@ final class MembersAddCommand implements Callable<Integer> {
         before.withRemoved(removed.stream().filter(one -> before.entry(one).isPresent()).toList());
     ClockSpec clock = file.simulated() ? ClockSpec.EXACT : null;
     for (NewNode node : nodes) {
-      file =
-          NodeRegistration.withEntry(file, node.memberOf(file.cluster()), node.addresses(), clock);
+      file = NodeRegistration.withEntry(file, node.joined(), node.addresses(), clock);
     }
     return file;
   }

@@ -33,7 +33,9 @@ public final class TextFormats {
     String wanted = json.path("survive").asText();
     boolean falls =
         Stream.of(Survive.values()).anyMatch(one -> one.text().equals(wanted) && !now.meets(one));
-    return now.describe() + (falls ? ", though survive is " + wanted : "");
+    return now.describe()
+        + (falls ? ", though survive is " + wanted : "")
+        + (json.path("moving").asBoolean() ? ", while holders and owners move" : "");
   }
 
   static String ownerRegions(JsonNode json) {

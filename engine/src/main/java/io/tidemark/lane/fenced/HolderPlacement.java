@@ -2,6 +2,7 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Survival;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
@@ -67,6 +68,7 @@ final class HolderPlacement {
     boolean canWait = windowEndIsNear && configuration.holders().stream().noneMatch(this::isAbsent);
     if (differs
         && !canWait
+        && !weakens(configuration.holders(), next, wanted)
         && LaneConfiguration.isMajority(next, this::isInTouch)
         && leader.isSettled()) {
       LOG.info(
@@ -113,6 +115,21 @@ final class HolderPlacement {
         .limit(Math.max(0, places - next.size()))
         .forEach(next::add);
     return next.stream().sorted(Comparator.comparingInt(place)).toList();
+  }
+
+  /**
+   * Whether a step on the way to the wanted holders would outlive less than either end does. Three
+   * holders outlive a region, and so do five with two at home, but not the four in between.
+   */
+  private boolean weakens(List<Integer> present, List<Integer> next, List<Integer> wanted) {
+    Survival least = survival(present).min(survival(wanted));
+    return present.stream().noneMatch(this::needsStandIn)
+        && !survival(next).min(least).equals(least);
+  }
+
+  private Survival survival(List<Integer> nodes) {
+    int[] all = nodes.stream().mapToInt(node -> node).toArray();
+    return Survival.of(host.layout().cluster(), all, all.length / 2 + 1);
   }
 
   /** The leader's own contact with a holder is better evidence than the failure detector's. */

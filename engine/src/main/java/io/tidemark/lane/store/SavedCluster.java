@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  * another list of nodes.
  *
  * @param cluster the founders and, for a node that was added, all who came before it and itself.
- *     Later changes to the members leave that list as it is
+ *     Later changes leave it as it is
  */
 public record SavedCluster(String clusterId, Cluster cluster, int node) {
   static final String PATH = JournalSegment.FOLDER + "/cluster";
@@ -40,10 +40,7 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
       new StateFile<>(PATH + "-pending", Format.FOLDER, SavedCluster::decode, SavedCluster::encode);
 
   static SavedCluster of(Host host) {
-    Cluster now = host.layout().cluster();
-    int size = Math.max(host.layout().founding().size(), host.self() + 1);
-    Cluster then = new Cluster(now.members().subList(0, size), now.regions(), now.settings());
-    return new SavedCluster(host.clusterId(), then, host.self());
+    return new SavedCluster(host.clusterId(), host.layout().foundingUpTo(host.self()), host.self());
   }
 
   /**
@@ -114,8 +111,8 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
             (name, value) -> {
               if (!value.equals(theirs.get(name))) {
                 throw new UnusableFolderException(
-                    "%s is %s, but the data folder was written with %s. Change it back, or use an empty folder."
-                        .formatted(name, value, theirs.get(name)));
+                    "%s is %s, but the data folder was written with %s. Change it back, or use an empty folder.%s"
+                        .formatted(name, value, theirs.get(name), Settings.adviceOn(name)));
               }
             });
   }

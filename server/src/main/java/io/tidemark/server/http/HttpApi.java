@@ -110,6 +110,7 @@ public final class HttpApi {
         HttpRoute.of("POST /v1/members/add", ADMINISTER, members::add),
         HttpRoute.of("POST /v1/members/remove", ADMINISTER, members::remove),
         HttpRoute.of("POST /v1/members/gone", ADMINISTER, members::declareGone),
+        HttpRoute.of("POST /v1/configure", ADMINISTER, members::configure),
         HttpRoute.of("PUT /v1/nodes/{name}/address", ADMINISTER, admin::move),
         HttpRoute.of("POST /v1/nodes/{name}/faults/{fault}", ADMINISTER, admin::passOn),
         HttpRoute.of("POST /v1/clock/accept", ADMINISTER, status::acceptClockJump),

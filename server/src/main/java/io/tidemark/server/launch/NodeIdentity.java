@@ -2,7 +2,6 @@ package io.tidemark.server.launch;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.Member;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.SavedIdentity;
@@ -188,7 +187,7 @@ record NodeIdentity(Layout layout, int cluster, int losses, int self, NodeEntry 
   /** The names of the nodes that the file says were added, and that the layout has never had. */
   private static List<String> unknownTo(Layout layout, ClusterFile file) {
     return file.joined().stream()
-        .map(Member::name)
+        .map(ClusterFile.Joined::name)
         .filter(joined -> layout.cluster().numberOf(joined) < 0)
         .toList();
   }

@@ -3,7 +3,6 @@ package io.tidemark.server.local;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Cluster;
-import io.tidemark.cluster.Member;
 import io.tidemark.host.Timing;
 import io.tidemark.server.local.NodesFile.Row;
 import io.tidemark.server.runtime.ClockSpec;
@@ -248,7 +247,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** A new node of a local cluster. */
-  public record AddedNode(Member member, NodeAddresses addresses, ClockSpec clock) {}
+  public record AddedNode(ClusterFile.Joined member, NodeAddresses addresses, ClockSpec clock) {}
 
   /** Two ports for each of some new nodes: those after the cluster's own, if they are free. */
   public List<NodeAddresses> freeAddresses(int count, List<NodeAddresses> reserved) {

@@ -113,9 +113,7 @@ final class LocalPlan {
           old.members().stream().filter(Member::hasZone).map(Member::zone).distinct().count();
       throw differs("--zones", spec.zones, zones);
     }
-    Map<String, String> values = old.settings().toMap();
-    values.putAll(spec.settings);
-    Settings settings = Settings.of(values);
+    Settings settings = old.settings().with(spec.settings);
     old.settings()
         .binding()
         .forEach(
@@ -129,8 +127,8 @@ final class LocalPlan {
 
   private SetupException differs(String what, @Nullable Object now, Object was) {
     return new SetupException(
-        "%s is %s, but the cluster in %s was made with %s. Leave it at %4$s, or use a new --dir."
-            .formatted(what, now, dir, was));
+        "%s is %s, but the cluster in %s was made with %s. Leave it at %4$s, or use a new --dir.%5$s"
+            .formatted(what, now, dir, was, Settings.adviceOn(what)));
   }
 
   private boolean keepsPorts() {

@@ -1,6 +1,5 @@
 package io.tidemark.server.local;
 
-import io.tidemark.cluster.Member;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.NodeAddresses;
@@ -17,7 +16,10 @@ public final class NodeRegistration {
 
   /** Does nothing for a node that the file has. {@code clock} is null unless it is simulated. */
   public static ClusterFile enter(
-      ClusterFile file, Member member, NodeAddresses addresses, @Nullable ClockSpec clock)
+      ClusterFile file,
+      ClusterFile.Joined member,
+      NodeAddresses addresses,
+      @Nullable ClockSpec clock)
       throws IOException {
     if (file.entry(member.name()).isEmpty() && file.security() != null) {
       certify(file.security(), member.name(), addresses.client().host());
@@ -27,7 +29,10 @@ public final class NodeRegistration {
 
   /** As {@link #enter}, but makes no certificate. */
   public static ClusterFile withEntry(
-      ClusterFile file, Member member, NodeAddresses addresses, @Nullable ClockSpec clock) {
+      ClusterFile file,
+      ClusterFile.Joined member,
+      NodeAddresses addresses,
+      @Nullable ClockSpec clock) {
     if (file.entry(member.name()).isPresent()) {
       return file;
     }

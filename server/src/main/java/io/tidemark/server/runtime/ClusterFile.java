@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
+import io.tidemark.cluster.Regions;
 import io.tidemark.wire.Checksums;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * explains each key.
  *
  * @param id tells this cluster from another whose nodes have the same names
- * @param cluster the founders and the settings. The founders stay in the file for ever
+ * @param cluster the cluster as it was founded, which stays in the file for ever
  * @param joined nodes that were added later. The running cluster decides who is a member, so this
  *     only says where they are, and may be out of date
  * @param removed the names of nodes that have left; like {@code joined}, only a note
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterFile(
     String id,
     Cluster cluster,
-    List<Member> joined,
+    List<Joined> joined,
     Set<String> removed,
     List<NodeEntry> nodes,
     boolean simulated,
@@ -51,6 +52,9 @@ public record ClusterFile(
   public static final String NAME = "cluster.toml";
 
   static final int FORMAT = 1;
+
+  /** A node that was added. Its region may have been added too, and then has no number here. */
+  public record Joined(String name, String region, String zone) {}
 
   /** The file of a cluster whose members have not changed. */
   public ClusterFile(
@@ -102,13 +106,17 @@ public record ClusterFile(
 
   /**
    * Every node in the file. A founder's place here is its number in the cluster; a later node's
-   * need not be.
+   * need not be, and the regions that were added have only their names.
    */
   public Cluster listed() {
+    Regions regions = cluster.regions().withNames(joined.stream().map(Joined::region).toList(), 0);
+    Stream<Member> later =
+        joined.stream()
+            .map(
+                node ->
+                    new Member(node.name(), regions.names().indexOf(node.region()), node.zone()));
     return new Cluster(
-        Stream.concat(cluster.members().stream(), joined.stream()).toList(),
-        cluster.regions(),
-        cluster.settings());
+        Stream.concat(cluster.members().stream(), later).toList(), regions, cluster.settings());
   }
 
   /** The places in {@link #listed} of the nodes that have not been removed. */
@@ -125,7 +133,7 @@ public record ClusterFile(
     return node < 0 ? Optional.empty() : Optional.of(node(node));
   }
 
-  public ClusterFile withJoined(Member member, NodeEntry entry) {
+  public ClusterFile withJoined(Joined member, NodeEntry entry) {
     return new ClusterFile(
         id,
         cluster,

@@ -65,14 +65,14 @@ final class ClusterFileReader {
     }
     List<Member> members = new ArrayList<>();
     List<NodeEntry> nodes = new ArrayList<>();
-    List<Member> joined = new ArrayList<>();
+    List<ClusterFile.Joined> joined = new ArrayList<>();
     for (TomlTable node : top.tables("node", NODE_KEYS)) {
       members.add(member(node, regions));
       nodes.add(entry(node, folder, simulated));
     }
     for (TomlTable node :
         top.has("joined") ? top.tables("joined", NODE_KEYS) : List.<TomlTable>of()) {
-      joined.add(member(node, regions));
+      joined.add(joined(node, regions));
       nodes.add(entry(node, folder, simulated));
     }
     if (members.size() == 1 && !joined.isEmpty()) {
@@ -133,6 +133,14 @@ final class ClusterFileReader {
       roundTrips.add(times);
     }
     return new Regions(table.list("names").stream().map(JsonNode::asText).toList(), roundTrips);
+  }
+
+  /** The running cluster may have regions that it was not founded with. */
+  private static ClusterFile.Joined joined(TomlTable node, Regions founding) {
+    String region = node.text("region");
+    List<String> added = Regions.isValidName(region) ? List.of(region) : List.of();
+    Member member = member(node, founding.withNames(added, 0));
+    return new ClusterFile.Joined(member.name(), region, member.zone());
   }
 
   private static Member member(TomlTable node, Regions regions) {

@@ -6,6 +6,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.cluster.Settings;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.wire.Format;
@@ -157,7 +158,8 @@ public record PeerHello(
                         .formatted(name, ours.get(name), terms.get(name), from),
                     name.equals(VERSION_TERM)
                         ? "The two run releases that can't talk to each other. Run the same release as the others, or stop all nodes to upgrade them: see docs/upgrading.md."
-                        : "Give this node the same cluster file as the others."))
+                        : "Give this node the same cluster file as the others."
+                            + Settings.adviceOn(name)))
         .findFirst()
         .orElse(null);
   }

@@ -103,6 +103,7 @@ class OpenApiTest {
   private static String bodyOf(OpenApiDescription.Operation operation) {
     var peer = SharedClusters.plain().file().node(1);
     return switch (operation.id()) {
+      case "configure" -> "{\"settings\": {\"region.london\": \"tokyo:9\"}, \"dry_run\": true}";
       case "sendEvents" ->
           "[{\"id\": \"s\", \"key\": \"described\", \"kind\": \"signal\", \"sent\": %d}, 7]"
               .formatted(SharedClusters.now());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.Cluster;
-import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -107,7 +106,9 @@ class ClusterFileTest {
         new NodeEntry(
             HostPort.parse("d:1"), HostPort.parse("d:2"), null, file.dataFolderFor("d"), null);
 
-    file.withJoined(new Member("d", 0), added).withRemoved(Set.of("b")).write(path);
+    file.withJoined(new ClusterFile.Joined("d", "a-later-region", ""), added)
+        .withRemoved(Set.of("b"))
+        .write(path);
 
     assertThat(Files.readString(path))
         .contains(

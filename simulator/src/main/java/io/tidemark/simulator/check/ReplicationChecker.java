@@ -50,6 +50,9 @@ public final class ReplicationChecker {
 
   private boolean anyLaneHasGoneBack;
 
+  /** The smallest majority that any layout has given a lane. */
+  private int leastMajority = Integer.MAX_VALUE;
+
   private record EntryId(int lane, long number) {}
 
   /** For each committed entry that has not been read yet, what its voters had synced by then. */
@@ -63,6 +66,7 @@ public final class ReplicationChecker {
   }
 
   private void addLanes(Layout layout) {
+    leastMajority = Math.min(leastMajority, layout.holdersPerLane() / 2 + 1);
     while (histories.size() < layout.cluster().size()) {
       histories.add(new LaneHistory(histories.size()));
     }
@@ -159,7 +163,13 @@ public final class ReplicationChecker {
     }
     searches.add(
         disk -> journal(disk).hasEntry(lane, entry -> LaneHistory.eventsOf(entry).contains(copy)));
-    requireSynced(lane, everHolders(lane), holder -> world.machine(holder).disk(), searches, copy);
+    requireSynced(
+        lane,
+        everHolders(lane),
+        leastMajority,
+        holder -> world.machine(holder).disk(),
+        searches,
+        copy);
   }
 
   /**
@@ -226,9 +236,12 @@ public final class ReplicationChecker {
    */
   void requireSynced(int lane, long number, LaneEntry entry) {
     Map<SimulatedDisk, SimulatedDisk> then = syncedAtCommit.remove(new EntryId(lane, number));
+    int[] voters = histories.get(lane).votersOf(number);
     requireSynced(
         lane,
-        histories.get(lane).votersOf(number),
+        voters,
+        // During a change, five voters or more need three as well, for a majority of both halves.
+        voters.length >= 5 ? 3 : leastMajority,
         voter -> diskOfVoter(lane, voter),
         List.of(
             disk -> disk.hasSyncedLately(entry.bytes(), JUST_NOW_BYTES),
@@ -304,10 +317,10 @@ public final class ReplicationChecker {
   private void requireSynced(
       int lane,
       int[] holders,
+      int copies,
       IntFunction<SimulatedDisk> disks,
       List<Predicate<SimulatedDisk>> searches,
       Object what) {
-    int copies = world.layout().holdersPerLane() / 2 + 1;
     boolean[] counted = new boolean[holders.length];
     int missing = copies;
     for (Predicate<SimulatedDisk> finds : searches) {

@@ -63,7 +63,9 @@ public final class HeavyLoad {
       return;
     }
     double mean =
-        periods * REGION_SHARES[world.layout().cluster().region(node)] * REGION_SHARES.length;
+        periods
+            * REGION_SHARES[world.layout().cluster().region(node) % REGION_SHARES.length]
+            * REGION_SHARES.length;
     List<Event> batch =
         Stream.generate(this::event).limit((long) (mean + draws.random().nextDouble())).toList();
     if (!batch.isEmpty()) {

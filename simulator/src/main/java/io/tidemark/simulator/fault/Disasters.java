@@ -161,7 +161,11 @@ final class Disasters {
   /** The disaster comes before it has ended. */
   private void beginChangeOfMembers() {
     boolean adds = members().size() <= world.layout().holdersPerLane() || draws.oneIn(2);
-    awaitVerdict(adds ? operators.add() : operators.remove(draws.pick(members())));
+    if (draws.oneIn(3)) {
+      awaitVerdict(operators.insist(ConfigurationDraw.of(world.layout(), draws)));
+    } else {
+      awaitVerdict(adds ? operators.add() : operators.remove(draws.pick(members())));
+    }
     world.runFor(draws.roughly(10 * Micros.MILLI, 3 * Micros.SECOND));
   }
 

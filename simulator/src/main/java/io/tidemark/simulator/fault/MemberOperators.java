@@ -9,16 +9,18 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * People who add and remove nodes. They ask any node, often two at once, and ask again when they
- * hear nothing. They start a new node some time after it has joined, and destroy a removed one's
- * disk, though sometimes only after leaving it to run for a while.
+ * People who add and remove nodes, and change the placement. They ask any node, often two at once,
+ * and ask again when they hear nothing. They start a new node some time after it has joined, and
+ * destroy a removed one's disk, though sometimes only after leaving it to run for a while.
  */
 public final class MemberOperators {
   private static final Logger LOG = LoggerFactory.getLogger(MemberOperators.class);
@@ -46,12 +48,15 @@ public final class MemberOperators {
    * up asking.
    */
   Runnable add() {
-    int count = Math.min(draws.pick(1, 1, 2, 3), MAX_JOINERS - joiners);
     int regions = world.layout().cluster().regions().names().size();
+    return add(() -> draws.below(regions));
+  }
+
+  private Runnable add(IntSupplier region) {
+    int count = Math.min(draws.pick(1, 1, 2, 3), MAX_JOINERS - joiners);
     List<MemberChange.Joiner> nodes =
         IntStream.range(0, count)
-            .mapToObj(
-                i -> new MemberChange.Joiner("new-" + joiners++, draws.below(regions), Map.of()))
+            .mapToObj(i -> new MemberChange.Joiner("new-" + joiners++, region.getAsInt(), Map.of()))
             .toList();
     return count == 0 || simulatedCluster.size() == 1
         ? () -> {}
@@ -63,6 +68,23 @@ public final class MemberOperators {
     return insist(
         new MemberChange.Leave(
             draws.oneIn(4) && other != node ? List.of(node, other) : List.of(node)));
+  }
+
+  /** A region that is added gets nodes soon afterwards. */
+  Runnable configure() {
+    int regions = world.layout().cluster().regions().names().size();
+    List<Runnable> giveUp =
+        new ArrayList<>(List.of(insist(ConfigurationDraw.of(world.layout(), draws))));
+    Runnable populate =
+        () -> {
+          if (world.layout().cluster().regions().names().size() > regions) {
+            giveUp.add(add(() -> regions));
+          }
+        };
+    giveUp.add(
+        world.loop().schedule(draws.roughly(Micros.SECOND / 2, 3 * Micros.SECOND), populate)
+            ::cancel);
+    return () -> giveUp.forEach(Runnable::run);
   }
 
   Runnable insist(MemberChange change) {

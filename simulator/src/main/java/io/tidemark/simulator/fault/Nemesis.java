@@ -166,6 +166,7 @@ public final class Nemesis {
           apply(() -> new JournalHarm(nodes, damage, draws).strike(node), () -> {});
       case ADD_NODES -> operators.add();
       case REMOVE_NODES -> operators.remove(node);
+      case CONFIGURE -> operators.configure();
       case NODE_CLOCK -> lies.tell(node);
       case REGION_CLOCKS -> lies.tell(region);
       case ALL_CLOCKS -> lies.tell(world.layout().members());

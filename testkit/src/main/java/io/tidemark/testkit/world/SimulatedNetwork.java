@@ -32,7 +32,7 @@ public final class SimulatedNetwork {
   private final World world;
   private final SplittableRandom random;
   private int[] regions;
-  private final long[][] oneWay;
+  private long[][] oneWay = {};
   private long[] slowness = {};
   private long[] sendingSlowness = {};
   private double packetLoss;
@@ -52,21 +52,26 @@ public final class SimulatedNetwork {
   SimulatedNetwork(World world, SplittableRandom random) {
     this.world = world;
     this.random = random;
-    Cluster cluster = world.layout().cluster();
+    grow(world.layout().cluster());
+    resetTraffic();
+  }
 
+  /**
+   * Connects the nodes and regions that have joined. A distance stays as it was first given, so a
+   * table that an operator has changed since is wrong, which may only cost time.
+   */
+  void grow(Cluster cluster) {
+    long[][] before = oneWay;
     int count = cluster.regions().names().size();
     oneWay = new long[count][count];
     for (int from = 0; from < count; from++) {
       for (int to = 0; to < count; to++) {
-        oneWay[from][to] = cluster.regions().roundTripMicros(from, to) / 2;
+        oneWay[from][to] =
+            Math.max(from, to) < before.length
+                ? before[from][to]
+                : cluster.regions().roundTripMicros(from, to) / 2;
       }
     }
-    grow(cluster);
-    resetTraffic();
-  }
-
-  /** Connects the nodes that have joined. */
-  void grow(Cluster cluster) {
     int known = traffic.length;
     regions = IntStream.range(0, cluster.size()).map(cluster::region).toArray();
     slowness = Arrays.copyOf(slowness, cluster.size());

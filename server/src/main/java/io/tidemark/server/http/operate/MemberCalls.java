@@ -3,13 +3,11 @@ package io.tidemark.server.http.operate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
-import io.tidemark.cluster.Proposal;
-import io.tidemark.event.Refusal;
+import io.tidemark.cluster.Survival;
 import io.tidemark.history.Range;
 import io.tidemark.loss.LostEntries;
 import io.tidemark.node.DiskLoss;
@@ -22,7 +20,6 @@ import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeAddresses;
 import io.tidemark.server.runtime.NodeContext;
-import io.tidemark.server.runtime.SystemTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,24 +28,25 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
- * Lists, adds and removes nodes. A call that changes the members returns once the change is agreed,
- * while the work that follows goes on. Repeating a call is always safe, at any node.
+ * Lists, adds and removes nodes, and changes where copies go. Such a call returns once the change
+ * is agreed, while the work that follows goes on. Repeating a call is always safe, at any node.
  */
 public final class MemberCalls {
   private static final String JOIN_EXAMPLE =
       "{\"nodes\": [{\"name\": \"tokyo-1\", \"region\": \"tokyo\", \"peer\": \"10.0.0.7:7401\", \"client\": \"10.0.0.7:7400\"}]}";
   private static final String NAMES_EXAMPLE = "{\"nodes\": [\"tokyo-1\"]}";
+  private static final String SETTINGS_EXAMPLE = "{\"settings\": {\"survive\": \"two-nodes\"}}";
 
   private final NodeContext node;
   private final EngineGateway engine;
+  private final ChangeProposals proposals;
 
   public MemberCalls(NodeContext node, EngineGateway engine) {
     this.node = node;
     this.engine = engine;
+    proposals = new ChangeProposals(engine);
   }
 
   public CompletableFuture<HttpReply> list(HttpCall call) {
@@ -85,6 +83,29 @@ public final class MemberCalls {
         });
   }
 
+  public CompletableFuture<HttpReply> configure(HttpCall call) {
+    JsonNode body = call.object(SETTINGS_EXAMPLE, "dry_run");
+    JsonNode settings = body.path("settings");
+    if (!settings.isObject()
+        || settings.isEmpty()
+        || !settings.valueStream().allMatch(JsonNode::isTextual)) {
+      throw Problem.malformed(
+          "settings",
+          "'settings' must be an object with at least one text, as in " + SETTINGS_EXAMPLE + ".");
+    }
+    Map<String, String> values = new HashMap<>();
+    settings.forEachEntry((name, value) -> values.put(name, value.textValue()));
+    MemberChange change = new MemberChange.Configure(values);
+    return proposals.propose(
+        flag(body, "dry_run"),
+        layout ->
+            layout.objection(change).filter(Layout.CONFIGURED_ALREADY::equals).isPresent()
+                ? Optional.empty()
+                : Optional.of(change),
+        (json, after) ->
+            MembersReport.putPlacement(json, after, Survival.onceMoved(after, node -> true)));
+  }
+
   /** Needs no lane, so that it works while finals are stalled. */
   public CompletableFuture<HttpReply> declareGone(HttpCall call) {
     JsonNode body =
@@ -98,7 +119,7 @@ public final class MemberCalls {
         .thenApply(
             loss -> {
               if (!loss.intact().isEmpty()) {
-                throw objection(describeIntact(loss));
+                throw ChangeProposals.objection(describeIntact(loss));
               }
               return HttpReply.json(toJson(loss).put("declared", loss.allows(word)));
             });
@@ -158,67 +179,9 @@ public final class MemberCalls {
     return engine.layout().cluster().name(number);
   }
 
-  /** {@code remaining} gives what is left to do in a layout: nothing, if an earlier call did it. */
   private CompletableFuture<HttpReply> change(
       JsonNode body, Function<Layout, Optional<MemberChange>> remaining) {
-    Layout before = engine.layout();
-    Optional<MemberChange> change = remaining.apply(before);
-    change
-        .flatMap(before::objection)
-        .ifPresent(
-            why -> {
-              throw objection(why);
-            });
-    HttpReply effect = HttpReply.json(effect(before, change).put("dry_run", flag(body, "dry_run")));
-    if (change.isEmpty() || flag(body, "dry_run")) {
-      return effect.now();
-    }
-    return engine
-        .propose(change.get())
-        .thenApply(
-            outcome -> {
-              if (outcome instanceof ChangeOutcome.Unknown unknown) {
-                throw Problem.refused(Refusal.UNAVAILABLE, unknown.detail());
-              } else if (outcome instanceof ChangeOutcome.Rejected rejected) {
-                // Another change came first. It may have done all of this one, or some.
-                Optional<MemberChange> left = remaining.apply(engine.layout());
-                if (left.equals(change)) {
-                  throw objection(rejected.detail());
-                }
-                if (left.isPresent()) {
-                  throw Problem.refused(
-                      Refusal.UNAVAILABLE, "Another change came first. Ask again.");
-                }
-              }
-              return effect;
-            });
-  }
-
-  /** How many copies the change gives to other nodes, once joiners are active. */
-  private static ObjectNode effect(Layout before, Optional<MemberChange> change) {
-    Layout after = change.map(one -> after(before, one)).orElse(before);
-    List<Integer> joiners =
-        IntStream.range(before.cluster().size(), after.cluster().size()).boxed().toList();
-    Layout settled = joiners.isEmpty() ? after : after(after, new MemberChange.Activate(joiners));
-    return Json.object()
-        .put("partition_copies", before.partitions() * before.cluster().replicas())
-        .put("partition_copies_moved", moved(before.partitions(), before::owners, settled::owners))
-        .put(
-            "lane_copies_moved", moved(before.cluster().size(), before::holders, settled::holders));
-  }
-
-  private static Layout after(Layout layout, MemberChange change) {
-    return layout.after(new Proposal(SystemTime.micros(), 0, change));
-  }
-
-  private static long moved(int count, IntFunction<int[]> before, IntFunction<int[]> after) {
-    return IntStream.range(0, count)
-        .mapToLong(
-            item ->
-                IntStream.of(after.apply(item))
-                    .filter(now -> IntStream.of(before.apply(item)).noneMatch(was -> was == now))
-                    .count())
-        .sum();
+    return proposals.propose(flag(body, "dry_run"), remaining, (json, after) -> {});
   }
 
   private static boolean hasJoined(Layout layout, MemberChange.Joiner joiner) {
@@ -240,7 +203,7 @@ public final class MemberCalls {
       for (HostPort address : List.of(addresses.peer(), addresses.client())) {
         String user = users.put(address, joiner.name());
         if (user != null) {
-          throw objection(
+          throw ChangeProposals.objection(
               "%s is the address of %s. Each node needs two ports of its own."
                   .formatted(address, user));
         }
@@ -253,7 +216,11 @@ public final class MemberCalls {
     List<String> regions = engine.layout().cluster().regions().names();
     int region = regions.indexOf(text(json, "region"));
     if (region < 0) {
-      throw Problem.malformed("region", "'region' must be one of " + regions + ".");
+      throw Problem.malformed(
+          "region",
+          "'region' must be one of "
+              + regions
+              + ". `tidemark configure region.NAME=...` adds one.");
     }
     String zone = json.hasNonNull("zone") ? text(json, "zone") : Member.NO_ZONE;
     if (json.hasNonNull("zone") && !Member.isValidZone(zone)) {
@@ -315,9 +282,5 @@ public final class MemberCalls {
       throw Problem.malformed(field, "Each node needs '" + field + "', as text.");
     }
     return object.get(field).textValue();
-  }
-
-  private static Problem objection(String why) {
-    return new Problem(409, "refused", why);
   }
 }

@@ -59,6 +59,7 @@ final class MembersReport {
   /** What the cluster is laid out to survive, and what it does survive now. */
   static void putPlacement(ObjectNode json, Layout layout, Survival now) {
     json.put("survive", layout.placement().survive().text())
+        .put("moving", layout.movingFrom().isPresent())
         .put("holders", layout.holdersPerLane())
         .put("survives", now.level().map(Survive::text).orElse("none"))
         .put("survives_nodes", now.nodes())
@@ -79,6 +80,7 @@ final class MembersReport {
                         one -> seen.containsKey(one) || layout.state(one) != MemberState.JOINING)
                     .allMatch(one -> seen.containsKey(one) && seen.get(one).copies().whole()));
     json.set("regions", Json.tree(layout.cluster().regions().names()));
+    json.set("round_trip_ms", Json.tree(layout.cluster().regions().roundTripMs()));
     json.putArray("nodes").addAll(IntStream.of(layout.members()).mapToObj(this::describe).toList());
     json.set(
         "removed",
