@@ -40,7 +40,7 @@ class EngineImportsTest {
         .resideInAPackage("io.tidemark.owner.answers")
         .should()
         .dependOnClassesThat()
-        .haveNameMatching(".*[.](PartitionState|WindowState|IdTable|PagePool|PageSlot)")
+        .haveNameMatching(".*[.](PartitionState|Intake|Deduplicator|MemoryEvictor)")
         .check(CLASSES);
   }
 

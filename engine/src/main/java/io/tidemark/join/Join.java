@@ -83,6 +83,25 @@ public final class Join {
     return latest >= spans[key * WIDTH + FROM] && earliest <= spans[key * WIDTH + TO];
   }
 
+  /**
+   * Keeps only those of the chosen signals that {@link #reaches} their key, and returns how many.
+   *
+   * @param keys the key of each that is chosen, or -1
+   */
+  public int keepInReach(long[] earliest, long[] latest, int[] chosen, int[] keys, int count) {
+    int kept = 0;
+    for (int n = 0; n < count && spans.length > 0; n++) {
+      int i = chosen[n];
+      int key = keys[n];
+      int at = Math.max(0, key) * WIDTH;
+      long negativeIfOut = key | (latest[i] - spans[at + FROM]) | (spans[at + TO] - earliest[i]);
+      chosen[kept] = i;
+      keys[kept] = key;
+      kept += (int) (~negativeIfOut >>> 63);
+    }
+    return kept;
+  }
+
   public void digestSignal(int key, long earliest, long latest, long hash) {
     spans[key * WIDTH + DIGEST] += mix(hash, earliest, latest);
   }

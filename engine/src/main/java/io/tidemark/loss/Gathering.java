@@ -102,8 +102,7 @@ final class Gathering {
         SnapshotChunk::read,
         chunk -> {
           Entry entry = new Entry();
-          EventColumns events = new EventColumns();
-          events.addRows(chunk.events());
+          EventColumns events = chunk.events().toColumns();
           for (int row = 0; row < events.count(); row++) {
             entry.add(read.partition(), events, row, Ranges.of(read.times()));
           }

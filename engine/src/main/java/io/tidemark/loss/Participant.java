@@ -1,6 +1,6 @@
 package io.tidemark.loss;
 
-import io.tidemark.event.EventBatch;
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
@@ -185,7 +185,7 @@ final class Participant {
     Optional<SnapshotChunk> ifLacking =
         in.bool()
             ? Optional.empty()
-            : Optional.of(new SnapshotChunk(EventBatch.EMPTY, cursor, true));
+            : Optional.of(new SnapshotChunk(SavedBatch.EMPTY, cursor, true));
     Consumer<Optional<SnapshotChunk>> reply =
         found ->
             found

@@ -3,6 +3,7 @@ package io.tidemark.node;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Network;
 import io.tidemark.host.OpenQueries;
@@ -267,7 +268,8 @@ public final class QueryTransport implements QuerySender {
    * quarters of what the others leave, so none can shut out the next.
    */
   private boolean hasRoom(String token, long bytes) {
-    long limitBytes = Math.max(MIN_SERVING_BYTES, host.memoryBudget() / 8);
+    long limitBytes =
+        Math.max(MIN_SERVING_BYTES, host.memory().ceilingBytes(MemoryBudget.Use.STATE) / 8);
     long heldBytes = servingBytesByToken.getOrDefault(token, 0L);
     return heldBytes + bytes <= (limitBytes - servingBytes + heldBytes) / 4 * 3;
   }

@@ -15,12 +15,11 @@ import io.tidemark.history.SeriesRules;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.owner.archive.InfluenceBounds;
-import io.tidemark.owner.archive.SpillFiles;
+import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.owner.archive.StoredWindow;
-import io.tidemark.owner.state.Digests;
+import io.tidemark.owner.state.OwnerMemory;
 import io.tidemark.owner.state.ReadMemory;
 import io.tidemark.owner.state.ShardContext;
-import io.tidemark.owner.state.WorkMemory;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -52,8 +51,8 @@ final class Archives implements SeriesRules {
   private final IntFunction<List<Integer>> computingNodes;
   private final GapFiller gapFiller;
   private final Map<Integer, ShardContext> contexts = new HashMap<>();
-  private final WorkMemory workMemory = new WorkMemory();
-  private final ReadMemory readMemory = new ReadMemory();
+  private final OwnerMemory memory;
+  private final ReadMemory readMemory;
 
   private Set<Integer> computed = Set.of();
   private int loopsTaken;
@@ -73,11 +72,13 @@ final class Archives implements SeriesRules {
     this.failureDetector = failureDetector;
     this.history = history;
     this.losses = losses;
+    this.memory = new OwnerMemory(host.memory());
+    this.readMemory = new ReadMemory(host.memory());
     this.computingNodes = computingNodes;
     this.gapFiller = new GapFiller(host, clock, opener, history, this::newContext);
     history.register(SeriesKind.ARCHIVE, this);
     try {
-      SpillFiles.deleteAll(host.disk());
+      ScratchFile.deleteAll(host.disk());
     } catch (IOException | DiskUnavailableException e) {
       LOG.warn("The scratch files of the last run stay until the next start: {}", e.getMessage());
     }
@@ -93,7 +94,7 @@ final class Archives implements SeriesRules {
         host,
         history.catalog(SeriesId.archive(partition)),
         host.ownerLoop(loopsTaken++),
-        workMemory,
+        memory,
         readMemory);
   }
 
@@ -193,9 +194,7 @@ final class Archives implements SeriesRules {
   public Computed computed(int partition, HistoryRecord record) {
     StoredWindow stored = StoredWindow.of(partition, record, settings);
     return new Computed(
-        new Range(stored.startMicros(), stored.endMicros()),
-        stored.author().node(),
-        Digests.of(stored.finals()));
+        new Range(stored.startMicros(), stored.endMicros()), stored.author(), stored.digest());
   }
 
   /** Owners may differ on incomplete windows, and lost ones can't be computed again. */

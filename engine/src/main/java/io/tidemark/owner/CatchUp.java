@@ -118,9 +118,7 @@ final class CatchUp implements ShardGroup.State {
       fetches
           .computeIfAbsent(
               partition,
-              unused ->
-                  new SnapshotFetch(
-                      host, others, shard, group::budgetedUsage, shard.openedFrom().getAsLong()))
+              unused -> new SnapshotFetch(host, others, shard, shard.openedFrom().getAsLong()))
           .step();
     }
     return fetch(partition);

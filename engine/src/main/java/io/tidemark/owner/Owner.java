@@ -18,7 +18,6 @@ import io.tidemark.owner.SnapshotMessages.DigestRequest;
 import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
-import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.query.Answer;
@@ -106,17 +105,7 @@ public final class Owner {
         IntStream.range(0, host.layout().partitions())
             .mapToObj(partition -> new Ownership(host, others, partition))
             .toList();
-    this.context =
-        new PartitionGroup.Context(
-            host,
-            clock,
-            opener,
-            progress,
-            others,
-            losses,
-            this::usage,
-            this::previewUsage,
-            this::spills);
+    this.context = new PartitionGroup.Context(host, clock, opener, progress, others, losses);
     startPlacedPartitions(true);
     followFrontier();
     host.loop().every(settings.paced(Timing.REFRESH_MICROS / 4), this::tick);
@@ -461,28 +450,6 @@ public final class Owner {
 
   private List<ShardHandle> shards() {
     return groups.stream().flatMap(group -> group.shards().stream()).toList();
-  }
-
-  private boolean spills() {
-    return groups.stream()
-        .flatMap(group -> group.shards().stream())
-        .anyMatch(shard -> shard.report().spills());
-  }
-
-  private ShardMemoryUsage previewUsage() {
-    ShardMemoryUsage usage = ShardMemoryUsage.NONE;
-    for (PartitionGroup group : groups) {
-      usage = usage.plus(group.previewUsage());
-    }
-    return usage;
-  }
-
-  private ShardMemoryUsage usage() {
-    ShardMemoryUsage usage = ShardMemoryUsage.NONE;
-    for (PartitionGroup group : groups) {
-      usage = usage.plus(group.usage());
-    }
-    return usage;
   }
 
   private static final class Call implements Cancellable {

@@ -6,11 +6,11 @@ import io.tidemark.batch.SavedBatch;
 import io.tidemark.history.Range;
 import io.tidemark.history.Throttle;
 import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
-import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
 import java.util.List;
@@ -28,14 +28,13 @@ final class Recomputation extends ShardGroup {
 
   private final InfluenceBounds influence;
   private final Throttle throttle;
-  private final long budgetBytes;
 
   /** The gap of each partition that is not finished yet. */
   private final Map<Integer, Range> gaps;
 
   private boolean throttled;
 
-  /** The partitions must lie in one column. Together they take a quarter of the node's memory. */
+  /** The partitions must lie in one column. */
   Recomputation(
       Host host,
       Feeds.Opener opener,
@@ -45,13 +44,13 @@ final class Recomputation extends ShardGroup {
     super(host, opener);
     this.influence = new InfluenceBounds(host.layout().settings());
     this.throttle = throttle;
-    this.budgetBytes = host.memoryBudget() / 4;
+
     this.gaps = new TreeMap<>(gaps);
     open(
         this.gaps.keySet().stream().map(contexts::apply).toList(),
         handle -> {
           Range gap = gaps.get(handle.partition());
-          handle.tell(shard -> shard.openForGap(requireNonNull(gap), budgetBytes));
+          handle.tell(shard -> shard.openForGap(requireNonNull(gap)));
         });
   }
 
@@ -99,15 +98,10 @@ final class Recomputation extends ShardGroup {
   public long leadMicros() {
     long end = gaps.values().stream().mapToLong(Range::until).max().orElse(Micros.BEGINNING);
     long needed =
-        usage().unfinishedBytes() > budgetBytes / 4
+        host.memory().excessBytes(MemoryBudget.Use.STATE) > 0
             ? 0
             : end + influence.marginMicros() - frontier().micros();
     return Math.max(MIN_LEAD_MICROS, Math.min(MAX_LEAD_MICROS, needed));
-  }
-
-  @Override
-  ShardMemoryUsage budgetedUsage() {
-    return usage();
   }
 
   /** No reader depends on these shards, so their progress is not the cluster's business. */

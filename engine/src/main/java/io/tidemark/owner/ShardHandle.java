@@ -2,14 +2,13 @@ package io.tidemark.owner;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.event.EventBatch;
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.history.Range;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.ShardContext;
-import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.owner.state.Snapshot;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -55,11 +54,8 @@ final class ShardHandle {
   /** Set if the last task is a delivery. The shard's loop empties it when it begins that. */
   private @Nullable AtomicReference<@Nullable Progress> lastDelivery;
 
-  /** The latest that the node's loop knows. It does not wait behind events, or it would be old. */
-  private volatile ShardMemoryUsage nodeUsage = ShardMemoryUsage.NONE;
-
   private ShardGroup shardGroup;
-  private List<EventBatch> gathered = new ArrayList<>();
+  private List<SavedBatch> gathered = new ArrayList<>();
   private Shard.ShardStatus report = Shard.ShardStatus.NONE;
   private OptionalLong openedFrom = OptionalLong.empty();
   private long fedBytes;
@@ -99,7 +95,7 @@ final class ShardHandle {
     shardGroup = other;
   }
 
-  void gather(EventBatch run) {
+  void gather(SavedBatch run) {
     gathered.add(run);
     fedBytes += run.sizeBytes();
     untakenBytes.addAndGet(run.sizeBytes());
@@ -110,9 +106,8 @@ final class ShardHandle {
   }
 
   /** A catch-up is passed on in slices, so that it does not hold up other shards on its thread. */
-  void deliver(long frontier, ShardMemoryUsage nodeUsage, boolean current) {
-    this.nodeUsage = nodeUsage;
-    List<EventBatch> runs = gathered;
+  void deliver(long frontier, boolean current) {
+    List<SavedBatch> runs = gathered;
     Progress progress = new Progress(frontier, current);
     if (runs.isEmpty() && amendLastDelivery(progress)) {
       return;
@@ -123,13 +118,13 @@ final class ShardHandle {
     for (int i = 0; !current && i < runs.size() - 1; i++) {
       bytes += runs.get(i).sizeBytes();
       if (bytes >= host.tuning().get(SizeLimit.CATCH_UP_SLICE_BYTES)) {
-        List<EventBatch> slice = runs.subList(first, i + 1);
+        List<SavedBatch> slice = runs.subList(first, i + 1);
         post(() -> hand(slice, new Progress(Micros.BEGINNING, false)), true);
         first = i + 1;
         bytes = 0;
       }
     }
-    List<EventBatch> rest = runs.subList(first, runs.size());
+    List<SavedBatch> rest = runs.subList(first, runs.size());
     AtomicReference<@Nullable Progress> untaken = new AtomicReference<>(progress);
     post(() -> hand(rest, requireNonNull(untaken.getAndSet(null))), !current);
     lastDelivery = untaken;
@@ -147,8 +142,8 @@ final class ShardHandle {
   }
 
   /** What the shard can't take yet waits, with all later tasks, until it calls {@link #resume}. */
-  private void hand(List<EventBatch> runs, Progress progress) {
-    List<EventBatch> left = shard.deliver(runs, progress.frontier(), progress.current());
+  private void hand(List<SavedBatch> runs, Progress progress) {
+    List<SavedBatch> left = shard.deliver(runs, progress.frontier(), progress.current());
     if (!left.isEmpty()) {
       paused = true;
       queued.addFirst(() -> hand(left, progress));
@@ -210,15 +205,6 @@ final class ShardHandle {
             shard.readSnapshot(fromMicros, reading, value -> onNodeLoop(() -> done.accept(value))));
   }
 
-  /** The same, once the shard has taken in all that it was given up to {@code untilMicros}. */
-  <T> void readSnapshot(
-      long fromMicros, long untilMicros, Snapshot.Reading<T> reading, Consumer<Optional<T>> done) {
-    Runnable read =
-        () ->
-            shard.readSnapshot(fromMicros, reading, value -> onNodeLoop(() -> done.accept(value)));
-    tell(shard -> shard.whenTaken(fromMicros, untilMicros, read));
-  }
-
   /** Has the shard say what it has. It must be open, and be given no more events. */
   void survey() {
     tell(shard -> shard.survey(found -> onNodeLoop(() -> unstoredTimes = Optional.of(found))));
@@ -231,11 +217,6 @@ final class ShardHandle {
 
   void tell(Consumer<Shard> message) {
     post(() -> message.accept(shard), false);
-  }
-
-  /** Opens the shard as a preview beside that of {@code exact}, which has the same context. */
-  void openPreview(long fromMicros, long budgetBytes, ShardHandle exact) {
-    tell(preview -> preview.openPreview(fromMicros, budgetBytes, exact.shard));
   }
 
   /**
@@ -297,20 +278,8 @@ final class ShardHandle {
     untakenBytes.addAndGet(-bytes);
   }
 
-  ShardMemoryUsage nodeUsage() {
-    return nodeUsage;
-  }
-
-  /** While events wait, no deliveries may come that would tell the shard how the others grow. */
-  void reported(Shard.ShardStatus newer, boolean eventsWait) {
-    onNodeLoop(
-        () -> {
-          shardGroup.usageChanged(report.usage(), newer.usage());
-          report = newer;
-          if (eventsWait) {
-            nodeUsage = shardGroup.budgetedUsage();
-          }
-        });
+  void reported(Shard.ShardStatus newer) {
+    onNodeLoop(() -> report = newer);
   }
 
   /** The shard can't go on, and must be made again without the archive from there on. */

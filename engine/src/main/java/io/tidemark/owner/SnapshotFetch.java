@@ -9,7 +9,6 @@ import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
-import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
@@ -19,7 +18,6 @@ import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +60,6 @@ final class SnapshotFetch {
   private final Host host;
   private final OtherOwners others;
   private final ShardHandle shard;
-  private final Supplier<ShardMemoryUsage> nodeUsage;
 
   private final Int2IntOpenHashMap sourceFailures = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap checkerFailures = new Int2IntOpenHashMap();
@@ -92,16 +89,11 @@ final class SnapshotFetch {
   private boolean comparing;
 
   /** The shard must be open, and need the events from {@code fromMicros} on. */
-  SnapshotFetch(
-      Host host,
-      OtherOwners others,
-      ShardHandle shard,
-      Supplier<ShardMemoryUsage> nodeUsage,
-      long fromMicros) {
+  SnapshotFetch(Host host, OtherOwners others, ShardHandle shard, long fromMicros) {
+
     this.host = host;
     this.others = others;
     this.shard = shard;
-    this.nodeUsage = nodeUsage;
 
     this.cursor = SnapshotCursor.at(fromMicros);
     this.checkedBeforeMicros = fromMicros;
@@ -159,7 +151,7 @@ final class SnapshotFetch {
    */
   private boolean wantsChunk() {
     // All of a node's partitions may be copied at once.
-    long shareBytes = shard.context.shareOf(Feeds.queueLimitBytes(host));
+    long shareBytes = shard.context.memory.evenShareOf(Feeds.queueLimitBytes(host));
     return levelAtMicros == Micros.BEGINNING
         ? shard.backlogBytes() <= shareBytes
         : state == State.LEVEL && host.loop().nowMicros() - levelAtMicros > announcePeriodMicros();
@@ -215,7 +207,7 @@ final class SnapshotFetch {
     host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, chunk.events().sizeBytes());
 
     shard.gather(chunk.events());
-    shard.deliver(checkedBeforeMicros, nodeUsage.get(), false);
+    shard.deliver(checkedBeforeMicros, false);
     check();
   }
 
@@ -261,7 +253,6 @@ final class SnapshotFetch {
       comparing = true;
       shard.readSnapshot(
           from,
-          theirs.untilMicros(),
           (own, archive) -> own.digestOfAll(archive, from, theirs.untilMicros(), reply.id()),
           own -> compare(checker, theirs, own));
     }
@@ -289,7 +280,7 @@ final class SnapshotFetch {
 
   private void accept(long untilMicros) {
     checkedBeforeMicros = untilMicros;
-    shard.deliver(untilMicros, nodeUsage.get(), false);
+    shard.deliver(untilMicros, false);
   }
 
   private List<Integer> candidates(Int2IntOpenHashMap failures, int attempts) {

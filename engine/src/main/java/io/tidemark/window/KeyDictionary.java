@@ -1,5 +1,6 @@
 package io.tidemark.window;
 
+import io.tidemark.batch.ByteColumn;
 import io.tidemark.wire.LittleEndian;
 import java.util.Arrays;
 
@@ -23,7 +24,7 @@ public final class KeyDictionary {
     return (int) slots[slotOf(hash, name, offset, length)] - 1;
   }
 
-  /** The name's number, which is {@link #size} so far if it is new. At most 255 bytes. */
+  /** The name's number, which is {@link #size} so far if it is new. */
   public int intern(int hash, byte[] name, int offset, int length) {
     int slot = slotOf(hash, name, offset, length);
     if (slots[slot] != 0) {
@@ -37,16 +38,40 @@ public final class KeyDictionary {
     return size - 1;
   }
 
-  /** The number that a name with this hash most likely has; 0 if there is no hint. */
-  int guess(int hash) {
-    int mask = slots.length - 1;
-    long first = slots[hash & mask];
-    long second = slots[hash + 1 & mask];
-    return Math.max(0, (int) ((int) (first >> 32) == hash ? first : second) - 1);
+  /**
+   * Sets {@code numbers[n]} to the number of the name in the row {@code chosen[n]}, or to -1. Most
+   * of the time goes on waiting for memory, so it first guesses them all without a branch.
+   *
+   * @param hashes by row
+   */
+  public void find(ByteColumn names, int[] hashes, int[] chosen, int count, int[] numbers) {
+    guess(names, hashes, chosen, count, numbers);
+    for (int n = 0; n < count; n++) {
+      if (numbers[n] < 0) {
+        int i = chosen[n];
+        numbers[n] = find(hashes[i], names.bytes(), names.start(i), names.length(i));
+      }
+    }
   }
 
-  long head(int number) {
-    return heads[2 * number];
+  /** As that {@code find}, but it gives -1 for some names that it has, and for all long ones. */
+  void guess(ByteColumn names, int[] hashes, int[] chosen, int count, int[] numbers) {
+    int mask = slots.length - 1;
+    for (int n = 0; n < count; n++) {
+      int hash = hashes[chosen[n]];
+      long first = slots[hash & mask];
+      long second = slots[hash + 1 & mask];
+      long isOther = -((first >>> 32) ^ Integer.toUnsignedLong(hash)) >> 63;
+      numbers[n] = Math.max(0, (int) (first ^ ((first ^ second) & isOther)) - 1);
+    }
+    byte[] text = names.bytes();
+    int[] starts = names.starts();
+    for (int n = 0; n < count; n++) {
+      int start = starts[chosen[n]];
+      int length = starts[chosen[n] + 1] - start;
+      long difference = difference(numbers[n], text, start, length) | (HEAD_BYTES - length) >>> 31;
+      numbers[n] |= (int) ((difference | -difference) >> 63);
+    }
   }
 
   private int slotOf(int hash, byte[] name, int offset, int length) {
@@ -61,33 +86,24 @@ public final class KeyDictionary {
   }
 
   private boolean is(int number, byte[] name, int offset, int length) {
-    long difference =
-        (heads[2 * number] ^ firstWord(name, offset, length))
-            | (heads[2 * number + 1] ^ secondWord(name, offset, length));
-    return difference == 0
+    return difference(number, name, offset, length) == 0
         && (length <= HEAD_BYTES
             || Arrays.equals(
                 bytes, offsets[number], offsets[number + 1], name, offset, offset + length));
   }
 
+  private long difference(int number, byte[] name, int offset, int length) {
+    return (heads[2 * number] ^ firstWord(name, offset, length))
+        | (heads[2 * number + 1] ^ secondWord(name, offset, length));
+  }
+
+  /** No name is empty, so it is never 0. */
   private static long firstWord(byte[] name, int offset, int length) {
-    return word(name, offset, Math.min(length, 7)) << 8 | length;
+    return LittleEndian.getFirst(name, offset, Math.min(length, 7)) << 8 | Math.min(length, 0xFF);
   }
 
   private static long secondWord(byte[] name, int offset, int length) {
-    return word(name, offset + 7, Math.max(0, Math.min(length - 7, 8)));
-  }
-
-  private static long word(byte[] bytes, int offset, int length) {
-    if (offset + Long.BYTES <= bytes.length) {
-      // Two shifts, since one of 64 would shift by nothing.
-      return LittleEndian.getLong(bytes, offset) & ~(-1L << (4 * length) << (4 * length));
-    }
-    long word = 0;
-    for (int i = 0; i < length; i++) {
-      word |= (bytes[offset + i] & 0xFFL) << (8 * i);
-    }
-    return word;
+    return LittleEndian.getFirst(name, offset + 7, length - 7);
   }
 
   private void append(byte[] name, int offset, int length) {
@@ -124,6 +140,11 @@ public final class KeyDictionary {
     return size;
   }
 
+  /** Of all names together. */
+  int sizeBytes() {
+    return offsets[size];
+  }
+
   byte[] array() {
     return bytes;
   }
@@ -142,6 +163,8 @@ public final class KeyDictionary {
 
   public void clear() {
     Arrays.fill(slots, 0);
+    // A guess that finds no slot is held against this one.
+    heads[0] = 0;
     size = 0;
   }
 }

@@ -1,10 +1,13 @@
 package io.tidemark.window;
 
+import io.tidemark.batch.ByteColumn;
+import io.tidemark.batch.EventColumns;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.host.TableHash;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultWriter;
 import io.tidemark.result.Totals;
+import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.math.BigInteger;
@@ -23,8 +26,8 @@ import java.util.stream.IntStream;
  */
 public final class WindowTotals {
   private static final int COUNT = 0;
-  private static final int SUM = 1;
-  private static final int SIGNALS = 2;
+  private static final int SIGNALS = COUNT + 1;
+  private static final int SUM = 2;
   private static final int VERSION = 3;
 
   /** How far the bounds lie from the sum, and the events that touch but are filed elsewhere. */
@@ -53,6 +56,7 @@ public final class WindowTotals {
 
   private long startMicros;
   private long endMicros;
+  private long lastLatest = Micros.BEGINNING;
 
   public WindowTotals(long startMicros, long endMicros, TableHash hash) {
 
@@ -76,6 +80,34 @@ public final class WindowTotals {
   }
 
   /**
+   * Sets {@code rows[n]} to the row of the key of the event {@code chosen[n]}, made if need be.
+   *
+   * @param keyHashes by event, as for {@link #row}
+   */
+  public void rows(EventColumns events, int[] keyHashes, int[] chosen, int count, int[] rows) {
+    ByteColumn names = events.keys();
+    keys.guess(names, keyHashes, chosen, count, rows);
+    for (int n = 0; n < count; n++) {
+      if (rows[n] < 0) {
+        int i = chosen[n];
+        rows[n] = row(keyHashes[i], names.bytes(), names.start(i), names.length(i));
+      }
+    }
+  }
+
+  /** Adds the chosen events, whose {@link #rows} those are. */
+  public void add(
+      EventColumns events, int[] chosen, int[] rows, int count, int weight, long version) {
+    long[] earliest = events.earliest();
+    long[] latest = events.latest();
+    long[] amounts = events.amounts();
+    for (int n = 0; n < count; n++) {
+      int i = chosen[n];
+      add(rows[n], earliest[i], latest[i], events.signal(i), amounts[i], weight, version);
+    }
+  }
+
+  /**
    * Adds an event that touches this window, or with a {@code weight} of -1 takes it out.
    *
    * @param signal 1 for a signal, whose amount is 0, and 0 for an authorization
@@ -84,17 +116,28 @@ public final class WindowTotals {
   public void add(
       int row, long earliest, long latest, int signal, long amount, int weight, long version) {
     int at = row * WIDTH;
-    long midpoint = Stamp.midpoint(earliest, latest);
-    long filed = midpoint >= startMicros && midpoint < endMicros ? weight : 0;
-    cells[at + COUNT] += filed * (1 - signal);
-    cells[at + SIGNALS] += filed * signal;
-    addCents(cells, at + SUM, filed * amount);
     cells[at + VERSION] = version;
     if (earliest < startMicros || latest >= endMicros) {
+      long midpoint = Stamp.midpoint(earliest, latest);
+      long filed = midpoint >= startMicros && midpoint < endMicros ? weight : 0;
       addCents(edges, at + LOW, weight * Math.min(amount, 0) - filed * amount);
       addCents(edges, at + HIGH, weight * Math.max(amount, 0) - filed * amount);
       edges[at + OVERLAPPING] += weight - filed;
+      if (filed == 0) {
+        return;
+      }
     }
+    cells[at + COUNT + signal] += weight;
+    addCents(cells, at + SUM, weight * amount);
+    // No time is anywhere near 2^62, so a signal's can't be the highest.
+    lastLatest = Math.max(lastLatest, latest - ((long) signal << 62));
+  }
+
+  /**
+   * The highest {@code latest} of any authorization that has been filed here, or {@code BEGINNING}.
+   */
+  public long lastLatest() {
+    return lastLatest;
   }
 
   private void addCents(long[] table, int at, long cents) {
@@ -112,25 +155,9 @@ public final class WindowTotals {
         .add(BigInteger.valueOf(table[at]));
   }
 
-  /** Reads where some keys probably lie, so that their cache misses overlap. Spoils the hashes. */
-  public long touch(int[] hashes, int count) {
-    for (int i = 0; i < count; i++) {
-      hashes[i] = keys.guess(hashes[i]);
-    }
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += keys.head(hashes[i]) + cells[hashes[i] * WIDTH] + cells[hashes[i] * WIDTH + VERSION];
-    }
-    return sum;
-  }
-
   private int find(String key) {
     byte[] name = key.getBytes(StandardCharsets.UTF_8);
     return keys.find((int) hash.of(name, 0, name.length), name, 0, name.length);
-  }
-
-  public boolean has(String key) {
-    return find(key) >= 0;
   }
 
   public Totals of(String key) {
@@ -160,13 +187,28 @@ public final class WindowTotals {
     return encode(this::isTouched, true, filter, pairs);
   }
 
+  /** The totals of all keys that a counted event touches. */
+  public IndexedResults encodeAll() {
+    ResultWriter out = new ResultWriter(keys.sizeBytes() + 10 * keys.size());
+    int[] starts = new int[keys.size() + 1];
+    int[] keyHashes = new int[keys.size()];
+    int[] places = new int[keys.size()];
+    int count = 0;
+    for (int row = 0; row < keys.size(); row++) {
+      if (isTouched(row)) {
+        write(row, PairWriter.NONE, out);
+        keyHashes[count++] = (int) edges[row * WIDTH + KEY_HASH];
+        starts[count] = out.size();
+        places[row] = count;
+      }
+    }
+    return new IndexedResults(
+        out.toBytes(), Arrays.copyOf(starts, count + 1), Arrays.copyOf(keyHashes, count), places);
+  }
+
   /** About the size of a block with all keys. */
   public long encodedBytes() {
-    long bytes = 0;
-    for (int row = 0; row < keys.size(); row++) {
-      bytes += keys.length(row) + 24;
-    }
-    return bytes;
+    return keys.sizeBytes() + 24L * keys.size();
   }
 
   /**
@@ -284,6 +326,7 @@ public final class WindowTotals {
     Arrays.fill(edges, 0, keys.size() * WIDTH, 0);
     keys.clear();
     carries.clear();
+    lastLatest = Micros.BEGINNING;
     this.startMicros = startMicros;
     this.endMicros = endMicros;
   }

@@ -14,8 +14,6 @@ import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.ArchiveWriter.Outcome;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.SegmentSink;
-import io.tidemark.owner.archive.SpillFiles;
-import io.tidemark.owner.archive.StoredWindow;
 import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
@@ -33,7 +31,7 @@ class ArchiveAgeTest {
   private static final long EPOCH = World.EPOCH_MICROS;
   private static final long HOUR = 3_600 * Micros.SECOND;
   private static final byte[] IDLE = {};
-  private static final byte[] BUSY = {1, 2, 3};
+  private static final byte[] BUSY = {1, 'm', 1, 2, 0, 0, 0, 0};
   private static final SeriesId SERIES = SeriesId.archive(0);
 
   private final SimulatedDisk disk = new SimulatedDisk(1);
@@ -46,14 +44,7 @@ class ArchiveAgeTest {
     disk.losePower();
     catalog = Catalog.open(disk, SERIES);
     InfluenceBounds influence = new InfluenceBounds(Settings.DEFAULTS);
-    writer =
-        new ArchiveWriter(
-            disk,
-            Tuning.USUAL,
-            influence,
-            new SegmentSink.End(catalog),
-            new SpillFiles(disk, influence, 1),
-            new StoredWindow.Author(0, 1));
+    writer = new ArchiveWriter(disk, Tuning.USUAL, influence, new SegmentSink.End(catalog), 0);
   }
 
   @Test
@@ -178,7 +169,7 @@ class ArchiveAgeTest {
   }
 
   private byte[] finals(long time) throws IOException {
-    try (Archive archive = new Archive(disk, catalog, Settings.DEFAULTS, TableHash.UNSEEDED)) {
+    try (Archive archive = new Archive(catalog, Settings.DEFAULTS, TableHash.UNSEEDED)) {
       return archive.finals(EPOCH + time).oneBlock().orElseThrow().bytes();
     }
   }

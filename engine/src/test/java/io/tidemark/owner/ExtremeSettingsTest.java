@@ -11,7 +11,6 @@ import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Frontier;
-import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.route.FeedSink;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
@@ -59,26 +58,6 @@ class ExtremeSettingsTest {
 
     fixture.fillGaps(ms(3_600_000));
     assertThat(fixture.feedsOpened).isLessThan(10);
-  }
-
-  /** A preview asks for it once for each shard, with each frontier. */
-  @Test
-  void theMemoryOfAllShardsIsNotAddedUpForEachQuestion() {
-    OwnerFixture fixture =
-        new OwnerFixture(1, MANY, 64 << 20, List.of(authorization("a", 1, 0, 0)));
-    fixture.settle(ms(5_000));
-    ShardGroup group = (ShardGroup) fixture.feed().sink;
-    ShardMemoryUsage usage = group.usage();
-    assertThat(group.usage()).isSameAs(usage).isEqualTo(sumOfReports(group));
-
-    group.release(List.of(fixture.partitionOf(EventFixtures.KEY)));
-    assertThat(group.usage()).isNotEqualTo(usage).isEqualTo(sumOfReports(group));
-  }
-
-  private static ShardMemoryUsage sumOfReports(ShardGroup group) {
-    return group.shards().stream()
-        .map(shard -> shard.report().usage())
-        .reduce(ShardMemoryUsage.NONE, ShardMemoryUsage::plus);
   }
 
   /** Each archive with a gap asks this at each tick. The margin is over a hundredfold. */

@@ -305,7 +305,7 @@ class FinalsInPartsTest {
   private static int storedParts(OwnerFixture fixture) throws IOException {
     SimulatedDisk disk = fixture.machine.disk().snapshot();
     try (Archive archive =
-        new Archive(disk, Catalog.open(disk, SeriesId.archive(0)), SETTINGS, TableHash.UNSEEDED)) {
+        new Archive(Catalog.open(disk, SeriesId.archive(0)), SETTINGS, TableHash.UNSEEDED)) {
       return archive.finals(ms(1_000)).parts().size();
     }
   }

@@ -8,12 +8,12 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventWriter;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.history.History;
 import io.tidemark.history.NodeConditions;
 import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.lane.Frontier;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -29,6 +29,7 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -99,7 +100,7 @@ final class OwnerFixture implements Clock {
     this(1, Settings.DEFAULTS, 64 << 20, events);
   }
 
-  /** The exact shards' feed, once it is open. */
+  /** The feed of the shards that give finals, once it is open. */
   Feed feed() {
     Supplier<Optional<Feed>> live =
         () -> feeds.stream().filter(feed -> feed.sink.maySlowIngest()).findFirst();
@@ -144,6 +145,24 @@ final class OwnerFixture implements Clock {
   /** No feed that is opened from now on brings it. */
   void lose(Event event) {
     saved.remove(event);
+  }
+
+  /** What the partitions' state takes of the budget. */
+  long heldBytes() {
+    return machine.host().memory().heldBytes(MemoryBudget.Use.STATE);
+  }
+
+  List<String> spillFiles() {
+    return machine.disk().paths().stream().filter(path -> path.startsWith("spill/")).toList();
+  }
+
+  /** Overwrites all that has been spilled with zeros, as if the disk had lost those writes. */
+  void loseSpills() throws IOException {
+    assertThat(spillFiles()).isNotEmpty();
+    for (String path : spillFiles()) {
+      int length = (int) machine.disk().size(path);
+      machine.disk().open(path).write(0, new byte[length], 0, length);
+    }
   }
 
   int partitionOf(String key) {
@@ -274,9 +293,7 @@ final class OwnerFixture implements Clock {
     }
 
     private void send(Event event) {
-      EventWriter run = new EventWriter(64);
-      run.add(event);
-      sink.events(partitionOf(event.key()), SavedBatch.ofRows(run.batch()));
+      sink.events(partitionOf(event.key()), SavedBatch.of(List.of(event)));
       if (random.nextInt(20) == 0) {
         sink.frontier(frontier());
       }

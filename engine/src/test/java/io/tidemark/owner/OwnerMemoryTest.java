@@ -11,19 +11,17 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.host.SizeLimit;
-import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.answers.PendingQuery;
-import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
+import io.tidemark.result.Totals;
 import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +55,7 @@ class OwnerMemoryTest {
     OwnerFixture fixture = new OwnerFixture(1, settings, BUDGET, events);
 
     fixture.settle(ms(0), ms(1_000));
-    assertThat(heldBy(fixture.feed())).isLessThan(2 * BUDGET);
+    assertThat(fixture.heldBytes()).isLessThan(2 * BUDGET);
 
     // The frontier has passed this window, but not yet all that pairs with it.
     fixture.settle(ms(150));
@@ -81,7 +79,7 @@ class OwnerMemoryTest {
     for (int round = 0; round < 3; round++) {
       fixture.settle(ms(0), ms(1_000));
     }
-    assertThat(heldBy(fixture.feed())).isLessThan(4 * BUDGET);
+    assertThat(fixture.heldBytes()).isLessThan(4 * BUDGET);
 
     fixture.settle(ms(2_000));
     assertThat(fixture.finals(ms(2_000)))
@@ -90,7 +88,7 @@ class OwnerMemoryTest {
   }
 
   @Test
-  void aPreviewSpillsAWindowThatItCannotGiveUp() {
+  void oneLongWindowSpills() {
     Settings settings = Settings.of(Map.of("window", "10m", "partitions", "1"));
     long window = settings.windowOf(ms(0)) + settings.windowMicros();
     List<Event> events =
@@ -104,13 +102,7 @@ class OwnerMemoryTest {
       fixture.settle(window, window + 1);
     }
 
-    OwnerFixture.Feed preview = fixture.feeds.get(1);
-    for (int round = 0; round < 3; round++) {
-      preview.deliver(window, window + 1, 1);
-      fixture.world.runFor(Micros.SECOND);
-    }
-
-    assertThat(heldBy(preview)).isLessThan(BUDGET / 2);
+    assertThat(fixture.heldBytes()).isLessThan(BUDGET / 2);
     assertThat(fixture.result(KEY, window).totals().count()).isEqualTo(30_000);
   }
 
@@ -163,45 +155,6 @@ class OwnerMemoryTest {
   }
 
   @Test
-  void aPreviewDoesNotWaitForEverForADamagedPageOfAWindowThatItHasGivenUp() throws IOException {
-    Settings settings = Settings.of(Map.of("window", "20s", "partitions", "1"));
-    long window = settings.windowOf(ms(0)) + 3 * settings.windowMicros();
-    long next = window + settings.windowMicros();
-    List<Event> events = new ArrayList<>();
-    for (int i = 0; i < 5_000; i++) {
-      events.add(Event.authorization("a" + i, KEY, 1).withStamp(new Stamp(window, window)));
-    }
-    events.addAll(steady(30, 100));
-    OwnerFixture fixture = new OwnerFixture(1, settings, BUDGET / 2, events);
-    fixture.settle(ms(0), ms(30_000));
-    fixture.passed = window + 10 * Micros.SECOND;
-    fixture.world.runFor(3 * Micros.SECOND);
-    OwnerFixture.Feed preview = fixture.feeds.get(1);
-    for (int round = 0; round < 3; round++) {
-      preview.deliver(window, window + 1, 1);
-      fixture.world.runFor(Micros.SECOND);
-    }
-
-    SimulatedDisk disk = fixture.machine.disk();
-    for (String path : disk.paths()) {
-      if (path.startsWith("spill/") && !path.endsWith("-ids")) {
-        disk.open(path).truncate(0);
-      }
-    }
-    disk.hang(SimulatedDisk.Hang.BEFORE_JOBS);
-    EventWriter resends = new EventWriter(1 << 10);
-    events.subList(0, 20).forEach(event -> resends.add(event.withStamp(new Stamp(next, next))));
-    preview.sink.events(0, SavedBatch.ofRows(resends.batch()));
-    fixture.passed = next + 10 * Micros.SECOND;
-    preview.deliver(window, window, 1);
-    fixture.world.runFor(Micros.SECOND);
-    disk.respond();
-    fixture.world.runFor(3 * Micros.SECOND);
-
-    assertThat(fixture.feeds.get(1).sink.backlogBytes()).isZero();
-  }
-
-  @Test
   void listsOfAnOpenWindowHaveTheKeysForWhichItsTotalsHadNoRoom() {
     List<Event> events = oneForEachKey(5_000);
     OwnerFixture fixture = new OwnerFixture(1, ONE_PARTITION, BUDGET / 4, events);
@@ -246,13 +199,13 @@ class OwnerMemoryTest {
                 ? (int) BUDGET / 32
                 : size.usual());
     fixture.settle(ms(0), ms(1));
-    long heldBytes = heldBy(fixture.feed());
+    long heldBytes = fixture.heldBytes();
 
     // Its finals have three times the budget.
     fixture.feed().deliver(ms(1_500), ms(1_500), 1);
     for (int step = 0; step < 200; step++) {
       fixture.world.runFor(10 * Micros.MILLI);
-      assertThat(heldBy(fixture.feed())).isLessThan(heldBytes + BUDGET / 4);
+      assertThat(fixture.heldBytes()).isLessThan(heldBytes + BUDGET / 4);
     }
 
     Query first = new Query.Finals(0, ms(0), Stage.FINAL, KeyFilter.ALL);
@@ -276,7 +229,7 @@ class OwnerMemoryTest {
     for (int round = 0; round < 3; round++) {
       fixture.settle(ms(0), ms(30_000));
     }
-    long heldBytes = heldBy(fixture.feed());
+    long heldBytes = fixture.heldBytes();
 
     assertThat(heldBytes).isLessThan(4 * BUDGET);
   }
@@ -290,9 +243,8 @@ class OwnerMemoryTest {
     OwnerFixture fixture =
         new OwnerFixture(1, settings, BUDGET, List.of(authorization("a", 1, 0, 100_000)));
     fixture.settle(ms(0), ms(1));
-    assertThat(heldBy(fixture.feed())).isLessThan(BUDGET);
-    assertThat(fixture.ask(new Query.KeyResult(0, KEY, ms(70_000)), 0))
-        .isEqualTo(PendingQueries.POSTPONED);
+    assertThat(fixture.heldBytes()).isLessThan(BUDGET);
+    assertThat(fixture.result(KEY, ms(70_000)).totals()).isEqualTo(new Totals(0, 0, 0, 1, 0));
   }
 
   @Test
@@ -303,7 +255,7 @@ class OwnerMemoryTest {
     for (int round = 0; round < 3; round++) {
       fixture.settle(ms(0), ms(30_000));
     }
-    long heldBytes = heldBy(fixture.feed());
+    long heldBytes = fixture.heldBytes();
 
     assertThat(heldBytes).isLessThan(4 * BUDGET);
   }
@@ -321,7 +273,7 @@ class OwnerMemoryTest {
 
     for (long time = 0; time <= 46_000; time += 1_000) {
       fixture.settle(ms(time));
-      assertThat(heldBy(fixture.feed())).isLessThan(4 * BUDGET);
+      assertThat(fixture.heldBytes()).isLessThan(4 * BUDGET);
     }
 
     assertAgrees(new Oracle(settings, events), fixture.finals(ms(25_000)));
@@ -340,7 +292,7 @@ class OwnerMemoryTest {
     OwnerFixture fixture = new OwnerFixture(1, settings, BUDGET, events);
     fixture.settle(ms(0), ms(1));
 
-    assertThat(heldBy(fixture.feed())).isLessThan(2 * BUDGET);
+    assertThat(fixture.heldBytes()).isLessThan(2 * BUDGET);
   }
 
   private static List<Event> oneForEachKey(int keys) {
@@ -366,7 +318,7 @@ class OwnerMemoryTest {
     for (int round = 0; round < 20; round++) {
       fixture.settle(ms(0));
     }
-    assertThat(heldBy(fixture.feed())).isLessThan(30 << 20);
+    assertThat(fixture.heldBytes()).isLessThan(6 << 20);
 
     fixture.machine.disk().respond();
     fixture.settle(ms(0));
@@ -391,9 +343,8 @@ class OwnerMemoryTest {
     // The feeds bring nothing more, since so much waits.
     fixture.settle(ms(0));
 
-    // The budget, as much slack, and three reports' growth of eight partitions. All would be 230
-    // MB.
-    assertThat(heldBy(fixture.feed())).isLessThan(128 << 20);
+    // All would be 200 MB.
+    assertThat(fixture.heldBytes()).isLessThan(24 << 20);
   }
 
   @Test
@@ -413,7 +364,7 @@ class OwnerMemoryTest {
       fixture.feed().deliver(ms(1_000 * second + 1_000), ms(0), 1);
     }
     fixture.settle(ms(41_000));
-    assertThat(heldBy(fixture.feed())).isLessThan(4 * BUDGET);
+    assertThat(fixture.heldBytes()).isLessThan(4 * BUDGET);
 
     countAgain.run();
     assertThat(fixture.finals(ms(40_000)))
@@ -434,7 +385,7 @@ class OwnerMemoryTest {
 
     fixture.feed().sink.events(0, SavedBatch.ofRows(run.batch()));
     fixture.settle(ms(2_000));
-    assertThat(heldBy(fixture.feed())).isLessThan(30 << 20);
+    assertThat(fixture.heldBytes()).isLessThan(6 << 20);
 
     fixture.machine.disk().respond();
     assertThat(fixture.finals(ms(2_000)))
@@ -442,11 +393,6 @@ class OwnerMemoryTest {
         .matches(result -> result.totals().count() == 600_000);
     fixture.settle(ms(2_000));
     assertThat(fixture.feed().sink.backlogBytes()).isZero();
-  }
-
-  private static long heldBy(OwnerFixture.Feed feed) {
-    ShardMemoryUsage usage = ((ShardGroup) feed.sink).usage();
-    return usage.idBytes() + usage.windowBytes();
   }
 
   private static void assertAgrees(Oracle oracle, List<Result> finals) {

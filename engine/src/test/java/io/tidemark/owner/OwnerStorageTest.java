@@ -12,30 +12,17 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.history.Catalog;
+import io.tidemark.history.HistoryReader;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Disk;
-import io.tidemark.host.TableHash;
-import io.tidemark.host.Tuning;
-import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.ArchiveReader;
-import io.tidemark.owner.archive.ArchiveWriter;
-import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.archive.DecodedBatch;
-import io.tidemark.owner.archive.EventPage;
-import io.tidemark.owner.archive.InfluenceBounds;
-import io.tidemark.owner.archive.PageView;
-import io.tidemark.owner.archive.SegmentSink;
-import io.tidemark.owner.archive.SpillFiles;
-import io.tidemark.owner.archive.StoredWindow;
-import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
 import io.tidemark.result.Result;
-import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
@@ -46,18 +33,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class OwnerStorageTest {
   private static final Totals FOUR = new Totals(4, 4, 4, 4, 4);
 
-  /**
-   * Of the 8 events in a window of {@code steady(n, 4)}, each names the key. Then the finals do.
-   */
-  private static final int IN_THE_EVENTS = 0;
-
-  private static final int IN_THE_FINALS = 8;
+  private static final boolean IN_THE_EVENTS = true;
+  private static final boolean IN_THE_FINALS = false;
 
   @Test
   void aStampThatNoNodeCouldHaveSavedHaltsTheOwnerBeforeItOpensAWindowForEachSecond() {
@@ -106,7 +89,7 @@ class OwnerStorageTest {
 
   @Test
   void damageIsReportedAndNeverServedAndThenRepaired() throws IOException {
-    for (int place : List.of(IN_THE_EVENTS, IN_THE_FINALS)) {
+    for (boolean place : List.of(IN_THE_EVENTS, IN_THE_FINALS)) {
       OwnerFixture fixture = new OwnerFixture(steady(200, 4));
       fixture.settle(ms(201_000));
 
@@ -343,20 +326,24 @@ class OwnerStorageTest {
     assertThat(fixture.result(KEY, until - 2 * Micros.SECOND).totals()).isEqualTo(FOUR);
   }
 
-  /** Damages the first window of a segment, where it names the key for the nth time. */
-  private static void corrupt(OwnerFixture fixture, long window, int nth) throws IOException {
+  /** Damages a window's first page, or its finals. */
+  private static void corrupt(OwnerFixture fixture, long window, boolean inTheEvents)
+      throws IOException {
+    SimulatedDisk disk = fixture.machine.disk();
+    byte[] wanted;
+    try (HistoryReader reader =
+        Catalog.open(disk.snapshot(), SeriesId.archive(fixture.partitionOf(KEY))).reader()) {
+      wanted =
+          inTheEvents ? reader.attachment(window, 0) : reader.block(window).records().get(0).body();
+    }
     String path = segment(fixture, window);
-    byte[] bytes = new byte[(int) fixture.machine.disk().size(path)];
-    fixture.machine.disk().open(path).read(0, bytes, 0, bytes.length);
-    String text = new String(bytes, StandardCharsets.ISO_8859_1);
-    String name = (char) KEY.length() + KEY;
+    byte[] bytes = new byte[(int) disk.size(path)];
+    disk.open(path).read(0, bytes, 0, bytes.length);
     int at =
-        IntStream.range(0, bytes.length)
-            .filter(i -> text.startsWith(name, i))
-            .skip(nth)
-            .findFirst()
-            .orElseThrow();
-    fixture.machine.disk().corrupt(path, at + 1);
+        new String(bytes, StandardCharsets.ISO_8859_1)
+            .indexOf(new String(wanted, StandardCharsets.ISO_8859_1));
+    assertThat(at).isNotNegative();
+    disk.corrupt(path, at + wanted.length / 2);
   }
 
   private static void tearOffLastByte(OwnerFixture fixture) throws IOException {
@@ -472,65 +459,19 @@ class OwnerStorageTest {
     assertThat(fixture.result(KEY, ms(210_000)).totals()).isEqualTo(FOUR);
   }
 
-  /**
-   * Another owner forgot the copy at 20 s, since it remembered one before it and one after it. The
-   * windows of those two may come from an owner that forgot them instead.
-   */
-  @Test
-  void aCopyThatAnotherOwnerForgotIsRememberedAfterAStart() throws IOException {
-    OwnerFixture fixture =
-        new OwnerFixture(
-            List.of(authorization("a", 5, 20_000, 20_000), authorization("a", 5, 75_000, 75_000)));
-    fixture.machine.kill();
-    Disk disk = fixture.machine.disk();
-    int partition = fixture.partitionOf(KEY);
-    InfluenceBounds influence = new InfluenceBounds(fixture.settings);
-    Catalog catalog = Catalog.open(disk, SeriesId.archive(partition));
-    EventPage page = EventPage.forWriting(1);
-    page.append(DecodedBatch.of(authorization("a", 5, 20_000, 20_000), TableHash.UNSEEDED), 0, 1);
-    CopyFlags forgotten = new CopyFlags(1);
-    forgotten.set(0, CopyFlags.DROPPED);
-    forgotten.set(0, CopyFlags.FORGOTTEN);
-    long window = ms(20_000);
-    new ArchiveWriter(
-            disk,
-            Tuning.USUAL,
-            influence,
-            new SegmentSink.End(catalog),
-            new SpillFiles(disk, influence, 1),
-            new StoredWindow.Author(1, 1))
-        .store(
-            Archive.none(TableHash.UNSEEDED),
-            Micros.BEGINNING,
-            Micros.BEGINNING,
-            WindowFinals.none(partition, window),
-            List.of(new PageView(window, 1, window, window, window, 0, forgotten, page, null)),
-            1);
-    fixture.machine.start();
-
-    fixture.settle(ms(80_000));
-    assertThat(fixture.result(KEY, ms(75_000)).totals()).isEqualTo(Totals.ZERO);
-  }
-
   @Test
   void spillFilesGoWhenTheirIdsAreForgottenAndAtAStart() {
     OwnerFixture fixture = skippedAhead();
     fixture.settle(ms(200_000));
-    List<String> spilled = spillFiles(fixture);
+    List<String> spilled = fixture.spillFiles();
     assertThat(spilled).isNotEmpty();
 
     fixture.machine.kill();
     fixture.machine.start();
     fixture.settle(ms(200_000));
-    assertThat(spillFiles(fixture)).isNotEmpty().doesNotContainAnyElementsOf(spilled);
+    assertThat(fixture.spillFiles()).isNotEmpty().doesNotContainAnyElementsOf(spilled);
     fixture.settle(ms(301_000));
-    assertThat(spillFiles(fixture)).isEmpty();
-  }
-
-  private static List<String> spillFiles(OwnerFixture fixture) {
-    return fixture.machine.disk().paths().stream()
-        .filter(path -> path.startsWith("spill/"))
-        .toList();
+    assertThat(fixture.spillFiles()).isEmpty();
   }
 
   @Test
@@ -578,8 +519,9 @@ class OwnerStorageTest {
   }
 
   @Test
+  @Tag("slow")
   void anOwnerWhoseDiskHangsOwesWhatItCannotStoreSoItsFeedsWait() {
-    OwnerFixture fixture = new OwnerFixture(1, Settings.DEFAULTS, 256 << 10, steady(200, 20));
+    OwnerFixture fixture = new OwnerFixture(1, Settings.DEFAULTS, 256 << 10, steady(200, 60));
     fixture.settle(ms(1_000));
     fixture.machine.disk().hang(SimulatedDisk.Hang.INSIDE_JOBS);
     fixture.settle(ms(100_000));
@@ -723,31 +665,9 @@ class OwnerStorageTest {
   }
 
   @Test
-  void aStallHoldsTheFeedsBackWhileProvisionalResultsGoOn() {
-    OwnerFixture fixture = new OwnerFixture(1, Settings.DEFAULTS, 256 << 10, steady(600, 20));
-    long fedUntil = ms(0);
-    for (long now = ms(0); now <= ms(600_000); now += 10 * Micros.SECOND) {
-      fixture.passed = now;
-      fedUntil = Math.max(fedUntil, Math.min(now, ms(0) + fixture.feed().sink.leadMicros()));
-      fixture.settle(ms(0), fedUntil);
-    }
-    assertThat(fedUntil).isLessThan(ms(100_000));
-
-    fixture.feeds.get(1).deliver(ms(0), ms(600_000), 1);
-    Result latest = fixture.result(KEY, ms(599_000));
-    assertThat(latest.stage()).isEqualTo(Stage.PROVISIONAL);
-    assertThat(latest.totals().count()).isEqualTo(20);
-
-    fixture.settle(ms(601_000));
-    assertThat(fixture.finals(ms(600_000)))
-        .hasSize(600)
-        .allMatch(result -> result.totals().sum() == 20);
-    assertThat(fixture.feeds).hasSize(1);
-  }
-
-  @Test
-  void aCatchUpNeverLetsAFeedRunOnToThePresent() {
+  void aReplayNeverLetsAFeedRunOnToThePresent() {
     OwnerFixture fixture = new OwnerFixture(steady(60, 1));
+    fixture.caughtUp = false;
     fixture.passed = ms(600_000);
     for (long frontier = ms(0); frontier < ms(60_000); frontier += Micros.SECOND) {
       fixture.advanceTo(frontier);

@@ -20,21 +20,6 @@ class ReadinessTest {
   private final int partition = fixture.partitionOf(KEY);
 
   @Test
-  void aPreviewDoesNotMakeItReadyWhileItReplaysAFinalThatWasGivenButNotStored() {
-    Result given = restartBeforeAFinalIsStored();
-    fixture.progress.rowReached(0, ms(50_000));
-    openAPreview();
-
-    fixture.ask(new Query.KeyResult(partition, KEY, ms(0)), Answer.Unavailable.class);
-    assertThat(fixture.owner.caughtUp()).isTrue();
-    assertThat(fixture.owner.isReady()).isFalse();
-
-    fixture.settle(ms(50_000));
-    assertThat(fixture.owner.isReady()).isTrue();
-    assertThat(fixture.result(KEY, ms(0))).isEqualTo(given);
-  }
-
-  @Test
   void itIsNotReadyWhileItCountsSuchAFinalAgain() {
     Result given = restartBeforeAFinalIsStored();
     Runnable goOn = stall("count");
@@ -54,27 +39,23 @@ class ReadinessTest {
   }
 
   @Test
-  void aStallOfTheWholeClusterDoesNotKeepItFromBeingReady() {
-    fixture.progress.rowReached(0, ms(0));
-    openAPreview();
+  void itIsNotReadyWhileItReplaysAFinalThatWasGivenButNotStored() {
+    Result given = restartBeforeAFinalIsStored();
+    fixture.settle(ms(0), ms(31_000));
+    fixture.ask(new Query.KeyResult(partition, KEY, ms(0)), Answer.Unavailable.class);
+    assertThat(fixture.owner.isReady()).isFalse();
 
+    fixture.feed().lags = false;
+    fixture.settle(ms(50_000));
     assertThat(fixture.owner.isReady()).isTrue();
+    assertThat(fixture.result(KEY, ms(0))).isEqualTo(given);
   }
 
   @Test
-  void itDoesNotWaitToGetAsFarAsOthersOnceALaneHasHeldItBackForAWhile() {
+  void aStallDoesNotKeepItFromBeingReadyThoughOthersHaveGotFurther() {
     fixture.progress.rowReached(0, ms(10_000));
-    OwnerFixture.Feed own = fixture.feed();
-    openAPreview();
-
-    own.stragglers = new int[] {0};
-    fixture.world.runFor(2 * Micros.SECOND);
-    own.stragglers = new int[0];
-    fixture.world.runFor(10 * Micros.SECOND);
-    assertThat(fixture.owner.isReady()).isFalse();
-
-    own.stragglers = new int[] {0};
-    fixture.world.runFor(6 * Micros.SECOND);
+    fixture.passed = ms(100_000);
+    fixture.settle(ms(0), ms(31_000));
     assertThat(fixture.owner.isReady()).isTrue();
   }
 
@@ -99,15 +80,6 @@ class ReadinessTest {
     assertThat(fixture.feed().from).isLessThanOrEqualTo(ms(0));
     fixture.feed().lags = true;
     return given;
-  }
-
-  /** The shards' feed stands still with their memory short, and only the preview's catches up. */
-  private void openAPreview() {
-    fixture.feed().lags = true;
-    fixture.settle(ms(0), ms(31_000));
-    fixture.passed = ms(100_000);
-    fixture.world.runFor(4 * Micros.SECOND);
-    assertThat(fixture.feeds).hasSize(2);
   }
 
   private Runnable stall(String line) {

@@ -6,7 +6,6 @@ import static io.tidemark.owner.EventFixtures.steady;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.event.Event;
-import io.tidemark.event.EventCursor;
 import io.tidemark.history.Ranges;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
@@ -66,9 +65,7 @@ class SalvageTest {
       fixture.owner.salvage(partition, cursor, untilMicros, read::add);
       fixture.world.runUntil(() -> !read.isEmpty(), Micros.SECOND);
       chunk = read.get(0).orElseThrow();
-      for (EventCursor event = chunk.events().cursor(); event.next(); ) {
-        copies.add(event.toEvent());
-      }
+      copies.addAll(chunk.events().toEvents());
     }
     return copies;
   }

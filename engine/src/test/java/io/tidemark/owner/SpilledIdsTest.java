@@ -37,7 +37,8 @@ class SpilledIdsTest {
 
   @Test
   void aLostWriteOfSpilledIdsMakesNoResendCountTwice() throws IOException {
-    disk.open(spill()).write(0, new byte[512], 0, 512);
+    spill();
+    fixture.loseSpills();
 
     assertEachCountsOnce();
   }
@@ -77,7 +78,7 @@ class SpilledIdsTest {
     for (int second = 1; second < 5; second++) {
       fixture.settle(ms(1_000L * second));
     }
-    List<String> files = disk.paths().stream().filter(path -> path.endsWith("-ids")).toList();
+    List<String> files = fixture.spillFiles();
     assertThat(files).hasSize(1);
     return files.get(0);
   }

@@ -64,11 +64,6 @@ public interface Host {
     return memory().ceilingBytes(MemoryBudget.Use.LINKS) / 8;
   }
 
-  /** What the owner may hold in memory before it spills. */
-  default long memoryBudget() {
-    return memory().ceilingBytes(MemoryBudget.Use.STATE);
-  }
-
   Tuning tuning();
 
   /** Stops the node at once: it can no longer keep its promises. Any thread may call it. */

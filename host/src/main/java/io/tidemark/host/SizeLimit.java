@@ -66,8 +66,7 @@ public enum SizeLimit {
    * While the journal's next segment can't be created, the present one grows no further than this.
    */
   JOURNAL_OVERRUN_BYTES(128 << 20),
-  /** With so many open windows, a partition postpones later events, whatever memory it has. */
-  OPEN_WINDOWS(1 << 20),
+
   /** A lane's copy remembers where this many terms end, and more while a holder lacks entries. */
   REMEMBERED_TERMS(256),
   /** A page of pairs ends early once so many events may have been looked at for it. */
@@ -91,11 +90,7 @@ public enum SizeLimit {
   /** What the setting {@code copy_mb_per_s} counts as a megabyte. */
   COPY_MEGABYTE_BYTES(1 << 20),
   /** So little intake, in the whole cluster, is never the cause of congestion. */
-  MIN_INTAKE_BYTES_PER_SECOND(1 << 20),
-  /**
-   * How much of their usual slack shards get, beyond their budget, before they wait for a spill.
-   */
-  SHARD_SLACK_PERCENT(100);
+  MIN_INTAKE_BYTES_PER_SECOND(1 << 20);
 
   private final int usual;
   private final int least;

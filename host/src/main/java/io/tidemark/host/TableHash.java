@@ -2,6 +2,8 @@ package io.tidemark.host;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidemark.batch.ByteColumn;
+import io.tidemark.wire.LittleEndian;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -20,11 +22,28 @@ public final class TableHash {
     hasher = Hashing.komihash5_0(seed);
   }
 
+  /**
+   * Short names go in as whole words, with their length, since a branch on that follows no pattern.
+   */
   public long of(byte[] bytes, int offset, int length) {
-    return hasher.hashBytesToLong(bytes, offset, length);
+    if (length >= 3 * Long.BYTES) {
+      return hasher.hashBytesToLong(bytes, offset, length);
+    }
+    long first = LittleEndian.getFirst(bytes, offset, length);
+    long second = LittleEndian.getFirst(bytes, offset + Long.BYTES, length - Long.BYTES);
+    if (length < 2 * Long.BYTES) {
+      return hasher.hashLongLongToLong(first, second | (long) length << 56);
+    }
+    long third = LittleEndian.getFirst(bytes, offset + 2 * Long.BYTES, length - 2 * Long.BYTES);
+    return hasher.hashLongLongLongToLong(first, second, third | (long) length << 56);
+  }
+
+  public long of(ByteColumn names, int row) {
+    return of(names.bytes(), names.start(row), names.length(row));
   }
 
   public long of(String name) {
-    return hasher.hashBytesToLong(name.getBytes(StandardCharsets.UTF_8));
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    return of(bytes, 0, bytes.length);
   }
 }

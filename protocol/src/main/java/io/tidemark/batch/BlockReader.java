@@ -65,7 +65,7 @@ public final class BlockReader {
     if ((has & BlockWriter.HAS_FIELDS) != 0) {
       into.fields().read(in, events, 0, AddedFields.MAX_BYTES, from, to);
     }
-    requireIdForms(into.ids(), into.count());
+    IdSpelling.requireForms(into.ids(), into.count());
     into.endRows(wantedRows);
   }
 
@@ -132,18 +132,6 @@ public final class BlockReader {
     int next = authorizationsBefore;
     for (int row = into.count(); row < into.count() + wantedRows; row++) {
       amounts[row] = into.signal(row) == 0 ? column.get(next++) : 0;
-    }
-  }
-
-  private static void requireIdForms(ByteColumn ids, int from) {
-    int checked = -1;
-    for (int row = from; row < ids.count(); row++) {
-      byte form = ids.bytes()[ids.start(row)];
-      int shape = ids.length(row) << Byte.SIZE | (form & 0xFF);
-      if (shape != checked) {
-        IdSpelling.requireForm(form, ids.length(row));
-        checked = shape;
-      }
     }
   }
 }

@@ -164,13 +164,19 @@ public final class ByteColumn {
     if (lengthsToWrite.length < values) {
       lengthsToWrite = new long[Math.max(values, 2 * lengthsToWrite.length)];
     }
+    write(rows, from, to, lengthsToWrite, out);
+  }
+
+  /** The same, but it changes only {@code lengths}, so several threads may write one column. */
+  public void write(int[] rows, int from, int to, long[] lengths, WireWriter out) {
+    int values = to - from;
     int first = values == 0 ? 0 : start(rows[from]);
     int firstLength = values == 0 ? 0 : length(rows[from]);
     int total = 0;
     int least = firstLength;
     for (int i = 0; i < values; i++) {
       int length = length(rows[from + i]);
-      lengthsToWrite[i] = length;
+      lengths[i] = length;
       total += length;
       least = Math.min(least, length);
     }
@@ -180,12 +186,12 @@ public final class ByteColumn {
     if (total == least * values) {
       IntColumn.writeEqual(least, out);
     } else {
-      IntColumn.write(lengthsToWrite, values, out);
+      IntColumn.write(lengths, values, out);
     }
     int at = out.claim(total - values * prefix);
     byte[] target = out.array();
     for (int i = 0; i < values; i++) {
-      int rest = (int) lengthsToWrite[i] - prefix;
+      int rest = (int) lengths[i] - prefix;
       LittleEndian.copyShort(bytes, start(rows[from + i]) + prefix, target, at, rest);
       at += rest;
     }

@@ -239,6 +239,13 @@ public final class EventColumns {
     fields.padTo(count);
   }
 
+  /** Makes room for about as many more rows as the other has, with keys and ids like its. */
+  public void reserveLike(EventColumns other) {
+    reserve(other.count);
+    keys.reserve(other.count, other.keys.sizeBytes() + other.keys.sizeBytes() / 16);
+    ids.reserve(other.count, other.ids.sizeBytes() + other.ids.sizeBytes() / 16);
+  }
+
   void reserve(int rows) {
     if (rows > sides.length - count) {
       grow(Math.max(count + rows, 2 * sides.length));
@@ -285,6 +292,13 @@ public final class EventColumns {
     return signal(row) == other.signal(otherRow)
         && ids.compare(row, other.ids, otherRow) == 0
         && keys.compare(row, other.keys, otherRow) == 0;
+  }
+
+  /** Whether two copies of one event differ in nothing but their stamps. */
+  public boolean sameContent(int row, EventColumns other, int otherRow) {
+    return amounts[row] == other.amounts[otherRow]
+        && devices.compare(row, other.devices, otherRow) == 0
+        && fields.compare(row, other.fields, otherRow) == 0;
   }
 
   /** The contract's order among the copies of one event. The first counts. */

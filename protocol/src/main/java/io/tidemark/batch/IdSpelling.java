@@ -155,4 +155,17 @@ public final class IdSpelling {
       throw new MalformedException("A saved id of " + length + " bytes fits no form.");
     }
   }
+
+  /** Checks the ids of a column from that row on. */
+  public static void requireForms(ByteColumn ids, int from) {
+    int checked = -1;
+    for (int row = from; row < ids.count(); row++) {
+      byte form = ids.bytes()[ids.start(row)];
+      int shape = ids.length(row) << Byte.SIZE | (form & 0xFF);
+      if (shape != checked) {
+        requireForm(form, ids.length(row));
+        checked = shape;
+      }
+    }
+  }
 }

@@ -117,7 +117,7 @@ public final class IntColumn {
   }
 
   /** A value that must lie from {@code least} to {@code most}. */
-  int getWithin(int index, int least, int most) {
+  public int getWithin(int index, int least, int most) {
     long value = get(index);
     if (value < least || value > most) {
       throw new MalformedException(

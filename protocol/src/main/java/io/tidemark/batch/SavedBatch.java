@@ -2,8 +2,6 @@ package io.tidemark.batch;
 
 import io.tidemark.event.Event;
 import io.tidemark.event.EventBatch;
-import io.tidemark.event.EventFlags;
-import io.tidemark.event.EventWriter;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
@@ -86,38 +84,5 @@ public final class SavedBatch {
 
   public List<Event> toEvents() {
     return toColumns().toEvents();
-  }
-
-  /** The same events as rows, for an owner that keeps them so. */
-  public EventBatch toRows() {
-    EventColumns events = new EventColumns();
-    BlockReader reader = new BlockReader();
-    EventWriter rows = new EventWriter(2 * sizeBytes);
-    WireWriter body = new WireWriter();
-    byte[] id = new byte[2 * IdSpelling.MAX_BYTES];
-    for (WireReader in = blocks(); in.remaining() > 0; events.clear()) {
-      reader.read(in, events);
-      ByteColumn keys = events.keys();
-      ByteColumn ids = events.ids();
-      ByteColumn devices = events.devices();
-      for (int row = 0; row < events.count(); row++) {
-        int flags = events.signal(row) | IdSpelling.rowForm(ids.bytes()[ids.start(row)]);
-        int idLength = IdSpelling.toRow(ids.bytes(), ids.start(row), ids.length(row), id, 0);
-        body.clear();
-        body.varint(keys.length(row)).raw(keys.bytes(), keys.start(row), keys.length(row));
-        body.varint(idLength).raw(id, 0, idLength);
-        if (devices.length(row) > 0) {
-          flags |= EventFlags.DEVICE;
-          body.varint(devices.length(row));
-          body.raw(devices.bytes(), devices.start(row), devices.length(row));
-        }
-        if (events.signal(row) == 0) {
-          body.zigzag(events.amounts()[row]);
-        }
-        rows.addStretch(
-            flags, events.earliest()[row], events.latest()[row], body.array(), 0, body.size());
-      }
-    }
-    return rows.batch();
   }
 }

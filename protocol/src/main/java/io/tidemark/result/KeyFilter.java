@@ -59,6 +59,12 @@ public final class KeyFilter {
             && keySet.contains(new String(key, offset, length, StandardCharsets.UTF_8)));
   }
 
+  /** 0 if it accepts no key whose hash has this lower half, and otherwise 1. It does not branch. */
+  public int mayAccept(int hash) {
+    int isInShare = ((shareOf(hash, shares) ^ share) - 1 & -shares) >>> 31;
+    return isInShare | ((int) (bitFilter[bitFilterWord(hash)] >>> hash) & 1);
+  }
+
   public boolean isAll() {
     return shares == 1;
   }

@@ -42,6 +42,11 @@ public final class ResultWriter {
         .varint(totals.signals());
   }
 
+  /** Copies one result's bytes, from a block without pairs. */
+  public void totals(byte[] block, int offset, int length) {
+    out.raw(block, offset, length);
+  }
+
   /** Copies the totals at which a cursor stands, in a block without pairs. */
   public void totals(ResultCursor cursor) {
     cursor.copyTo(out);

@@ -36,7 +36,7 @@ public enum Format {
   /** Saved events in columns, within entries and feeds. */
   BATCH(Scope.REPLICATED, 1, 1),
   HISTORY_FILE(Scope.REPLICATED, 1, 1),
-  ARCHIVE_RECORD(Scope.REPLICATED, 1, 1),
+  ARCHIVE_RECORD(Scope.REPLICATED, 1, 2),
 
   EVENTS(Scope.EVERYWHERE, 1, 1),
   RESULTS(Scope.EVERYWHERE, 1, 1),

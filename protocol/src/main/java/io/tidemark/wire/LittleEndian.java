@@ -49,6 +49,16 @@ public final class LittleEndian {
     }
   }
 
+  /**
+   * Up to eight of the first {@code count} bytes from the offset, and then zeros. It may be
+   * negative.
+   */
+  public static long getFirst(byte[] bytes, int offset, int count) {
+    // Two shifts, since one of 64 would shift by nothing.
+    int halfBits = 4 * Math.max(0, Math.min(count, Long.BYTES));
+    return getLongOrLess(bytes, offset) & ~(-1L << halfBits << halfBits);
+  }
+
   public static void setLong(byte[] bytes, int offset, long value) {
     LONG.set(bytes, offset, value);
   }

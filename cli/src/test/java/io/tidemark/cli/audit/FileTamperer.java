@@ -24,8 +24,6 @@ import io.tidemark.lane.store.SavedLane;
 import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.result.Result;
-import io.tidemark.result.ResultBlock;
-import io.tidemark.result.Stage;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
@@ -110,7 +108,7 @@ final class FileTamperer {
   private static int alterDigests(Catalog from, Catalog to, Disk disk) throws IOException {
     int altered = 0;
     try (HistoryReader reader = from.reader();
-        Archive archive = new Archive(disk, from, Settings.DEFAULTS, TableHash.UNSEEDED)) {
+        Archive archive = new Archive(from, Settings.DEFAULTS, TableHash.UNSEEDED)) {
       for (Range range : from.coverage().present().list()) {
         to.skipTo(Boundary.ofTime(range.from()));
         for (long next = range.from(); next < range.until(); ) {
@@ -121,7 +119,7 @@ final class FileTamperer {
             for (int left = archive.firstFrom(record.position()).pages().size(); left > 0; left--) {
               pages.add(ByteBuffer.wrap(reader.attachment(record.position(), pages.size())));
             }
-            altered += alterDigest(record.body()) ? 1 : 0;
+            altered += alterDigest(archive, record) ? 1 : 0;
             to.attach(record.position(), 0, pages);
             to.append(record, pages.size(), next);
           }
@@ -133,16 +131,18 @@ final class FileTamperer {
     return altered;
   }
 
-  /** A stored window has its author, then its finals, and then the list of its pages. */
-  private static boolean alterDigest(byte[] window) {
-    WireReader in = new WireReader(window);
-    in.varint();
-    in.int64();
-    List<Result> results = new ResultBlock(0, 0, Stage.FINAL, true, in.bytes()).toList();
+  /** A stored window's packed finals end with its last result's digest, if that has pairs. */
+  private static boolean alterDigest(Archive archive, HistoryRecord record) throws IOException {
+    List<Result> results = archive.finals(record.position()).oneBlock().orElseThrow().toList();
     if (results.isEmpty() || results.get(results.size() - 1).pairs().possible() == 0) {
       return false;
     }
-    window[in.position() - 1] ^= 1;
+    WireReader in = new WireReader(record.body());
+    in.skip(2);
+    in.varint();
+    in.int64();
+    in.bytes();
+    record.body()[in.position() - 1] ^= 1;
     return true;
   }
 

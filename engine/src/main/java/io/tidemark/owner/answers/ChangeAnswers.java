@@ -2,7 +2,7 @@ package io.tidemark.owner.answers;
 
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.PageScope;
-import io.tidemark.owner.pairs.WindowRecount;
+import io.tidemark.owner.pairs.CountFromPages;
 import io.tidemark.owner.state.PartitionView;
 import io.tidemark.owner.state.WindowView;
 import io.tidemark.query.Answer;
@@ -28,9 +28,13 @@ final class ChangeAnswers {
   /** Pairs are counted afresh for each answer, so busy windows are told less often. */
   private static final long PAUSE_MICROS_PER_PAGE = 500;
 
-  private static final long RECOUNT_PAUSE_MICROS = Timing.REFRESH_MICROS / 4;
+  private static final long FROM_PAGES_PAUSE_MICROS = Timing.REFRESH_MICROS / 4;
 
   private static final long ENOUGH_BYTES = 32 << 20;
+
+  /** What a page of a window without totals counts for, since it has to be read. */
+  private static final long BYTES_BY_PAGE = 1 << 20;
+
   private static final int TICK_SHIFT = 11;
   private static final int TICK_MASK = 0xFFF;
 
@@ -53,33 +57,35 @@ final class ChangeAnswers {
     boolean known = query.token() >>> 44 == incarnation;
     long since =
         known ? Math.max(0, state.version() - (state.version() - query.token() & 0xFFFFFFFFL)) : 0;
+    List<WindowView> changed = changed(since);
+    boolean haveTotals = changed.stream().allMatch(WindowView::hasTotals);
     long pause =
         known
-            ? pauseMicros(query) - ((tick() - (query.token() >>> 32) & TICK_MASK) << TICK_SHIFT)
+            ? (haveTotals ? pauseMicros(query) : FROM_PAGES_PAUSE_MICROS)
+                - ((tick() - (query.token() >>> 32) & TICK_MASK) << TICK_SHIFT)
             : 0;
     if (!pending.ownerIsCurrent) {
       pending.answer(PendingQueries.CATCHING_UP);
     } else if (pause > 0 && !pending.waitIsOver) {
       pendingQueries.sleepFor(pending, pause);
-    } else if (state.lacksKeys()
-        && changed(since).stream().anyMatch(window -> window.mayLack(query.keys()))) {
-      recounted(pending, query, since);
+    } else if (!haveTotals) {
+      fromPages(pending, query, changed);
     } else if (query.withPairs()) {
-      withPairs(pending, query.keys(), since);
+      withPairs(pending, query.keys(), changed, since);
     } else {
-      totalsOnly(pending, query.keys(), since);
+      totalsOnly(pending, query.keys(), changed, since);
     }
   }
 
   /** Nothing says which keys have changed, so it gives all that are wanted of those windows. */
-  private void recounted(PendingQuery pending, Query.Changes query, long since) {
+  private void fromPages(PendingQuery pending, Query.Changes query, List<WindowView> changed) {
     long token = token();
-    RecountedWindows.list(
+    ListsFromPages.list(
         pendingQueries,
         pending,
         state,
-        changed(since).stream().map(window -> window.startMicros()).toList(),
-        new WindowRecount.Wanted(query.keys(), query.withPairs(), true),
+        changed.stream().map(WindowView::startMicros).toList(),
+        new CountFromPages.Wanted(query.keys(), query.withPairs(), true),
         all -> {
           List<ResultBlock> blocks =
               all.stream().filter(block -> block.bytes().length > 0).toList();
@@ -88,8 +94,8 @@ final class ChangeAnswers {
         });
   }
 
-  private void totalsOnly(PendingQuery pending, KeyFilter keys, long since) {
-    List<WindowView> changed = changed(since);
+  private void totalsOnly(
+      PendingQuery pending, KeyFilter keys, List<WindowView> changed, long since) {
     finish(
         pending, totalsOf(changed, since, keys), token(), state.version(), rowsRead(changed, keys));
   }
@@ -107,9 +113,9 @@ final class ChangeAnswers {
     return blocks;
   }
 
-  private void withPairs(PendingQuery pending, KeyFilter keys, long since) {
+  private void withPairs(
+      PendingQuery pending, KeyFilter keys, List<WindowView> changed, long since) {
     record Snapshot(ResultBlock totals, PageScope scope) {}
-    List<WindowView> changed = changed(since);
     long bytes =
         changed.stream().mapToLong(window -> WindowAnswers.bytesToAnswer(window, keys)).sum();
     if (pendingQueries.putOffIfLong(pending, bytes, 0)) {
@@ -141,7 +147,7 @@ final class ChangeAnswers {
           for (Snapshot window : snapshots) {
             ResultBlock totals = window.totals();
             blocks.add(
-                new WindowRecount(
+                new CountFromPages(
                         state.settings(), archive, totals.window(), window.scope().pages(archive))
                     .withPairs(totals, joinBytes));
           }
@@ -168,22 +174,29 @@ final class ChangeAnswers {
     ArrayDeque<WindowView> changed = new ArrayDeque<>();
     long bytes = 0;
     for (WindowView window :
-        state.windows().tailMap(state.provisionalFromMicros(), true).descendingMap().values()) {
+        state
+            .windows()
+            .tailMap(state.settings().windowOf(state.frontier()), true)
+            .descendingMap()
+            .values()) {
       if (window.version() > since
           && window.startMicros() >= state.oldestMicros()
-          && state.isExactFor(window.startMicros())
-          && bytes < ENOUGH_BYTES) {
+          && state.isExactFor(window.startMicros())) {
         changed.push(window);
-        bytes += window.totals().memoryBytes();
+        bytes +=
+            window.hasTotals()
+                ? window.totals().memoryBytes()
+                : BYTES_BY_PAGE * Math.max(1, window.pageCount());
+      }
+      if (bytes >= ENOUGH_BYTES) {
+        break;
       }
     }
     return List.copyOf(changed);
   }
 
   private long pauseMicros(Query.Changes query) {
-    if (state.lacksKeys()) {
-      return RECOUNT_PAUSE_MICROS;
-    }
+
     Map.Entry<Long, WindowView> lastFull =
         state.windows().lowerEntry(state.totalsFinalBeforeMicros());
     int pages = query.withPairs() && lastFull != null ? lastFull.getValue().pageCount() : 0;

@@ -173,8 +173,7 @@ final class EventLists {
     long end = window + settings.windowMicros();
     return state.isExactFor(window)
         ? state.scope(window, end - 1)
-        : new PageScope(
-            settings.windowOf(window - settings.maxUncertaintyMicros()), end, List.of());
+        : PageScope.ofArchive(settings.windowOf(window - settings.maxUncertaintyMicros()), end);
   }
 
   private long roomBytes() {

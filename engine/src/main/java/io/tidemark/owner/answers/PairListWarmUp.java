@@ -4,12 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventWriter;
 import io.tidemark.host.TableHash;
 import io.tidemark.join.PairCursor;
 import io.tidemark.join.PairList;
 import io.tidemark.owner.archive.Archive;
-import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
@@ -51,16 +49,12 @@ public final class PairListWarmUp {
   private static PageView view(int number) {
     long first = (long) number * EventPage.MAX_EVENTS;
     long last = first + EventPage.MAX_EVENTS - 1;
-    EventWriter events = new EventWriter(64);
+    EventPage page = new EventPage();
     for (long time = first; time <= last; time++) {
       String id = Long.toString(time);
       Event event = time % 2 == 0 ? Event.authorization(id, KEY, 1) : Event.signal(id, KEY);
-      events.add(event.withStamp(new Stamp(time, time + WIDTH_MICROS)));
+      page.events.add(event.withStamp(new Stamp(time, time + WIDTH_MICROS)));
     }
-    int count = events.count();
-    EventPage page =
-        EventPage.forReading(count, TableHash.UNSEEDED).decode(events.toBytes(), count);
-    return new PageView(
-        0, count, first, last + WIDTH_MICROS, last, WIDTH_MICROS, new CopyFlags(count), page, null);
+    return PageView.of(0, number, page);
   }
 }

@@ -46,14 +46,6 @@ public final class PendingQueries {
       new Answer.Unavailable(
           "This owner waits for its disk to tell whether a copy of the event is a repeat. Ask another, or again soon.");
 
-  public static final Answer.Unavailable POSTPONED =
-      new Answer.Unavailable(
-          "This owner has more open windows than fit in memory_mb, and counts the newest events only when the frontier is near. Ask again then, or raise memory_mb.");
-
-  public static final Answer.Unavailable MAY_BE_IN_LANES =
-      new Answer.Unavailable(
-          "This owner is short of memory, and the event may be among those that it has left in the lanes. Ask again when finals have come that far, or raise memory_mb.");
-
   private static final int MAX_QUESTIONS = 20_000;
   private static final int SMALL_ANSWER_BYTES = 4 << 10;
 
@@ -81,7 +73,6 @@ public final class PendingQueries {
 
   private record QueueKey(String token, ShardJobs.@Nullable Line line) {}
 
-  final ThresholdWaiters settledBefore;
   final ThresholdWaiters frontier;
   final ThresholdWaiters totalsFinalBefore;
   final ThresholdWaiters finalBefore;
@@ -118,7 +109,7 @@ public final class PendingQueries {
     this.state = state;
     this.jobs = jobs;
     this.onDamage = onDamage;
-    settledBefore = new ThresholdWaiters(state::settledBeforeMicros);
+
     frontier = new ThresholdWaiters(state::frontier);
     totalsFinalBefore = new ThresholdWaiters(state::totalsFinalBeforeMicros);
     finalBefore = new ThresholdWaiters(state::finalBeforeMicros);
@@ -171,7 +162,7 @@ public final class PendingQueries {
     totalsFinalBefore.release();
     finalBefore.release();
     frontier.release();
-    settledBefore.release();
+
     version.release();
   }
 
@@ -292,25 +283,25 @@ public final class PendingQueries {
 
   /** For all of the node's long reads. */
   long longReadBytes() {
-    return context.host.memoryBudget() / 4;
+    return context.memory.workBytes() / 4;
   }
 
   private long longJoinBytes() {
-    return context.host.memoryBudget() / 32;
+    return context.memory.workBytes() / 32;
   }
 
   private long longEvictedBytes() {
-    return context.host.memoryBudget() / 64;
+    return context.memory.workBytes() / 64;
   }
 
   /** For the copies and answers of all short jobs, and as much again for the one that runs. */
   private long shortJobsRoomBytes() {
-    return context.shareOf(context.host.memoryBudget() / 16);
+    return context.memory.evenShareOf(context.memory.workBytes() / 16);
   }
 
   /** For the events that {@link EventLists} has read ahead. */
   long readAheadBytes() {
-    return context.shareOf(context.host.memoryBudget() / 32);
+    return context.memory.evenShareOf(context.memory.workBytes() / 32);
   }
 
   /** What the job that this question starts in its present turn may take for joining. */
@@ -346,8 +337,7 @@ public final class PendingQueries {
   private void attempt(PendingQuery pending) {
     pending.frontierMicros = state.frontier();
     Query query = pending.query;
-    if (query instanceof Query.OfWindow one
-        && (rejects(pending, one.window()) || isPostponed(pending, one))) {
+    if (query instanceof Query.OfWindow one && rejects(pending, one.window())) {
       return;
     }
     if (query instanceof Query.Finals finals) {
@@ -371,29 +361,6 @@ public final class PendingQueries {
     } else {
       events.find(pending, (Query.FindEvent) query);
     }
-  }
-
-  /**
-   * Returns true, having put it off or answered, if the window would show too few events. A list of
-   * pairs may be final all the same, which only reading it can tell.
-   */
-  private boolean isPostponed(PendingQuery pending, Query.OfWindow query) {
-    if (query instanceof Query.Pairs || !showsTooFew(query.window())) {
-      return false;
-    }
-    if (!putOffUntil(pending, frontier, query.window() + state.settings().windowMicros())) {
-      pending.answer(POSTPONED);
-    }
-    return true;
-  }
-
-  /** Whether a provisional answer about the window might leave out events that have come. */
-  boolean showsTooFew(long window) {
-    long end = window + state.settings().windowMicros();
-    return !state.answersFromFinals(window)
-        && state.frontier() < end
-        && (state.postponedFromMicros() <= end + state.influence().neighboursMicros()
-            || state.skips(window));
   }
 
   /** The worker that a query may need. Null for a live stream's, which must wait for no job. */

@@ -29,7 +29,7 @@ record SharedSearch(long fromMicros, long untilMicros, Map<Long, SortedSet<Long>
     for (PageView view : archive.pages(fromMicros, untilMicros)) {
       EventPage page = archive.load(view);
       for (int i = 0; i < view.count(); i++) {
-        SortedSet<Long> seenIn = windows.get(page.identities[i]);
+        SortedSet<Long> seenIn = windows.get(page.identities()[i]);
         if (seenIn != null) {
           seenIn.add(view.window());
         }

@@ -1,19 +1,20 @@
 package io.tidemark.owner.archive;
 
+import io.tidemark.batch.ByteColumn;
 import io.tidemark.cluster.Settings;
-import io.tidemark.event.EventCursor;
 import io.tidemark.history.Block;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.HistoryReader;
 import io.tidemark.history.HistoryRecord;
 import io.tidemark.history.MissingHistoryException;
-import io.tidemark.host.Disk;
 import io.tidemark.host.TableHash;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,22 +31,31 @@ public final class Archive implements Closeable {
   /** Reading so much of a window's finals counts as a step of one event. */
   private static final int FINALS_BYTES_PER_EVENT = 128;
 
-  private record Files(Optional<Disk> disk, int partition, HistoryReader reader) {}
+  private static final int WINDOWS_WITH_KEYS = 4;
+
+  private record Files(int partition, HistoryReader reader) {}
+
+  /** The keys of a window's finals, which have this checksum. */
+  private record Keys(long window, int finalsChecksum, ByteColumn column) {}
 
   private final Optional<Files> files;
   private final Settings settings;
   private final TableHash hash;
-  private @Nullable EventPage scratch;
+  private final EventPage scratch = new EventPage();
+  private final ArrayDeque<Keys> recentKeys = new ArrayDeque<>();
+
+  /** The record that was read last, whose pages are likely to be next. */
+  private @Nullable StoredWindow lastRead;
+
   private IntConsumer beforeStep = events -> {};
 
-  public Archive(Disk disk, Catalog catalog, Settings settings, TableHash hash) {
-    this(Optional.of(disk), catalog.id().number(), catalog.reader(), settings, hash);
+  public Archive(Catalog catalog, Settings settings, TableHash hash) {
+    this(catalog.id().number(), catalog.reader(), settings, hash);
   }
 
-  /** It closes the reader. {@code disk} has the spill files. */
-  public Archive(
-      Optional<Disk> disk, int partition, HistoryReader reader, Settings settings, TableHash hash) {
-    this(Optional.of(new Files(disk, partition, reader)), settings, hash);
+  /** It closes the reader. */
+  public Archive(int partition, HistoryReader reader, Settings settings, TableHash hash) {
+    this(Optional.of(new Files(partition, reader)), settings, hash);
   }
 
   private Archive(Optional<Files> files, Settings settings, TableHash hash) {
@@ -67,7 +77,7 @@ public final class Archive implements Closeable {
     beforeStep = listener;
   }
 
-  /** What its pages are hashed with. Pages in memory that a job reads too must have the same. */
+  /** For the tables that a job makes. */
   public TableHash hash() {
     return hash;
   }
@@ -86,7 +96,9 @@ public final class Archive implements Closeable {
       for (HistoryRecord record : block.records()) {
         if (record.position() >= position) {
           lastWindow = record.position();
-          return StoredWindow.read(partition, record, record.position() + settings.windowMicros());
+          lastRead =
+              StoredWindow.read(partition, record, record.position() + settings.windowMicros());
+          return lastRead;
         }
       }
       long end = block.span().range().until();
@@ -100,8 +112,16 @@ public final class Archive implements Closeable {
   public WindowFinals finals(long window) throws DamagedException {
     StoredWindow stored = firstFrom(window);
     return stored.startMicros() == window
-        ? stored.finals()
+        ? finals(stored)
         : WindowFinals.none(files().partition(), window);
+  }
+
+  public WindowFinals finals(StoredWindow stored) throws DamagedException {
+    try {
+      return stored.unpackFinals();
+    } catch (MalformedException e) {
+      throw damaged(stored.startMicros(), e);
+    }
   }
 
   /** The pages of the windows from {@code fromMicros} up to {@code untilMicros}. */
@@ -123,14 +143,42 @@ public final class Archive implements Closeable {
     if (view.page() != null) {
       return view.page();
     }
-    if (scratch == null || scratch.capacity() < view.count()) {
-      scratch = EventPage.forReading(view.count(), hash);
-    }
+    scratch.clear();
     try {
-      return scratch.decode(read(view), view.count());
+      if (view.location() instanceof PageLocation.ArchivedRows) {
+        Format8Archive.readPage(read(view), view.count(), scratch.events);
+      } else {
+        PageCodec.read(read(view), view.count(), () -> keysOf(view), scratch.events);
+      }
+      return scratch;
     } catch (MalformedException e) {
       throw damaged(view.window(), e);
     }
+  }
+
+  private ByteColumn keysOf(PageView view) throws DamagedException {
+    if (!(view.location() instanceof PageLocation.Archived place)) {
+      throw new MalformedException("A spilled page does not spell out its keys.");
+    }
+    for (Keys keys : recentKeys) {
+      if (keys.window() == view.window() && keys.finalsChecksum() == place.finalsChecksum()) {
+        return keys.column();
+      }
+    }
+    byte[] packed =
+        (lastRead != null && lastRead.startMicros() == view.window()
+                ? lastRead
+                : firstFrom(view.window()))
+            .packedFinals();
+    if (Checksums.of(packed, 0, packed.length) != place.finalsChecksum()) {
+      throw new MalformedException("Its finals are not the ones that were stored with a page.");
+    }
+    if (recentKeys.size() == WINDOWS_WITH_KEYS) {
+      recentKeys.removeLast();
+    }
+    recentKeys.push(
+        new Keys(view.window(), place.finalsChecksum(), PackedFinals.keys(new WireReader(packed))));
+    return recentKeys.element().column();
   }
 
   /** The bytes of a part of that window's finals, from memory if they are there. */
@@ -140,11 +188,6 @@ public final class Archive implements Closeable {
     return bytes != null ? bytes : read(window, Objects.requireNonNull(part.location()));
   }
 
-  /** A run that begins with the page's events. One in memory goes on beyond the view's count. */
-  public EventCursor events(PageView view) throws DamagedException {
-    return new EventCursor(view.page() != null ? view.page().bytes() : read(view));
-  }
-
   /** Checks every byte that is stored for the window at or after a time. */
   StoredWindow verified(long timeMicros) throws DamagedException {
     try {
@@ -152,7 +195,9 @@ public final class Archive implements Closeable {
     } catch (IOException e) {
       throw damaged(timeMicros, e);
     }
-    return firstFrom(timeMicros);
+    StoredWindow stored = firstFrom(timeMicros);
+    finals(stored);
+    return stored;
   }
 
   /** The page must be on the disk. */
@@ -161,11 +206,15 @@ public final class Archive implements Closeable {
   }
 
   private byte[] read(long window, PageLocation location) throws DamagedException {
+    if (location instanceof PageLocation.Spilled spilled) {
+      return spilled.piece().read(spilled.checksum());
+    }
+    int index =
+        location instanceof PageLocation.ArchivedRows rows
+            ? rows.index()
+            : ((PageLocation.Archived) location).index();
     try {
-      byte[] bytes =
-          location instanceof PageLocation.Archived archived
-              ? files().reader().attachment(window, archived.index())
-              : SpillFiles.read(files().disk().orElseThrow(), (PageLocation.Spilled) location);
+      byte[] bytes = files().reader().attachment(window, index);
       if (Checksums.of(bytes, 0, bytes.length) != location.checksum()) {
         throw new MalformedException(
             "A page of its events or finals is not the one that was stored.");
@@ -174,6 +223,11 @@ public final class Archive implements Closeable {
     } catch (IOException | MalformedException e) {
       throw damaged(window, e);
     }
+  }
+
+  /** For a job that has found a page to be another than it was. */
+  public DamagedException replaced(long window) {
+    return damaged(window, new MalformedException("It has been replaced by another owner's copy."));
   }
 
   private Files files() {

@@ -52,8 +52,7 @@ public final class ArchiveReader implements Closeable {
   private void open() throws IOException {
     Catalog catalog = catalogs.open(id);
     coverage = catalog.coverage();
-    archive =
-        new Archive(catalogs.folder(), id.number(), catalog.reader(), settings, TableHash.UNSEEDED);
+    archive = new Archive(catalog, settings, TableHash.UNSEEDED);
   }
 
   /** The node has removed all earlier windows. It is {@code BEGINNING} if it has removed none. */

@@ -8,11 +8,11 @@ import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Tuning;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Adds a shard's final windows to an archive, in the jobs of one worker. All of it can be computed
@@ -39,9 +39,11 @@ public final class ArchiveWriter {
   /** What has come of one call of {@link #store}. */
   public sealed interface Outcome {
     /**
-     * The window is stored. Its pages lie at these places, and its finals are now read from these.
+     * The window is stored, and its finals are now read from these.
+     *
+     * @param readable the windows that can now be read from the archive
      */
-    record Stored(List<PageLocation> pages, WindowFinals finals, long syncedBeforeMicros)
+    record Stored(Range readable, WindowFinals finals, long syncedBeforeMicros)
         implements Outcome {}
 
     /** Some of the pages have been written. Another call goes on from there. */
@@ -55,8 +57,7 @@ public final class ArchiveWriter {
   private final Tuning tuning;
   private final InfluenceBounds influence;
   private final SegmentSink sink;
-  private final SpillFiles spill;
-  private final StoredWindow.Author author;
+  private final int author;
   private final long segmentMicros;
 
   /** The pages of the next window that have been written so far. */
@@ -71,17 +72,12 @@ public final class ArchiveWriter {
   private boolean hasUnsyncedWindows = true;
 
   public ArchiveWriter(
-      Disk disk,
-      Tuning tuning,
-      InfluenceBounds influence,
-      SegmentSink sink,
-      SpillFiles spill,
-      StoredWindow.Author author) {
+      Disk disk, Tuning tuning, InfluenceBounds influence, SegmentSink sink, int author) {
     this.disk = disk;
     this.tuning = tuning;
     this.influence = influence;
     this.sink = sink;
-    this.spill = spill;
+
     this.author = author;
     this.segmentMicros =
         Math.max(
@@ -118,10 +114,7 @@ public final class ArchiveWriter {
       } else if (isEmpty && !exact.isEmpty()) {
         sink.segment().append(List.of(), exact.until());
       }
-      List<PageLocation> locations =
-          isArchived && sink.isReadable()
-              ? attached.stream().map(PageView::location).toList()
-              : spill.write(pages);
+
       // Nobody asks this shard for the finals of a window that it can't read in the archive.
       WindowFinals kept = isEmpty ? finals : asAttached(finals);
       startAgain();
@@ -139,28 +132,11 @@ public final class ArchiveWriter {
       if (!exact.isEmpty() && endsSegment(exact)) {
         sink.closeSegment();
       }
-      return new Outcome.Stored(locations, kept, syncedBeforeMicros);
+      return new Outcome.Stored(
+          sink.isReadable() ? exact : new Range(end, end), kept, syncedBeforeMicros);
     } catch (DiskUnavailableException full) {
       startAgain();
       return new Outcome.Refused();
-    }
-  }
-
-  /** Writes pages that are not stored yet to the spill files, unless the disk refuses. */
-  public Optional<List<PageLocation>> spill(List<PageView> pages) throws IOException {
-    try {
-      return Optional.of(spill.write(pages));
-    } catch (DiskUnavailableException full) {
-      return Optional.empty();
-    }
-  }
-
-  /** Moves the parts of finals that are not stored yet out of memory, unless the disk refuses. */
-  public Optional<WindowFinals> spill(WindowFinals finals) throws IOException {
-    try {
-      return Optional.of(spill.write(finals));
-    } catch (DiskUnavailableException full) {
-      return Optional.empty();
     }
   }
 
@@ -180,6 +156,7 @@ public final class ArchiveWriter {
     int all = pages.size() + finals.parts().size();
     int least = (all + slices - 1) / slices;
     List<ByteBuffer> slice = new ArrayList<>();
+    PageCodec codec = new PageCodec();
     long bytes = 0;
     for (int index = first; index < all; index++) {
       if (bytes >= tuning.get(SizeLimit.ARCHIVE_WRITE_BYTES)
@@ -191,7 +168,7 @@ public final class ArchiveWriter {
         PageView view = pages.get(index);
         content =
             view.page() != null
-                ? ByteBuffer.wrap(view.page().bytes(), 0, view.page().size())
+                ? encode(codec, view.page(), finals)
                 : ByteBuffer.wrap(archive.read(view));
         attached.add(view.at(placeOf(index, content)));
       } else {
@@ -208,9 +185,7 @@ public final class ArchiveWriter {
     if (!segment.attach(finals.window(), first, slice)
         || (isLast
             && !segment.append(
-                new StoredWindow(asAttached(finals), end, author, attached).toRecord(),
-                all,
-                end))) {
+                StoredWindow.of(asAttached(finals), end, author, attached).toRecord(), all, end))) {
       // The segment was closed meanwhile, because of damage or keep, without the earlier slices.
       startAgain();
       return false;
@@ -223,9 +198,16 @@ public final class ArchiveWriter {
     return isLast;
   }
 
+  private static ByteBuffer encode(PageCodec codec, EventPage page, WindowFinals finals) {
+    WireWriter out = new WireWriter(page.events.ids().sizeBytes() + 4 * page.count() + 64);
+    codec.write(page, finals.places(), out);
+    return ByteBuffer.wrap(out.array(), 0, out.size());
+  }
+
+  /** Which finals a page belongs to is known only when its record is read. */
   private static PageLocation placeOf(int index, ByteBuffer content) {
     return new PageLocation.Archived(
-        index, Checksums.of(content.array(), content.arrayOffset(), content.remaining()));
+        index, Checksums.of(content.array(), content.arrayOffset(), content.remaining()), 0);
   }
 
   private WindowFinals asAttached(WindowFinals finals) {

@@ -4,64 +4,55 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
 
-/** Two bits for each copy of a page. They may change after its bytes have gone to the disk. */
+/**
+ * Which copies of a page do not count. They are kept apart from its bytes, since they may change.
+ */
 public final class CopyFlags {
-  /** The copy does not count. */
-  public static final int DROPPED = 0;
-
-  /** The copy can't affect any other, so its id need not be remembered. */
-  public static final int FORGOTTEN = 1;
-
-  private final long[] words;
+  private final long[] dropped;
 
   public CopyFlags(int copies) {
-    words = new long[(copies + 31) / 32];
+    dropped = new long[words(copies)];
+  }
+
+  private static int words(int copies) {
+    return (copies + Long.SIZE - 1) / Long.SIZE;
   }
 
   static CopyFlags read(int copies, WireReader in) {
     CopyFlags marks = new CopyFlags(copies);
-    Arrays.setAll(marks.words, word -> in.varint());
+    Arrays.setAll(marks.dropped, word -> in.varint());
     return marks;
   }
 
   void write(int copies, WireWriter out) {
-    for (int word = 0; word < (copies + 31) / 32; word++) {
-      out.varint(words[word]);
+    for (int word = 0; word < words(copies); word++) {
+      out.varint(dropped[word]);
     }
   }
 
-  public void set(int copy, int mark) {
-    words[copy >> 5] |= 1L << (2 * copy + mark);
+  public void drop(int copy) {
+    dropped[copy >> 6] |= 1L << copy;
   }
 
-  public void clear(int copy, int mark) {
-    words[copy >> 5] &= ~(1L << (2 * copy + mark));
-  }
-
-  public boolean has(int copy, int mark) {
-    return (words[copy >> 5] >>> (2 * copy + mark) & 1) != 0;
+  public void restore(int copy) {
+    dropped[copy >> 6] &= ~(1L << copy);
   }
 
   public boolean counts(int copy) {
-    return !has(copy, DROPPED);
+    return weight(copy) == 1;
+  }
+
+  /** 1 for a copy that counts and 0 for another, so that callers need not branch. */
+  public int weight(int copy) {
+    return (int) (~dropped[copy >> 6] >>> copy) & 1;
   }
 
   /** How many copies do not count. */
   public int dropped() {
     int copies = 0;
-    for (long word : words) {
-      copies += Long.bitCount(word & 0x5555555555555555L << DROPPED);
+    for (long word : dropped) {
+      copies += Long.bitCount(word);
     }
     return copies;
-  }
-
-  /**
-   * For a page by another {@link StoredWindow.Author}. A copy is forgotten because its neighbours
-   * in time are remembered, and this owner may have forgotten those.
-   */
-  public void rememberAll() {
-    for (int copy = 0; copy < 32 * words.length; copy++) {
-      clear(copy, FORGOTTEN);
-    }
   }
 }

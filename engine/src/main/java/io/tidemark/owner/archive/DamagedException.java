@@ -1,5 +1,6 @@
 package io.tidemark.owner.archive;
 
+import io.tidemark.time.Micros;
 import java.io.IOException;
 
 /** Some stored windows can't be read: they are corrupt, in a gap, or removed. */
@@ -14,7 +15,16 @@ public final class DamagedException extends IOException {
     this(window, untilMicros, message, false);
   }
 
-  DamagedException(long window, long untilMicros, String message, boolean mayPass) {
+  /** Of a {@link ScratchFile}, which may have anything that its shard needs. */
+  public static DamagedException inScratch(String what, String reason, boolean mayPass) {
+    return new DamagedException(
+        Micros.NEVER,
+        Micros.NEVER,
+        "What was spilled to %s can't be read: %s.".formatted(what, reason),
+        mayPass);
+  }
+
+  private DamagedException(long window, long untilMicros, String message, boolean mayPass) {
     super(message);
     this.mayPass = mayPass;
     this.untilMicros = untilMicros;

@@ -1,234 +1,132 @@
 package io.tidemark.owner.archive;
 
-import static java.util.Objects.requireNonNull;
-
-import io.tidemark.cluster.KeyHash;
+import io.tidemark.batch.ByteColumn;
+import io.tidemark.batch.EventColumns;
+import io.tidemark.batch.IdSpelling;
+import io.tidemark.batch.Identities;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventCursor;
-import io.tidemark.event.EventFlags;
-import io.tidemark.event.EventWriter;
-import io.tidemark.event.IdCodec;
-import io.tidemark.event.Kind;
-import io.tidemark.host.TableHash;
 import io.tidemark.time.Stamp;
-import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.WireReader;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Up to {@link #MAX_EVENTS} copies in the order they came: their bytes as they are archived, and
- * columns to scan. It only grows at the end, so a job can read the part that was there at its
- * start.
+ * Up to {@link #MAX_EVENTS} copies of one window, in the order in which they came. A job is given
+ * only a page that no longer grows, or a {@link #copy}.
  */
 public final class EventPage {
   public static final int INDEX_BITS = 10;
   public static final int MAX_EVENTS = 1 << INDEX_BITS;
 
-  private static final int USUAL_EVENT_BYTES = 36;
-  private static final int LARGEST_EVENT_BYTES = 640;
-  private static final long FLAG_SALT = 0x9E3779B97F4A7C15L;
+  public final EventColumns events = new EventColumns();
 
-  public final long[] earliest;
-  public final long[] latest;
+  private long[] identities = {};
+  private int[] rows = {};
 
-  /** The same on every node, so digests are made of them. Producers can make them collide. */
-  public final long[] identities;
+  /** How many copies have their identities. A page from the disk gets them only when asked. */
+  private int identified;
 
-  /** By the node's {@link TableHash}. */
-  public final int[] keyHashes;
+  private boolean hasRows;
+
+  public static EventPage of(List<Event> events) {
+    EventPage page = new EventPage();
+    events.forEach(page.events::add);
+    return page;
+  }
+
+  /** An empty page that need not grow to take what the other has. */
+  public static EventPage sizedLike(EventPage other) {
+    EventPage page = new EventPage();
+    page.events.reserveLike(other.events);
+    page.reserve(other.count());
+    return page;
+  }
+
+  public int count() {
+    return events.count();
+  }
+
+  /** Appends {@code chosen[from]} to {@code chosen[to - 1]} of the source. */
+  public void append(EventColumns source, int[] chosen, int from, int to, Identities hasher) {
+    events.add(source, chosen, from, to);
+    identify(hasher);
+  }
+
+  private void identify(Identities hasher) {
+    reserve(count());
+    hasher.fill(events, identified, count(), identities);
+    identified = count();
+  }
+
+  private void reserve(int count) {
+    if (identities.length < count) {
+      int capacity = Math.max(count, Math.min(MAX_EVENTS, 2 * identities.length));
+      identities = Arrays.copyOf(identities, capacity);
+      rows = Arrays.copyOf(rows, capacity);
+    }
+  }
+
+  /** Notes the {@link #rows} of the copies that were last appended. */
+  public void setLastRows(int[] source, int from, int to) {
+    System.arraycopy(source, from, rows, count() - (to - from), to - from);
+    hasRows = true;
+  }
 
   /**
-   * Each key's row in the totals of the page's window, or -1 if it has none. Not kept in the
-   * archive.
+   * Each key's row in the totals of the page's window, as long as those have never been dropped.
    */
-  public final int[] rows;
-
-  /** The offset of each key's length. */
-  private final int[] bodies;
-
-  /** Null in a page for writing, which copies its columns from others. */
-  private final @Nullable TableHash hash;
-
-  private final byte[] flags;
-  private final EventWriter writer;
-  private byte[] bytes;
-  private int count;
-
-  private EventPage(int capacity, int capacityBytes, @Nullable TableHash hash) {
-    this.hash = hash;
-    earliest = new long[capacity];
-    latest = new long[capacity];
-    identities = new long[capacity];
-    keyHashes = new int[capacity];
-    rows = new int[capacity];
-    bodies = new int[capacity];
-    flags = new byte[capacity];
-    writer = new EventWriter(capacityBytes);
-    bytes = writer.array();
+  public int @Nullable [] rows() {
+    return hasRows ? rows : null;
   }
 
-  public static EventPage forWriting(int capacity) {
-    return new EventPage(capacity, capacity * USUAL_EVENT_BYTES + LARGEST_EVENT_BYTES, null);
-  }
-
-  public static EventPage forReading(int capacity, TableHash hash) {
-    return new EventPage(capacity, 0, hash);
-  }
-
-  /** A hash of the key, kind and id. */
-  public static long identity(EventCursor event) {
-    int length = event.idOffset() + event.idLength() - event.bodyOffset();
-    return KeyHash.hash(event.array(), event.bodyOffset(), length) + saltOf(event.flags());
-  }
-
-  /** The same by the node's secret hash, for the table of ids. */
-  public static long tableIdentity(EventCursor event, TableHash hash) {
-    int length = event.idOffset() + event.idLength() - event.bodyOffset();
-    return hash.of(event.array(), event.bodyOffset(), length) + saltOf(event.flags());
-  }
-
-  /** Only in a page for reading. */
-  public long tableIdentity(int i) {
-    return requireNonNull(hash).of(bytes, bodies[i], idOffset(i) + idLength(i) - bodies[i])
-        + saltOf(flags[i]);
-  }
-
-  private static long saltOf(int flags) {
-    return (flags & (EventFlags.SIGNAL | EventFlags.ID_FORM)) * FLAG_SALT;
-  }
-
-  /** How many more copies are sure to fit. */
-  public int room() {
-    return Math.min(bodies.length - count, (bytes.length - writer.size()) / LARGEST_EVENT_BYTES);
-  }
-
-  /** Appends a stretch, or a part of one. */
-  public void append(DecodedBatch batch, int from, int to) {
-    EventPage source = batch.events;
-    int end = batch.bodyEnd(to - 1);
-    writer.addStretch(
-        source.flags[from],
-        source.earliest[from],
-        source.latest[from],
-        source.bytes,
-        source.bodies[from],
-        end);
-    int shift = writer.size() - end;
-    int at = count;
-    for (int i = from; i < to; i++, at++) {
-      earliest[at] = source.earliest[i];
-      latest[at] = source.latest[i];
-      identities[at] = source.identities[i];
-      keyHashes[at] = source.keyHashes[i];
-      rows[at] = source.rows[i];
-      bodies[at] = source.bodies[i] + shift;
-      flags[at] = source.flags[i];
+  /** The same on every node, so digests are made of them. Producers can make them collide. */
+  public long[] identities() {
+    if (identified < count()) {
+      identify(new Identities());
     }
-    count = at;
+    return identities;
   }
 
-  /** Writes the stretch whose first copy is {@code from}, and whose bytes end at {@code end}. */
-  void copyTo(EventWriter out, int from, int end) {
-    out.addStretch(flags[from], earliest[from], latest[from], bytes, bodies[from], end);
-  }
-
-  public EventPage decode(byte[] archived, int listed) {
-    startOver(archived);
-    for (EventCursor event = new EventCursor(archived); count < listed; index(event)) {
-      if (!event.next()) {
-        throw new MalformedException("A page has fewer events than its list says.");
-      }
-    }
-    return this;
-  }
-
-  /** Empties the columns, which will next describe events that lie in {@code others}. */
-  void startOver(byte[] others) {
-    bytes = others;
-    count = 0;
-  }
-
-  void index(EventCursor event) {
-    event.requireSaved();
-    int at = count++;
-    earliest[at] = event.earliest();
-    latest[at] = event.latest();
-    identities[at] = identity(event);
-    keyHashes[at] = (int) requireNonNull(hash).of(bytes, event.keyOffset(), event.keyLength());
-    bodies[at] = event.bodyOffset();
-    flags[at] = (byte) (event.flags() & EventFlags.OF_BODY);
+  public EventPage copy() {
+    EventPage copy = new EventPage();
+    copy.events.addAll(events, 0, count());
+    copy.identities = Arrays.copyOf(identities(), count());
+    copy.rows = Arrays.copyOf(rows, count());
+    copy.identified = count();
+    copy.hasRows = hasRows;
+    return copy;
   }
 
   public void clear() {
-    writer.clear();
-    count = 0;
+    events.clear();
+    identified = 0;
+    hasRows = false;
+  }
+
+  public long earliest(int i) {
+    return events.earliest()[i];
+  }
+
+  public long latest(int i) {
+    return events.latest()[i];
+  }
+
+  public long midpointMicros(int i) {
+    return Stamp.midpoint(earliest(i), latest(i));
   }
 
   /** 1 for a signal and 0 for an authorization, so that callers need not branch. */
   public int signal(int i) {
-    return flags[i] & EventFlags.SIGNAL;
-  }
-
-  private boolean hasDevice(int i) {
-    return (flags[i] & EventFlags.DEVICE) != 0;
-  }
-
-  int bodyOffset(int i) {
-    return bodies[i];
-  }
-
-  /** A name follows its length, which is a varint of one or two bytes. */
-  private int nameAfter(int length) {
-    return length + (bytes[length] < 0 ? 2 : 1);
-  }
-
-  private int lengthAt(int at) {
-    return bytes[at] < 0 ? (bytes[at] & 0x7F) | bytes[at + 1] << 7 : bytes[at];
-  }
-
-  public int keyOffset(int i) {
-    return nameAfter(bodies[i]);
-  }
-
-  public int keyLength(int i) {
-    return lengthAt(bodies[i]);
-  }
-
-  private int idOffset(int i) {
-    return keyOffset(i) + keyLength(i) + 1;
-  }
-
-  private int idLength(int i) {
-    return bytes[idOffset(i) - 1];
+    return events.signal(i);
   }
 
   /** The id as its producer gave it. */
   public byte[] id(int i) {
-    return IdCodec.text(flags[i], bytes, idOffset(i), idLength(i));
+    return IdSpelling.text(events.ids().bytes(), events.ids().start(i), events.ids().length(i));
   }
 
-  public int deviceOffset(int i) {
-    int idEnd = idOffset(i) + idLength(i);
-    return hasDevice(i) ? nameAfter(idEnd) : idEnd;
-  }
-
-  public int deviceLength(int i) {
-    return hasDevice(i) ? lengthAt(idOffset(i) + idLength(i)) : 0;
-  }
-
-  public boolean hasKey(int i, int hash, byte[] key) {
-    return keyHashes[i] == hash && holds(keyOffset(i), keyLength(i), key);
-  }
-
-  /** Whether all but the stamp is the same. */
-  public boolean hasContent(int i, DecodedBatch batch, int arrival) {
-    EventPage other = batch.events;
-    int body = other.bodies[arrival];
-    int end = batch.bodyEnd(arrival);
-    return flags[i] == other.flags[arrival]
-        && Arrays.equals(bytes, bodies[i], bodies[i] + end - body, other.bytes, body, end);
+  public boolean hasKey(int i, byte[] key) {
+    return holds(events.keys(), i, key);
   }
 
   public boolean hasId(int i, byte[] id) {
@@ -237,52 +135,20 @@ public final class EventPage {
 
   /** No device is an empty one. */
   public boolean hasDevice(int i, byte[] device) {
-    return holds(deviceOffset(i), deviceLength(i), device);
+    return holds(events.devices(), i, device);
   }
 
-  private boolean holds(int offset, int length, byte[] name) {
-    return Arrays.equals(bytes, offset, offset + length, name, 0, name.length);
-  }
-
-  public long midpointMicros(int i) {
-    return Stamp.midpoint(earliest[i], latest[i]);
-  }
-
-  /** 0 for a signal. */
-  public long amount(int i) {
-    int end = deviceOffset(i) + deviceLength(i);
-    return signal(i) == 1 ? 0 : new WireReader(bytes, end, bytes.length - end).zigzag();
+  private static boolean holds(ByteColumn column, int i, byte[] name) {
+    return column.length(i) == name.length
+        && Arrays.equals(
+            column.bytes(), column.start(i), column.start(i + 1), name, 0, name.length);
   }
 
   public Event event(int i) {
-    return new Event(
-        new String(id(i), StandardCharsets.US_ASCII),
-        text(keyOffset(i), keyLength(i)),
-        signal(i) == 1 ? Kind.SIGNAL : Kind.AUTHORIZATION,
-        amount(i),
-        hasDevice(i) ? text(deviceOffset(i), deviceLength(i)) : null,
-        null,
-        new Stamp(earliest[i], latest[i]));
-  }
-
-  private String text(int offset, int length) {
-    return new String(bytes, offset, length, StandardCharsets.UTF_8);
-  }
-
-  public byte[] bytes() {
-    return bytes;
-  }
-
-  /** How many of the {@link #bytes} have been written. */
-  int size() {
-    return writer.size();
-  }
-
-  public int capacity() {
-    return bodies.length;
+    return events.event(i);
   }
 
   public long memoryBytes() {
-    return 37L * capacity() + bytes.length;
+    return 12L * identities.length + events.memoryBytes();
   }
 }

@@ -8,9 +8,15 @@ public sealed interface PageLocation {
    */
   int checksum();
 
-  /** An attachment of its window's record in the archive. */
-  record Archived(int index, int checksum) implements PageLocation {}
+  /**
+   * An attachment of its window's record in the archive.
+   *
+   * @param finalsChecksum of that record's packed finals, in which the page's keys are listed
+   */
+  record Archived(int index, int checksum, int finalsChecksum) implements PageLocation {}
 
-  /** In one of the {@link SpillFiles}. */
-  record Spilled(String path, long offset, int lengthBytes, int checksum) implements PageLocation {}
+  /** The same, in a record that {@link Format8Archive} reads. */
+  record ArchivedRows(int index, int checksum) implements PageLocation {}
+
+  record Spilled(ScratchFile.Piece piece, int checksum) implements PageLocation {}
 }

@@ -3,30 +3,30 @@ package io.tidemark.owner.archive;
 import java.util.List;
 
 /**
- * The pages that a job may need: those of some archived windows, and those that the partition state
- * knows. Of these, {@code unlisted} has the ones that the heap may not list.
+ * The pages that a job may need: those of the windows from {@code fromMicros} up to {@code
+ * untilMicros}. Before {@code keptFromMicros}, only the archive is believed.
  */
-public record PageScope(
-    long archivedFromMicros, long archivedUntilMicros, Unlisted unlisted, List<PageView> known) {
-  /** Pages whose list a job must read from the disk. */
-  public interface Unlisted {
-    Unlisted NONE = List::of;
-
-    List<PageView> read() throws DamagedException;
-  }
-
-  public PageScope(long archivedFromMicros, long archivedUntilMicros, List<PageView> known) {
-    this(archivedFromMicros, archivedUntilMicros, Unlisted.NONE, known);
+public record PageScope(long fromMicros, long keptFromMicros, long untilMicros, KeptPages kept) {
+  public static PageScope ofArchive(long fromMicros, long untilMicros) {
+    return new PageScope(fromMicros, untilMicros, untilMicros, KeptPages.NONE);
   }
 
   public List<PageView> pages(Archive archive) throws DamagedException {
-    List<PageView> pages = archive.pages(archivedFromMicros, archivedUntilMicros);
-    pages.addAll(unlisted.read());
-    pages.addAll(known);
+    List<PageView> pages = archive.pages(fromMicros, keptFromMicros);
+    pages.addAll(kept.between(archive, keptFromMicros, untilMicros));
     return pages;
   }
 
+  /** Those in memory. */
+  public List<PageView> known() {
+    return kept.pagesInMemory();
+  }
+
   public long knownEvents() {
-    return known.stream().mapToLong(PageView::count).sum();
+    return known().stream().mapToLong(PageView::count).sum();
+  }
+
+  public boolean isAllKnown() {
+    return fromMicros >= keptFromMicros && kept.areAllInMemory(keptFromMicros, untilMicros);
   }
 }

@@ -2,23 +2,28 @@ package io.tidemark.owner.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.LongSummaryStatistics;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A page as a job sees it: its first {@code count} copies, whose stamps all lie between {@code
- * earliest} and {@code latest}.
+ * A page as a job sees it: {@code count} copies, whose stamps all lie between {@code earliest} and
+ * {@code latest}.
  *
  * @param window the one that holds each copy's {@code earliest}
+ * @param number tells it from its window's other pages. A later page has a higher one
  * @param lastEarliest the highest {@code earliest}
  * @param narrowestMicros the least uncertainty
- * @param page null if it is only on the disk
- * @param location null if it is only in memory
+ * @param page null if it is on the disk
+ * @param location null if it is in memory
  */
 public record PageView(
     long window,
+    long number,
     int count,
     long earliest,
     long latest,
@@ -27,6 +32,30 @@ public record PageView(
     CopyFlags marks,
     @Nullable EventPage page,
     @Nullable PageLocation location) {
+
+  /** Of a page that has events, which all count. */
+  public static PageView of(long window, long number, EventPage page) {
+    LongSummaryStatistics starts = new LongSummaryStatistics();
+    long latest = Micros.BEGINNING;
+    long narrowest = Micros.NEVER;
+    for (int i = 0; i < page.count(); i++) {
+      starts.accept(page.earliest(i));
+      latest = Math.max(latest, page.latest(i));
+      narrowest = Math.min(narrowest, page.latest(i) - page.earliest(i));
+    }
+    return new PageView(
+        window,
+        number,
+        page.count(),
+        starts.getMin(),
+        latest,
+        starts.getMax(),
+        narrowest,
+        new CopyFlags(page.count()),
+        page,
+        null);
+  }
+
   public boolean overlaps(long fromMicros, long toMicros) {
     return earliest <= toMicros && latest >= fromMicros;
   }
@@ -39,51 +68,23 @@ public record PageView(
 
   PageView at(PageLocation other) {
     return new PageView(
-        window, count, earliest, latest, lastEarliest, narrowestMicros, marks, page, other);
+        window, number, count, earliest, latest, lastEarliest, narrowestMicros, marks, null, other);
   }
 
+  /** It must be on the disk. Its window and its place are left out. */
   void write(WireWriter out) {
-    out.varint(count).zigzag(earliest - window).zigzag(latest - window);
+    out.varint(number).varint(count).zigzag(earliest - window).zigzag(latest - window);
     out.zigzag(lastEarliest - window).zigzag(narrowestMicros);
     marks.write(count, out);
     out.int32(requireNonNull(location).checksum());
   }
 
-  /** For a scratch file, where neither its window nor its place follows from anything else. */
-  public void writeWithPlace(WireWriter out) {
-    out.int64(window).bool(count > 0);
-    if (count > 0) {
-      if (location instanceof PageLocation.Spilled spilled) {
-        out.bool(true)
-            .string(spilled.path())
-            .varint(spilled.offset())
-            .varint(spilled.lengthBytes());
-      } else {
-        out.bool(false).varint(((PageLocation.Archived) requireNonNull(location)).index());
-      }
-      write(out);
-    }
-  }
-
-  public static PageView readWithPlace(WireReader in) {
-    long window = in.int64();
-    if (!in.bool()) {
-      return new PageView(window, 0, window, window, window, 0, new CopyFlags(0), null, null);
-    } else if (!in.bool()) {
-      return read(window, in.natural(), in);
-    }
-    String path = in.string();
-    long offset = in.varint();
-    int lengthBytes = in.natural();
-    PageView view = read(window, 0, in);
-    int checksum = requireNonNull(view.location).checksum();
-    return view.at(new PageLocation.Spilled(path, offset, lengthBytes, checksum));
-  }
-
-  static PageView read(long window, int index, WireReader in) {
+  static PageView read(long window, WireReader in, IntFunction<PageLocation> placeWithChecksum) {
+    long number = in.varint();
     int count = in.below(EventPage.MAX_EVENTS + 1);
     return new PageView(
         window,
+        number,
         count,
         window + in.zigzag(),
         window + in.zigzag(),
@@ -91,6 +92,6 @@ public record PageView(
         in.zigzag(),
         CopyFlags.read(count, in),
         null,
-        new PageLocation.Archived(index, in.int32()));
+        placeWithChecksum.apply(in.int32()));
   }
 }

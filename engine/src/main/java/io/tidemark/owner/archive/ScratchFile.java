@@ -2,45 +2,41 @@ package io.tidemark.owner.archive;
 
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
-import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of the {@link SpillFiles}, for pieces that are written once and given up in any order. Their
- * room is used again. The jobs of one worker change it, and any thread may read a piece.
+ * The one file in which a shard keeps what does not fit in memory. Pieces are written once, and
+ * given up in any order, and their room is used again. It is never synced, since no later process
+ * reads it. Any job may use it.
  */
 public final class ScratchFile {
-  private static final int READ_TRIES = 3;
+  private static final String FOLDER = "spill";
 
   /** Bytes that stay as they are until they are freed. */
   public record Piece(Disk.File file, String path, long offset, int lengthBytes) {
-    /** Reads a part. A reader can't wait for an error to pass, so it gives up after a few tries. */
-    public void read(int fromBytes, byte[] into, int length, int checksum) throws DamagedException {
-      for (int tries = 1; ; tries++) {
-        try {
-          file.read(offset + fromBytes, into, 0, length);
-          break;
-        } catch (IOException | DiskUnavailableException e) {
-          if (tries == READ_TRIES) {
-            throw damaged(String.valueOf(e.getMessage()), e instanceof DiskUnavailableException);
-          }
-        }
-      }
-      if (Checksums.of(into, 0, length) != checksum) {
-        throw damaged("They are not the ones that were written", false);
-      }
+    Piece part(int fromBytes, int partBytes) {
+      return new Piece(file, path, offset + fromBytes, partBytes);
     }
 
-    private DamagedException damaged(String reason, boolean mayPass) {
-      return new DamagedException(
-          Micros.NEVER,
-          Micros.NEVER,
-          "The ids in %s can't be read: %s.".formatted(path, reason),
-          mayPass);
+    /** The checksum must have come from the heap, or from a piece that was checked in turn. */
+    byte[] read(int checksum) throws DamagedException {
+      byte[] bytes = new byte[lengthBytes];
+      try {
+        file.read(offset, bytes, 0, lengthBytes);
+      } catch (IOException e) {
+        throw DamagedException.inScratch(path, String.valueOf(e.getMessage()), false);
+      }
+      if (Checksums.of(bytes, 0, lengthBytes) != checksum) {
+        throw DamagedException.inScratch(path, "It is not what was written", false);
+      }
+      return bytes;
     }
   }
 
@@ -54,66 +50,106 @@ public final class ScratchFile {
   private boolean exists;
   private long endBytes;
 
-  ScratchFile(Disk disk, String path) {
+  /** {@code incarnation} tells this shard's file from any other's. */
+  public ScratchFile(Disk disk, long incarnation) {
     this.disk = disk;
-    this.path = path;
+    this.path = "%s/%016x".formatted(FOLDER, incarnation);
   }
 
-  /** Writes the first {@code length} bytes. Null if the disk would not take them. */
-  public @Nullable Piece write(byte[] bytes, int length) {
-    long offset = endBytes;
-    for (Map.Entry<Long, Long> hole : holes.entrySet()) {
-      if (hole.getValue() >= length) {
-        offset = hole.getKey();
-        break;
-      }
+  /** Deletes what an earlier process has left. Call it before any shard is opened. */
+  public static void deleteAll(Disk disk) throws IOException {
+    for (String name : disk.list(FOLDER)) {
+      disk.delete(FOLDER + "/" + name);
     }
-    try {
+  }
+
+  /** The pieces that one job writes. */
+  public final class Writing {
+    private final List<Piece> written = new ArrayList<>();
+
+    /** {@code isReadSoon} has it go through the operating system's cache. */
+    Piece write(byte[] bytes, int length, boolean isReadSoon) throws IOException {
       ArchiveWriter.requireRoom(disk);
-      if (file == null) {
-        exists = true;
-        file = disk.open(path);
+      Piece piece = allocate(length);
+      written.add(piece);
+      if (isReadSoon) {
+        piece.file().write(piece.offset(), bytes, 0, length);
+      } else {
+        piece.file().writeOnce(piece.offset(), bytes, 0, length);
       }
-      file.write(offset, bytes, 0, length);
-    } catch (IOException | DiskUnavailableException full) {
-      return null;
+      return piece;
     }
-    Long hole = holes.remove(offset);
-    if (hole == null) {
+  }
+
+  /** What a job writes, all or nothing. */
+  public interface Task<T> {
+    T run(Writing writing) throws IOException;
+  }
+
+  /** Empty, with all that the task wrote freed again, if the disk is full or gave an error. */
+  public <T> Optional<T> tryTo(Task<T> task) throws DamagedException {
+    Writing writing = new Writing();
+    try {
+      return Optional.of(task.run(writing));
+    } catch (DamagedException damage) {
+      throw damage;
+    } catch (IOException | DiskUnavailableException refused) {
+      free(writing.written);
+      return Optional.empty();
+    }
+  }
+
+  private synchronized Piece allocate(int length) throws IOException {
+    if (file == null) {
+      exists = true;
+      file = disk.open(path);
+    }
+    long offset =
+        holes.entrySet().stream()
+            .filter(hole -> hole.getValue() >= length)
+            .mapToLong(Map.Entry::getKey)
+            .findFirst()
+            .orElse(endBytes);
+    Long holeBytes = holes.remove(offset);
+    if (holeBytes == null) {
       endBytes += length;
-    } else if (hole > length) {
-      holes.put(offset + length, hole - length);
+    } else if (holeBytes > length) {
+      holes.put(offset + length, holeBytes - length);
     }
     return new Piece(file, path, offset, length);
   }
 
-  /** Nothing may read the piece any more. */
-  public void free(Piece piece) {
-    long from = piece.offset();
-    long until = from + piece.lengthBytes();
-    Map.Entry<Long, Long> before = holes.lowerEntry(from);
-    if (before != null && before.getKey() + before.getValue() == from) {
-      from = before.getKey();
-      holes.remove(from);
-    }
-    Long after = holes.remove(until);
-    until += after == null ? 0 : after;
-    if (until == endBytes) {
-      endBytes = from;
-    } else {
-      holes.put(from, until - from);
+  /** Nothing may read the pieces any more. */
+  public synchronized void free(List<Piece> pieces) {
+    for (Piece piece : pieces) {
+      long from = piece.offset();
+      long until = from + piece.lengthBytes();
+      Map.Entry<Long, Long> before = holes.lowerEntry(from);
+      if (before != null && before.getKey() + before.getValue() == from) {
+        from = before.getKey();
+        holes.remove(from);
+      }
+      Long after = holes.remove(until);
+      until += after == null ? 0 : after;
+      if (until == endBytes) {
+        endBytes = from;
+      } else {
+        holes.put(from, until - from);
+      }
     }
   }
 
-  /** Gives the disk its room back, if no piece is left. */
-  public void deleteIfEmpty() throws IOException {
+  /** Gives the disk the room behind the last piece back. It may be repeated. */
+  public synchronized void shrink() throws IOException {
     if (endBytes == 0) {
       delete();
+    } else if (file != null && file.sizeBytes() > 2 * endBytes) {
+      file.truncate(endBytes);
     }
   }
 
   /** Frees all pieces. */
-  public void delete() throws IOException {
+  public synchronized void delete() throws IOException {
     holes.clear();
     endBytes = 0;
     if (file != null) {

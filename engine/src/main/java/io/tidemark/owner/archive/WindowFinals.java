@@ -6,6 +6,7 @@ import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.ResultCursor;
 import io.tidemark.result.Stage;
+import io.tidemark.window.IndexedResults;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -39,7 +40,7 @@ public final class WindowFinals {
       byte @Nullable [] bytes,
       @Nullable PageLocation location) {
     /** The block must have a result, and be in the order of its keys. */
-    public static Part of(ResultBlock block, long digest) {
+    public static Part of(ResultBlock block) {
       int from = 0;
       int until = 0;
       for (ResultCursor result = block.cursor(); result.next(); ) {
@@ -47,11 +48,35 @@ public final class WindowFinals {
         until = from + result.keyLength();
       }
       byte[] bytes = block.bytes();
-      return new Part(Arrays.copyOfRange(bytes, from, until), bytes.length, digest, bytes, null);
+      return new Part(
+          Arrays.copyOfRange(bytes, from, until),
+          bytes.length,
+          IndexedResults.digestOf(block),
+          bytes,
+          null);
     }
 
     Part at(PageLocation other) {
       return new Part(lastKey, lengthBytes, digest, null, other);
+    }
+
+    /** It must have its place in the archive. */
+    void write(WireWriter out) {
+      PageLocation.Archived place = (PageLocation.Archived) requireNonNull(location);
+      out.bytes(lastKey)
+          .varint(lengthBytes)
+          .int64(digest)
+          .varint(place.index())
+          .int32(place.checksum());
+    }
+
+    static Part read(WireReader in) {
+      return new Part(
+          in.bytes(),
+          in.natural(),
+          in.int64(),
+          null,
+          new PageLocation.Archived(in.natural(), in.int32(), 0));
     }
   }
 
@@ -67,13 +92,25 @@ public final class WindowFinals {
 
   private final List<Part> parts;
 
-  private WindowFinals(ResultBlock whole, List<Part> parts) {
+  private final long digest;
+
+  /** Set if the block was counted from running totals. */
+  private final @Nullable IndexedResults index;
+
+  WindowFinals(ResultBlock whole, @Nullable IndexedResults index, List<Part> parts, long digest) {
     this.whole = whole;
+    this.index = index;
     this.parts = List.copyOf(parts);
+    this.digest = digest;
   }
 
   public static WindowFinals of(ResultBlock block) {
-    return new WindowFinals(block, List.of());
+    return new WindowFinals(block, null, List.of(), IndexedResults.digestOf(block));
+  }
+
+  public static WindowFinals of(int partition, long window, IndexedResults results) {
+    ResultBlock block = new ResultBlock(partition, window, Stage.FINAL, true, results.bytes());
+    return new WindowFinals(block, results, List.of(), results.digest(window));
   }
 
   public static WindowFinals none(int partition, long window) {
@@ -82,7 +119,27 @@ public final class WindowFinals {
 
   /** The same window, with just these parts. */
   public WindowFinals withParts(List<Part> others) {
-    return new WindowFinals(block(new byte[0]), others);
+    return new WindowFinals(
+        block(new byte[0]), null, others, others.stream().mapToLong(Part::digest).sum());
+  }
+
+  int partition() {
+    return whole.partition();
+  }
+
+  /** The checksum that owners compare. That of several windows is the sum of those of each. */
+  public long digest() {
+    return digest;
+  }
+
+  /** As {@link IndexedResults#places}, or empty. */
+  int[] places() {
+    return index == null ? new int[0] : index.places();
+  }
+
+  /** The results of these keys. The finals must be one block. */
+  public ResultBlock filter(KeyFilter keys) {
+    return index == null ? whole.filter(keys) : block(index.filter(keys));
   }
 
   public long window() {
@@ -107,7 +164,7 @@ public final class WindowFinals {
   }
 
   public long heapBytes() {
-    long bytes = whole.bytes().length;
+    long bytes = index == null ? whole.bytes().length : index.memoryBytes();
     for (Part part : parts) {
       bytes += part.bytes == null ? 0 : part.lengthBytes;
     }
@@ -118,7 +175,7 @@ public final class WindowFinals {
   public Optional<ResultBlock> filter(Archive archive, KeyFilter keys, long mostBytes)
       throws DamagedException {
     if (parts.isEmpty()) {
-      return Optional.of(whole.filter(keys)).filter(block -> block.bytes().length <= mostBytes);
+      return Optional.of(filter(keys)).filter(block -> block.bytes().length <= mostBytes);
     } else if (keys.isAll() && sizeBytes() > mostBytes) {
       return Optional.empty();
     }
@@ -231,30 +288,5 @@ public final class WindowFinals {
 
   private ResultBlock block(byte[] bytes) {
     return new ResultBlock(whole.partition(), window(), Stage.FINAL, true, bytes);
-  }
-
-  /** Each part must have its place in the archive. */
-  void write(WireWriter out) {
-    out.bytes(whole.bytes()).varint(parts.size());
-    for (Part part : parts) {
-      PageLocation.Archived place = (PageLocation.Archived) requireNonNull(part.location);
-      out.bytes(part.lastKey).varint(part.lengthBytes).int64(part.digest);
-      out.varint(place.index()).int32(place.checksum());
-    }
-  }
-
-  static WindowFinals read(int partition, long window, WireReader in) {
-    ResultBlock whole = new ResultBlock(partition, window, Stage.FINAL, true, in.bytes());
-    List<Part> parts = new ArrayList<>();
-    for (int left = in.natural(); left > 0; left--) {
-      parts.add(
-          new Part(
-              in.bytes(),
-              in.natural(),
-              in.int64(),
-              null,
-              new PageLocation.Archived(in.natural(), in.int32())));
-    }
-    return new WindowFinals(whole, parts);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.owner.pairs;
 
+import io.tidemark.batch.ByteColumn;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.TableHash;
@@ -21,8 +22,9 @@ final class JoinGroups {
 
   /** All that matters to a pair, apart from the stamp. */
   long hash(EventPage page, int i) {
-    return page.identities[i]
-        + (matched ? KeyHash.hash(page.bytes(), page.deviceOffset(i), page.deviceLength(i)) : 0);
+    ByteColumn devices = page.events.devices();
+    return page.identities()[i]
+        + (matched ? KeyHash.hash(devices.bytes(), devices.start(i), devices.length(i)) : 0);
   }
 
   int group(int key, EventPage page, int i) {
@@ -37,7 +39,8 @@ final class JoinGroups {
   /** Writes a group's name, and returns its hash. */
   private int name(int key, EventPage page, int i) {
     name.clear();
-    name.int32(key).raw(page.bytes(), page.deviceOffset(i), page.deviceLength(i));
+    ByteColumn devices = page.events.devices();
+    name.int32(key).raw(devices.bytes(), devices.start(i), devices.length(i));
     return (int) hash.of(name.array(), 0, name.size());
   }
 

@@ -2,7 +2,6 @@ package io.tidemark.owner.pairs;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventWriter;
 import io.tidemark.join.Join;
 import io.tidemark.join.PairList;
 import io.tidemark.join.PairListPosition;
@@ -40,7 +39,7 @@ public final class KeyJoin {
   private final Settings settings;
   private final Archive archive;
   private final byte[] key;
-  private final int keyHash;
+
   private final JoinGroups devices;
   private final List<PageView> views;
   private final long sliceEvents;
@@ -50,7 +49,7 @@ public final class KeyJoin {
     this.settings = settings;
     this.archive = archive;
     this.key = key.getBytes(StandardCharsets.UTF_8);
-    this.keyHash = (int) archive.hash().of(key);
+
     this.devices = new JoinGroups(settings, archive.hash());
     // In the order of time, a slice reaches few signals.
     this.views = pages.stream().sorted(Comparator.comparingLong(PageView::earliest)).toList();
@@ -63,9 +62,9 @@ public final class KeyJoin {
 
   /** One authorization's pairs. */
   public PairCounts count(Event authorization) throws DamagedException {
-    EventPage own = pageOf(List.of(authorization));
-    long earliest = own.earliest[0];
-    long latest = own.latest[0];
+    EventPage own = EventPage.of(List.of(authorization));
+    long earliest = own.earliest(0);
+    long latest = own.latest(0);
     Join join = new Join(settings.withinMicros());
     join.reset(1);
     devices.clear();
@@ -74,11 +73,11 @@ public final class KeyJoin {
       if (view.overlaps(earliest - settings.withinMicros(), latest + settings.withinMicros())) {
         EventPage page = archive.load(view);
         for (int i = 0; i < view.count(); i++) {
-          if (isSignal(view, page, i) && join.reaches(0, page.earliest[i], page.latest[i])) {
-            join.digestSignal(0, page.earliest[i], page.latest[i], devices.hash(page, i));
+          if (isSignal(view, page, i) && join.reaches(0, page.earliest(i), page.latest(i))) {
+            join.digestSignal(0, page.earliest(i), page.latest(i), devices.hash(page, i));
             int group = devices.find(0, page, i);
             if (group >= 0) {
-              join.pairSignal(group, page.earliest[i], page.latest[i]);
+              join.pairSignal(group, page.earliest(i), page.latest(i));
             }
           }
         }
@@ -127,7 +126,7 @@ public final class KeyJoin {
   List<PairList.Entry> page(
       List<Event> authorizations, Grade grade, PairList.@Nullable Entry after, int limit)
       throws DamagedException {
-    EventPage own = pageOf(authorizations);
+    EventPage own = EventPage.of(authorizations);
     Slice slice = new Slice(grade, after, limit);
     for (int i = 0; i < authorizations.size(); i++) {
       slice.addAuthorization(own, i);
@@ -137,15 +136,8 @@ public final class KeyJoin {
     return best;
   }
 
-  private EventPage pageOf(List<Event> events) {
-    EventWriter writer = new EventWriter(64);
-    events.forEach(writer::add);
-    return EventPage.forReading(events.size(), archive.hash())
-        .decode(writer.toBytes(), events.size());
-  }
-
   private boolean isSignal(PageView view, EventPage page, int i) {
-    return page.hasKey(i, keyHash, key) && page.signal(i) == 1 && view.marks().counts(i);
+    return page.hasKey(i, key) && page.signal(i) == 1 && view.marks().counts(i);
   }
 
   /** Some of the authorizations. */
@@ -172,10 +164,10 @@ public final class KeyJoin {
         throws DamagedException {
       EventPage page = archive.load(view);
       for (int i = 0; i < view.count(); i++) {
-        if (page.hasKey(i, keyHash, key)
+        if (page.hasKey(i, key)
             && view.marks().counts(i)
-            && page.earliest[i] >= fromMicros
-            && page.earliest[i] <= toMicros
+            && page.earliest(i) >= fromMicros
+            && page.earliest(i) <= toMicros
             && chosen.takes(page, i)) {
           addAuthorization(page, i);
         }
@@ -189,11 +181,11 @@ public final class KeyJoin {
     }
 
     private long lowEnd(EventPage page, int i) {
-      return grade == Grade.POSSIBLE ? page.earliest[i] : page.midpointMicros(i);
+      return grade == Grade.POSSIBLE ? page.earliest(i) : page.midpointMicros(i);
     }
 
     private long highEnd(EventPage page, int i) {
-      return grade == Grade.POSSIBLE ? page.latest[i] : page.midpointMicros(i);
+      return grade == Grade.POSSIBLE ? page.latest(i) : page.midpointMicros(i);
     }
 
     private boolean mayReach(PageView view) {
@@ -243,7 +235,7 @@ public final class KeyJoin {
 
     private void add(SortedEvents sorted, int group, EventPage page, int i) {
       byte[] id = page.id(i);
-      sorted.add(group, page.earliest[i], page.latest[i], devices.hash(page, i), id, 0, id.length);
+      sorted.add(group, page.earliest(i), page.latest(i), devices.hash(page, i), id, 0, id.length);
     }
   }
 }

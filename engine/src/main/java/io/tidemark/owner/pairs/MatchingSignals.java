@@ -46,7 +46,7 @@ final class MatchingSignals implements TopEvents.Choice {
   public boolean takes(EventPage page, int i) {
     return page.signal(i) == 1
         && PairRule.meets(
-            PairRule.grade(place, page.earliest[i], page.latest[i], withinMicros), wanted)
+            PairRule.grade(place, page.earliest(i), page.latest(i), withinMicros), wanted)
         && (device == null || page.hasDevice(i, device));
   }
 

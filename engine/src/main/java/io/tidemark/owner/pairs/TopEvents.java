@@ -29,13 +29,13 @@ public final class TopEvents {
 
   private final Archive archive;
   private final byte[] key;
-  private final int keyHash;
+
   private final List<PageView> views;
 
   public TopEvents(Archive archive, String key, List<PageView> views) {
     this.archive = archive;
     this.key = key.getBytes(StandardCharsets.UTF_8);
-    this.keyHash = (int) archive.hash().of(key);
+
     this.views = new ArrayList<>(views);
     this.views.sort(Comparator.comparingLong(PageView::earliest));
   }
@@ -68,9 +68,9 @@ public final class TopEvents {
   private void scan(PageView view, Choice choice, Kept kept) throws DamagedException {
     EventPage page = archive.load(view);
     for (int i = 0; i < view.count(); i++) {
-      if (page.earliest[i] >= kept.place.earliest()
-          && page.earliest[i] <= kept.cutoffMicros
-          && page.hasKey(i, keyHash, key)
+      if (page.earliest(i) >= kept.place.earliest()
+          && page.earliest(i) <= kept.cutoffMicros
+          && page.hasKey(i, key)
           && view.marks().counts(i)
           && choice.takes(page, i)) {
         kept.offer(page.event(i));

@@ -57,8 +57,8 @@ public record WindowEventFilter(
     return midpoint >= startMicros
         && midpoint < endMicros
         && (kind == null || (kind == Kind.SIGNAL) == (page.signal(i) == 1))
-        && page.latest[i] - page.earliest[i] <= widestMicros
-        && page.latest[i] >= reachingMicros
+        && page.latest(i) - page.earliest(i) <= widestMicros
+        && page.latest(i) >= reachingMicros
         && (id == null || page.hasId(i, id));
   }
 }

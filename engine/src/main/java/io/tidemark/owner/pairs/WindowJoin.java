@@ -6,7 +6,6 @@ import io.tidemark.join.Join;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
-import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.result.PairCounts;
 import io.tidemark.time.Micros;
@@ -23,15 +22,19 @@ import org.jspecify.annotations.Nullable;
  * pages at a time, and holds each such slice against the signals in its reach, again in slices.
  */
 public final class WindowJoin {
-  /** What a join may take if its caller does not say. */
-  private static final long USUAL_LIMIT_BYTES = 16 << 20;
 
   /** About the most that an event takes, with a stamp and a device of its own. */
   private static final long MAX_EVENT_BYTES = 400;
 
   private final Settings settings;
   private final TableHash hash;
-  private int[] chosen = new int[0];
+
+  /** The events of a page that are being added, and their keys' rows. */
+  private int[] chosen = {};
+
+  private int[] rows = {};
+  private int[] keyHashes = {};
+
   private Join join;
   private JoinGroups devices;
 
@@ -81,13 +84,10 @@ public final class WindowJoin {
     return 2 * MAX_EVENT_BYTES * views.stream().mapToLong(PageView::count).sum();
   }
 
-  /** {@code totals} must not change meanwhile. The result is valid until the next call. */
-  public WindowTotals.PairWriter count(WindowTotals totals, PageScope scope, Archive archive)
-      throws DamagedException {
-    return count(totals, scope.pages(archive), archive, USUAL_LIMIT_BYTES);
-  }
-
-  /** The same within about {@code limitBytes}, but with no less than a page of each kind. */
+  /**
+   * Counts within about {@code limitBytes}, but with no less than a page of each kind. {@code
+   * totals} must not change meanwhile. The result is valid until the next call.
+   */
   public WindowTotals.PairWriter count(
       WindowTotals totals, List<PageView> views, Archive archive, long limitBytes)
       throws DamagedException {
@@ -213,49 +213,59 @@ public final class WindowJoin {
   private void addAuthorizations(
       WindowTotals totals, PageView view, EventPage page, boolean digests, boolean pairs) {
     long start = totals.startMicros();
-    long end = start + settings.windowMicros();
     long within = settings.withinMicros();
-    for (int n = 0, count = choose(view, page, 0); n < count; n++) {
+    long[] earliest = page.events.earliest();
+    long[] latest = page.events.latest();
+    int count = chooseAuthorizations(view, page, start, start + settings.windowMicros() - 1);
+    findRows(totals, view, page, count);
+    long from = Micros.NEVER;
+    long to = Micros.BEGINNING;
+    for (int n = 0; n < count; n++) {
       int i = chosen[n];
-      long midpoint = page.midpointMicros(i);
-      int row = midpoint >= start && midpoint < end ? row(totals, view, page, i) : -1;
-      if (row >= 0 && digests) {
-        join.digestAuthorization(row, page.earliest[i], page.latest[i], devices.hash(page, i));
-        ofAll.widen(page.earliest[i] - within, page.latest[i] + within);
+      int row = rows[n];
+      if (row >= 0) {
+        from = Math.min(from, earliest[i] - within);
+        to = Math.max(to, latest[i] + within);
+        if (digests) {
+          join.digestAuthorization(row, earliest[i], latest[i], devices.hash(page, i));
+        }
+        if (pairs) {
+          join.pairAuthorization(row, devices.group(row, page, i), earliest[i], latest[i]);
+        }
       }
-      if (row >= 0 && pairs) {
-        join.pairAuthorization(row, devices.group(row, page, i), page.earliest[i], page.latest[i]);
-        ofSlice.widen(page.earliest[i] - within, page.latest[i] + within);
-      }
+    }
+    if (digests) {
+      ofAll.widen(from, to);
+    }
+    if (pairs) {
+      ofSlice.widen(from, to);
     }
   }
 
   /** Returns whether any was in reach of its key's authorizations. */
   private boolean addSignals(
       WindowTotals totals, PageView view, EventPage page, Reach reach, boolean digests) {
-    boolean any = false;
-    for (int n = 0, count = choose(view, page, 1); n < count; n++) {
+    long[] earliest = page.events.earliest();
+    long[] latest = page.events.latest();
+    int count = chooseSignals(view, page, reach);
+    findRows(totals, view, page, count);
+    count = join.keepInReach(earliest, latest, chosen, rows, count);
+    for (int n = 0; n < count; n++) {
       int i = chosen[n];
-      long earliest = page.earliest[i];
-      long latest = page.latest[i];
-      int row = reach.touches(earliest, latest) ? row(totals, view, page, i) : -1;
-      if (row >= 0 && join.reaches(row, earliest, latest)) {
-        any = true;
-        if (digests) {
-          join.digestSignal(row, earliest, latest, devices.hash(page, i));
+      if (digests) {
+        join.digestSignal(rows[n], earliest[i], latest[i], devices.hash(page, i));
+      }
+      int group = ofSlice.touches(earliest[i], latest[i]) ? devices.find(rows[n], page, i) : -1;
+      if (group >= 0 && isCertainToAll(earliest[i], latest[i])) {
+        if (certainToAll == null) {
+          certainToAll = new int[devices.groups(totals.keys().size())];
         }
-        int group = ofSlice.touches(earliest, latest) ? devices.find(row, page, i) : -1;
-        if (group >= 0 && isCertainToAll(earliest, latest)) {
-          if (certainToAll == null) {
-            certainToAll = new int[devices.groups(totals.keys().size())];
-          }
-          certainToAll[group]++;
-        } else if (group >= 0) {
-          join.pairSignal(group, earliest, latest);
-        }
+        certainToAll[group]++;
+      } else if (group >= 0) {
+        join.pairSignal(group, earliest[i], latest[i]);
       }
     }
-    return any;
+    return count > 0;
   }
 
   private boolean isCertainToAll(long earliest, long latest) {
@@ -263,24 +273,54 @@ public final class WindowJoin {
     return latest <= ofSlice.fromMicros + twice && earliest >= ofSlice.toMicros - twice;
   }
 
-  /** Lists the counted events of one kind without branching on it: the kinds come in no pattern. */
-  private int choose(PageView view, EventPage page, int signal) {
-    if (chosen.length < view.count()) {
-      chosen = new int[page.capacity()];
-    }
+  /**
+   * Lists the counted ones whose midpoints are in a closed range. A branch would follow no pattern.
+   */
+  private int chooseAuthorizations(PageView view, EventPage page, long fromMicros, long toMicros) {
+    reserve(view.count());
     int count = 0;
     for (int i = 0; i < view.count(); i++) {
-      if (view.marks().counts(i)) {
-        chosen[count] = i;
-        count += page.signal(i) ^ signal ^ 1;
-      }
+      long midpoint = page.midpointMicros(i);
+      int isOutside = (int) (((midpoint - fromMicros) | (toMicros - midpoint)) >>> 63);
+      chosen[count] = i;
+      count += view.marks().weight(i) & ~(page.signal(i) | isOutside);
     }
     return count;
   }
 
-  private int row(WindowTotals totals, PageView view, EventPage page, int i) {
-    return pagesHaveRows && view.page() != null && view.window() == totals.startMicros()
-        ? page.rows[i]
-        : totals.keys().find(page.keyHashes[i], page.bytes(), page.keyOffset(i), page.keyLength(i));
+  private int chooseSignals(PageView view, EventPage page, Reach reach) {
+    reserve(view.count());
+    int count = 0;
+    for (int i = 0; i < view.count(); i++) {
+      int isOutside =
+          (int)
+              (((page.latest(i) - reach.fromMicros) | (reach.toMicros - page.earliest(i))) >>> 63);
+      chosen[count] = i;
+      count += view.marks().weight(i) & page.signal(i) & ~isOutside;
+    }
+    return count;
+  }
+
+  private void reserve(int events) {
+    if (chosen.length < events) {
+      chosen = new int[events];
+      rows = new int[events];
+      keyHashes = new int[events];
+    }
+  }
+
+  /** A key that the totals lack gets -1. */
+  private void findRows(WindowTotals totals, PageView view, EventPage page, int count) {
+    int[] known = pagesHaveRows && view.window() == totals.startMicros() ? page.rows() : null;
+    if (known != null) {
+      for (int n = 0; n < count; n++) {
+        rows[n] = known[chosen[n]];
+      }
+      return;
+    }
+    for (int n = 0; n < count; n++) {
+      keyHashes[chosen[n]] = (int) hash.of(page.events.keys(), chosen[n]);
+    }
+    totals.keys().find(page.events.keys(), keyHashes, chosen, count, rows);
   }
 }

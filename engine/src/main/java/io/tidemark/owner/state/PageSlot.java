@@ -3,91 +3,99 @@ package io.tidemark.owner.state;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.owner.archive.CopyFlags;
-import io.tidemark.owner.archive.DecodedBatch;
 import io.tidemark.owner.archive.EventPage;
-import io.tidemark.owner.archive.PageLocation;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
 import org.jspecify.annotations.Nullable;
 
-/** A numbered page in a shard's care: in memory, on the disk, or both. Used on the shard's loop. */
-public final class PageSlot {
+/** A page that a shard has filled or read at its start. It outlasts the page's stay in memory. */
+final class PageSlot {
+  final long window;
   final long number;
-  public final long window;
-  public final CopyFlags marks;
+
+  /** Both are null once the page has left the memory, to which it never returns. */
   @Nullable EventPage page;
-  @Nullable PageLocation location;
-  int count;
 
-  /** What the page takes while it is in memory. Summing these reads no page. */
-  long memoryBytes;
+  @Nullable CopyFlags marks;
 
-  private long earliest = Micros.NEVER;
+  /** What the page has been counted with in {@link OpenWindows#pageBytes}. */
+  long chargedBytes;
+
+  /** How many checks of its copies wait for the disk. It stays in memory for those. */
+  int pendingChecks;
+
+  /** Whether a job is spilling it, and may have written its marks already. */
+  boolean isLeaving;
+
+  /** The table of ids that listed it last, and its place in that list. */
+  int listedIn = -1;
+
+  int listedAt;
+
+  /**
+   * The range of its copies' {@code earliest}. A job that spills ids may read them as they widen.
+   */
+  volatile long firstEarliest = Micros.NEVER;
+
+  volatile long lastEarliest = Micros.BEGINNING;
+
   private long latest = Micros.BEGINNING;
-  private long lastEarliest = Micros.BEGINNING;
   private long narrowestMicros = Micros.NEVER;
 
-  PageSlot(long number, long window, EventPage page) {
-    this.number = number;
+  PageSlot(long window, long number, EventPage page) {
     this.window = window;
-    this.marks = new CopyFlags(page.capacity());
-    this.page = page;
-    this.memoryBytes = page.memoryBytes();
-  }
-
-  PageSlot(long number, PageView stored) {
     this.number = number;
+    this.page = page;
+    this.marks = new CopyFlags(EventPage.MAX_EVENTS);
+  }
+
+  PageSlot(PageView stored) {
     this.window = stored.window();
-    this.marks = stored.marks();
-    this.location = stored.location();
-    this.count = stored.count();
-    this.earliest = stored.earliest();
-    this.latest = stored.latest();
+    this.number = stored.number();
+    this.firstEarliest = stored.earliest();
     this.lastEarliest = stored.lastEarliest();
-    this.narrowestMicros = stored.narrowestMicros();
   }
 
-  public int count() {
-    return count;
+  EventPage page() {
+    return requireNonNull(page, "The page has left the memory.");
   }
 
-  /** How many more events fit. The page must be in memory. */
-  int room() {
-    return requireNonNull(page).room();
+  CopyFlags marks() {
+    return requireNonNull(marks, "The page has left the memory.");
   }
 
-  /** Names one copy. No other is ever given the same locator. */
-  long locator(int index) {
-    return number << EventPage.INDEX_BITS | index;
-  }
-
-  public static int indexOf(long locator) {
-    return (int) locator & EventPage.MAX_EVENTS - 1;
-  }
-
-  /** Appends a stretch, or a part of one. */
-  void append(DecodedBatch batch, int from, int to) {
-    requireNonNull(page).append(batch, from, to);
-    count += to - from;
-    long start = batch.events.earliest[from];
-    long end = batch.events.latest[from];
-    earliest = Math.min(earliest, start);
-    latest = Math.max(latest, end);
-    lastEarliest = Math.max(lastEarliest, start);
-    narrowestMicros = Math.min(narrowestMicros, end - start);
+  /** Widens its bounds for the copies from that index on. */
+  void noteAppended(int from) {
+    long[] starts = page().events.earliest();
+    long[] ends = page().events.latest();
+    long first = firstEarliest;
+    long last = lastEarliest;
+    for (int i = from, count = page().count(); i < count; i++) {
+      first = Math.min(first, starts[i]);
+      last = Math.max(last, starts[i]);
+      latest = Math.max(latest, ends[i]);
+      narrowestMicros = Math.min(narrowestMicros, ends[i] - starts[i]);
+    }
+    firstEarliest = first;
+    lastEarliest = last;
   }
 
   boolean overlaps(long fromMicros, long toMicros) {
-    return earliest <= toMicros && latest >= fromMicros;
+    return firstEarliest <= toMicros && latest >= fromMicros;
   }
 
-  /** False only if no copy's {@code earliest} is in this closed range. */
-  boolean startsAny(long fromMicros, long toMicros) {
-    return earliest <= toMicros && lastEarliest >= fromMicros;
-  }
-
-  public PageView view() {
+  /** A page that {@code mayGrow} is copied, so that a job never reads what the loop writes. */
+  PageView view(boolean mayGrow) {
     return new PageView(
-        window, count, earliest, latest, lastEarliest, narrowestMicros, marks, page, location);
+        window,
+        number,
+        page().count(),
+        firstEarliest,
+        latest,
+        lastEarliest,
+        narrowestMicros,
+        marks(),
+        mayGrow ? page().copy() : page,
+        null);
   }
 }

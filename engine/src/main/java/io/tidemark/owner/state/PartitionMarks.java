@@ -3,35 +3,25 @@ package io.tidemark.owner.state;
 import io.tidemark.time.Micros;
 
 /**
- * How far a partition's windows have come. A window passes the marks from right to left:
+ * How far a partition's windows have come. A window passes the marks from right to left, and each
+ * change checks their order:
  *
  * <pre>
- * expired &lt;= released &lt;= stored &lt;= final &lt;= tallied &lt;= frontier &lt;= settled
+ * expired &lt;= released &lt;= stored &lt;= final &lt;= frontier
  * </pre>
- *
- * Also, {@code unlisted <= released} and {@code parked <= settled}. Each change checks all of that.
- * The one exception is a state that has stored nothing, as a preview never does: it may expire and
- * release any window.
  */
 final class PartitionMarks {
   private long expiredBeforeMicros = Micros.BEGINNING;
   private long releasedBeforeMicros = Micros.BEGINNING;
   private long storedBeforeMicros = Micros.BEGINNING;
   private long finalBeforeMicros = Micros.BEGINNING;
-  private long talliedBeforeMicros = Micros.BEGINNING;
   private long frontier = Micros.BEGINNING;
-  private long settledBeforeMicros = Micros.BEGINNING;
-
-  private long unlistedBeforeMicros = Micros.BEGINNING;
-  private long parkedBeforeMicros = Micros.BEGINNING;
-  private long guardMicros = Micros.NEVER;
-  private long postponedFromMicros = Micros.NEVER;
 
   private long keptFromMicros = Micros.BEGINNING;
   private long missesBeforeMicros = Micros.BEGINNING;
   private long exactFromMicros = Micros.BEGINNING;
 
-  /** The pages of earlier windows are known only to the archive. */
+  /** The ids of earlier windows are forgotten, and only the archive has their pages. */
   long expiredBeforeMicros() {
     return expiredBeforeMicros;
   }
@@ -46,66 +36,14 @@ final class PartitionMarks {
     return storedBeforeMicros;
   }
 
-  /** The totals and pairs of earlier windows are final. */
+  /** The totals and pairs of earlier windows have been counted for good. */
   long finalBeforeMicros() {
     return finalBeforeMicros;
   }
 
-  /**
-   * The same, but it stays before the end of a window that {@linkplain WindowState#lacksKeys lacks
-   * keys}, until that is final. So no answer takes such totals for final ones. It goes back when
-   * windows are parked.
-   */
-  long talliedBeforeMicros() {
-    return talliedBeforeMicros;
-  }
-
-  /**
-   * The furthest that {@link #talliedBeforeMicros} has come. Totals are final by this, so parking
-   * takes none back. A window before it that {@link PartitionState#lacksKeys(long)} is read from
-   * its pages.
-   */
+  /** Every copy with a lower {@code earliest} is here, and it is settled whether it counts. */
   long frontier() {
     return frontier;
-  }
-
-  /**
-   * Every copy with a lower {@code earliest} is here, and it is settled whether it counts. Windows
-   * become final by this, and so do lists of pairs and look-ups, which need no totals.
-   */
-  long settledBeforeMicros() {
-    return settledBeforeMicros;
-  }
-
-  /**
-   * Earlier windows have left {@link PartitionState#windows} for lack of memory, though their ids
-   * are known.
-   */
-  long unlistedBeforeMicros() {
-    return unlistedBeforeMicros;
-  }
-
-  /**
-   * Earlier windows were stored or <i>parked</i>: all their copies had come, but not all that pair
-   * with them, and there was no room to wait. A parked window is {@link PartitionState#skipped}.
-   * Its pages stay in the spill files until they expire, and only {@link PartitionState#pages}
-   * lists them.
-   */
-  long parkedBeforeMicros() {
-    return parkedBeforeMicros;
-  }
-
-  /**
-   * While any window is skipped, this is an earlier one that is open and lacks keys. So neither
-   * {@link #talliedBeforeMicros} nor the finals can pass a skipped window.
-   */
-  long guardMicros() {
-    return guardMicros;
-  }
-
-  /** No copy that waits among the {@link PostponedEvents} has a lower {@code earliest}. */
-  long postponedFromMicros() {
-    return postponedFromMicros;
   }
 
   /** This node's {@code keep} has passed the earlier windows, though their files may remain. */
@@ -128,35 +66,25 @@ final class PartitionMarks {
   }
 
   /**
-   * Goes on after the windows before {@code timeMicros}, as if it had stored them. It knows the
-   * pages of those from {@code rememberedFromMicros} on.
+   * Goes on after the windows before {@code timeMicros}, as if it had stored them. It knows the ids
+   * of those from {@code rememberedFromMicros} on.
    */
   void startAt(long timeMicros, long rememberedFromMicros) {
     expiredBeforeMicros = rememberedFromMicros;
     releasedBeforeMicros = timeMicros;
     storedBeforeMicros = timeMicros;
     finalBeforeMicros = timeMicros;
-    settleBefore(timeMicros, Micros.NEVER);
-  }
-
-  /**
-   * {@code lacksKeysUntilMicros} is the end of the first open window that lacks keys, or {@code
-   * NEVER}.
-   */
-  void settleBefore(long timeMicros, long lacksKeysUntilMicros) {
-    settledBeforeMicros = timeMicros;
-    talliedBeforeMicros =
-        lacksKeysUntilMicros == Micros.NEVER
-            ? timeMicros
-            : Math.min(timeMicros, lacksKeysUntilMicros - 1);
-    frontier = Math.min(timeMicros, Math.max(frontier, talliedBeforeMicros));
+    frontier = timeMicros;
     checkOrder();
   }
 
-  /** The last of those windows may have lacked keys, and so have held other marks back. */
-  void finishBefore(long timeMicros, long lacksKeysUntilMicros) {
+  void settleBefore(long timeMicros) {
+    frontier = advanced(frontier, timeMicros);
+  }
+
+  void finishBefore(long timeMicros) {
     finalBeforeMicros = advanced(finalBeforeMicros, timeMicros);
-    settleBefore(settledBeforeMicros, lacksKeysUntilMicros);
+    checkOrder();
   }
 
   void storeBefore(long timeMicros) {
@@ -171,26 +99,7 @@ final class PartitionMarks {
 
   void expireBefore(long timeMicros) {
     expiredBeforeMicros = advanced(expiredBeforeMicros, timeMicros);
-    releaseBefore(Math.max(releasedBeforeMicros, timeMicros));
-  }
-
-  void unlistBefore(long timeMicros) {
-    unlistedBeforeMicros = advanced(unlistedBeforeMicros, timeMicros);
     checkOrder();
-  }
-
-  void parkBefore(long timeMicros) {
-    parkedBeforeMicros = advanced(parkedBeforeMicros, timeMicros);
-    checkOrder();
-  }
-
-  /** The window must be open. */
-  void guard(long window) {
-    guardMicros = advanced(Math.max(finalBeforeMicros, expiredBeforeMicros), window);
-  }
-
-  void postponeFrom(long timeMicros) {
-    postponedFromMicros = timeMicros;
   }
 
   void removeBefore(long window) {
@@ -217,29 +126,21 @@ final class PartitionMarks {
 
   private void checkOrder() {
     if (expiredBeforeMicros > releasedBeforeMicros
-        || unlistedBeforeMicros > releasedBeforeMicros
-        || (releasedBeforeMicros > storedBeforeMicros && storedBeforeMicros != Micros.BEGINNING)
+        || releasedBeforeMicros > storedBeforeMicros
         || storedBeforeMicros > finalBeforeMicros
-        || finalBeforeMicros > talliedBeforeMicros
-        || talliedBeforeMicros > frontier
-        || frontier > settledBeforeMicros
-        || parkedBeforeMicros > settledBeforeMicros) {
+        || finalBeforeMicros > frontier) {
       throw new IllegalStateException("A partition's marks are out of order: " + this);
     }
   }
 
   @Override
   public String toString() {
-    return "expired=%d released=%d stored=%d final=%d tallied=%d frontier=%d settled=%d unlisted=%d parked=%d"
+    return "expired=%d released=%d stored=%d final=%d frontier=%d"
         .formatted(
             expiredBeforeMicros,
             releasedBeforeMicros,
             storedBeforeMicros,
             finalBeforeMicros,
-            talliedBeforeMicros,
-            frontier,
-            settledBeforeMicros,
-            unlistedBeforeMicros,
-            parkedBeforeMicros);
+            frontier);
   }
 }

@@ -12,12 +12,9 @@ import java.util.NavigableMap;
 
 /**
  * All that queries may read of a partition's state. Use it on the partition's loop. A job may be
- * given the pages, scopes and finals that it returns, and nothing else.
+ * given the scopes, copies and finals that it returns, and nothing else.
  */
 public interface PartitionView {
-  /** A copy in a page, and whether this owner knows that it counts. */
-  record Candidate(PageView view, int index, boolean counts) {}
-
   Settings settings();
 
   InfluenceBounds influence();
@@ -29,16 +26,12 @@ public interface PartitionView {
 
   // How far it has come.
 
-  /** As {@link PartitionMarks#settledBeforeMicros}. */
-  long settledBeforeMicros();
-
   /** As {@link PartitionMarks#frontier}. */
   long frontier();
 
-  /** The totals of earlier windows are final, though some may be parked. */
-  long provisionalFromMicros();
-
-  /** The totals of earlier windows are final, and need not be counted from pages. */
+  /**
+   * The totals of earlier windows are final, and need not be counted from pages. It may go back.
+   */
   long totalsFinalBeforeMicros();
 
   /** As {@link PartitionMarks#finalBeforeMicros}. */
@@ -46,9 +39,6 @@ public interface PartitionView {
 
   /** As {@link PartitionMarks#storedBeforeMicros}. */
   long storedBeforeMicros();
-
-  /** This state may lack copies from then on that its shard was given. Usually {@code NEVER}. */
-  long postponedFromMicros();
 
   // What it has, and where.
 
@@ -70,9 +60,6 @@ public interface PartitionView {
   /** As {@link PartitionMarks#expiredBeforeMicros}. */
   long expiredBeforeMicros();
 
-  /** Queries learn the pages and digests of earlier windows from the archive. */
-  long listedFromMicros();
-
   /** The results of earlier windows must be read from the archive. */
   long inMemoryFromMicros();
 
@@ -81,7 +68,10 @@ public interface PartitionView {
 
   // Windows.
 
-  /** By their starts, the windows that some event touches, from {@link #listedFromMicros} on. */
+  /**
+   * By their starts. From {@link #inMemoryFromMicros} on, it has every window that an event
+   * touches, but for some that {@link #lacksTotals}.
+   */
   NavigableMap<Long, WindowView> windows();
 
   /**
@@ -103,14 +93,8 @@ public interface PartitionView {
    */
   boolean hasAllThatDecides(long startMicros);
 
-  /** Whether any open window {@linkplain WindowState#lacksKeys does}. */
-  boolean lacksKeys();
-
-  /** Whether only its pages can tell an open window's totals, as for one that is parked. */
-  boolean lacksKeys(long startMicros);
-
-  /** Whether events touch a window that has no state yet. */
-  boolean skips(long window);
+  /** Whether only its pages can tell the totals of a window that has no finals yet. */
+  boolean lacksTotals(long startMicros);
 
   // Events.
 
@@ -126,19 +110,10 @@ public interface PartitionView {
   /** What the pages of these views take that have since been evicted, and so are in no budget. */
   long evictedBytes(List<PageView> views);
 
-  /** What the table of ids knows an event's key, kind and id by. */
-  long tableIdentity(Event event);
-
   /**
-   * The copies in the table of ids that may have this identity. It leaves out only repeats that lie
-   * between two others within two horizons, so whatever {@code sent} names, it names one of these
-   * too, or one that has expired.
+   * The remembered copies of an event. It leaves out only repeats that lie between two others
+   * within two horizons, so whatever {@code sent} names, it names one of these too, or one that has
+   * expired.
    */
-  List<Candidate> candidates(long tableIdentity);
-
-  /** Whether a copy that may have this identity is marked as dropped, but may yet count. */
-  boolean withholdsCopyOf(long tableIdentity);
-
-  /** Whether this is a preview's state, and has only the id of a copy that may be this one. */
-  boolean hasGivenUpCopyOf(long tableIdentity);
+  KnownCopies copiesOf(Event event);
 }

@@ -1,5 +1,6 @@
 package io.tidemark.owner.state;
 
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.time.Cancellable;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,7 +17,12 @@ import java.util.Set;
 public final class ReadMemory {
   private final Set<Claim> waiting = new LinkedHashSet<>();
   private final Map<String, Long> takenByToken = new HashMap<>();
+  private final MemoryBudget.Account account;
   private long takenBytes;
+
+  public ReadMemory(MemoryBudget budget) {
+    account = budget.open(MemoryBudget.Use.WORK);
+  }
 
   /**
    * {@code granted} is called on any thread, and must only pass the news on. Cancelling, which may
@@ -57,6 +63,7 @@ public final class ReadMemory {
 
   private void take(String token, long bytes) {
     takenBytes += bytes;
+    account.set(takenBytes);
     takenByToken.merge(token, bytes, (held, more) -> held + more == 0 ? null : held + more);
   }
 

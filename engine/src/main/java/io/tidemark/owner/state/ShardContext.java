@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Catalog;
 import io.tidemark.host.Host;
-import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Worker;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.time.Loop;
@@ -13,18 +12,12 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Where one partition is computed. It outlasts a rebuild, so that a new shard's jobs queue behind
  * the old one's writes. Used on that partition's loop.
  */
 public final class ShardContext {
-  /** About what an open window with a few events takes. */
-  private static final long OPEN_WINDOW_BYTES = 2_560;
-
-  /** However small the budget, so many windows may be open. */
-  private static final long MIN_OPEN_WINDOWS = 128;
 
   public final Host host;
   public final Settings settings;
@@ -33,23 +26,21 @@ public final class ShardContext {
   public final Loop loop;
   public final ReadMemory readMemory;
 
-  final WorkMemory workMemory;
-
-  private final int sharers;
+  public final OwnerMemory memory;
   private final Map<ShardJobs.Line, Worker> workers = new EnumMap<>(ShardJobs.Line.class);
   private final Map<String, Worker> longReadWorkers = new HashMap<>();
 
   public ShardContext(
-      Host host, Catalog catalog, Loop loop, WorkMemory workMemory, ReadMemory readMemory) {
+      Host host, Catalog catalog, Loop loop, OwnerMemory memory, ReadMemory readMemory) {
 
     this.readMemory = readMemory;
-    this.workMemory = workMemory;
+    this.memory = memory;
     this.host = host;
     this.settings = host.layout().settings();
     this.partition = catalog.id().number();
     this.catalog = catalog;
     this.loop = loop;
-    this.sharers = Math.max(1, host.layout().partitionsOf(host.self()).length);
+
     for (ShardJobs.Line line : ShardJobs.Line.values()) {
       if (line != ShardJobs.Line.LONG_QUERY) {
         workers.put(
@@ -57,11 +48,6 @@ public final class ShardContext {
             host.worker("owner-" + line.name().toLowerCase(Locale.ROOT) + "-" + partition, loop));
       }
     }
-  }
-
-  /** One partition's even share of a budget for all of this node's. */
-  public long shareOf(long budgetBytes) {
-    return budgetBytes / sharers;
   }
 
   Worker worker(ShardJobs.Line line) {
@@ -77,27 +63,15 @@ public final class ShardContext {
   }
 
   Archive openArchive() {
-    return new Archive(host.disk(), catalog, settings, host.tableHash());
+    return new Archive(catalog, settings, host.tableHash());
   }
 
   /** It also reads what only the cold store has. */
   Archive openColdArchive() {
-    return new Archive(
-        Optional.of(host.disk()), partition, catalog.coldReader(), settings, host.tableHash());
+    return new Archive(partition, catalog.coldReader(), settings, host.tableHash());
   }
 
   public PartitionState newState() {
-    return newState(host.memoryBudget());
-  }
-
-  /** For a shard that shares this budget with those of the node's other partitions. */
-  public PartitionState newState(long budgetBytes) {
-    PartitionState state = new PartitionState(settings, partition, host.tableHash());
-    state.limitTotals(shareOf(budgetBytes / 2));
-    state.limitWindows(
-        Math.min(
-            host.tuning().get(SizeLimit.OPEN_WINDOWS),
-            Math.max(MIN_OPEN_WINDOWS, shareOf(budgetBytes / 2) / OPEN_WINDOW_BYTES)));
-    return state;
+    return new PartitionState(settings, partition, host.tableHash());
   }
 }

@@ -19,6 +19,12 @@ public final class ShardJobs {
     COUNT,
     /** Writes and syncs the archive. */
     WRITE,
+    /** Moves pages out of memory. */
+    SPILL_PAGES,
+    /** Moves ids out of memory. */
+    SPILL_IDS,
+    /** Keeps the scratch file small, and the runs in it few. */
+    MERGE,
     /** Reads the copies that a new one may repeat. */
     CONFIRM,
     /** Answers queries. */
@@ -76,9 +82,9 @@ public final class ShardJobs {
         });
   }
 
-  public void write(Change change) {
+  public void change(Line line, Change change) {
     run(
-        Line.WRITE,
+        line,
         () -> {
           change.run();
           return change;
@@ -137,7 +143,7 @@ public final class ShardJobs {
   }
 
   /** Runs the task once all jobs that have been started so far are over. */
-  void afterRunning(Runnable task) {
+  public void afterRunning(Runnable task) {
     if (running.isEmpty()) {
       task.run();
     } else {

@@ -1,20 +1,21 @@
 package io.tidemark.owner.state;
 
+import io.tidemark.batch.EventColumns;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.owner.archive.Archive;
-import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
-import io.tidemark.owner.archive.SpillFiles;
+import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.owner.archive.StoredWindow;
-import io.tidemark.owner.archive.StoredWindow.Author;
 import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -28,34 +29,38 @@ import org.slf4j.LoggerFactory;
 public final class ShardRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(ShardRecovery.class);
 
-  /** With more copies of one id than this on the heap, the middles of any more are forgotten. */
-  private static final int MANY_COPIES = 64;
+  /** With more copies of one id than this in the table, the middles of any more are forgotten. */
+  private static final int MANY_COPIES = 16;
+
+  /** Nothing merges runs before the shard is open, so none is to be tiny. */
+  private static final long MIN_SPILL_BYTES = 64 << 10;
 
   /**
    * What a shard starts from.
    *
-   * @param author a new one, since it may compute lost windows again, and forget other copies there
    * @param syncedBeforeMicros all earlier windows are durable here, or on the node that has them
    */
-  public record Recovered(PartitionState state, Author author, long syncedBeforeMicros) {}
+  public record Recovered(PartitionState state, long syncedBeforeMicros) {}
 
   private final ShardContext context;
-  private final SpillFiles spill;
-  private final Author newAuthor;
-  private final long idBudgetBytes;
-  private final LongArrayList matches = new LongArrayList();
+  private final ScratchFile scratch;
+  private final OwnerMemory.Share share;
+  private final IntArrayList matches = new IntArrayList();
+  private final long[] identities = new long[EventPage.MAX_EVENTS];
+  private final int[] keyHashes = new int[EventPage.MAX_EVENTS];
+  private final int[] firstEmpty = new int[EventPage.MAX_EVENTS];
+  private final int[] chosen = new int[EventPage.MAX_EVENTS];
+  private final boolean[] isSeen = new boolean[EventPage.MAX_EVENTS];
 
   /** For each id with many copies, those of its further ones that are remembered. */
   private final Long2ObjectMap<List<SavedCopy>> crowds = new Long2ObjectOpenHashMap<>();
 
-  private boolean diskTakesSlots = true;
+  private boolean diskTakesIds = true;
 
-  public ShardRecovery(
-      ShardContext context, SpillFiles spill, Author newAuthor, long idBudgetBytes) {
+  public ShardRecovery(ShardContext context, ScratchFile scratch, OwnerMemory.Share share) {
     this.context = context;
-    this.spill = spill;
-    this.newAuthor = newAuthor;
-    this.idBudgetBytes = idBudgetBytes;
+    this.scratch = scratch;
+    this.share = share;
   }
 
   /**
@@ -71,7 +76,7 @@ public final class ShardRecovery {
     if (neededFromMicros - state.influence.warmUpMicros() <= end) {
       try (Archive archive = context.openArchive()) {
         read(state, archive, end);
-        return new Recovered(state, newAuthor, sync() ? end : Micros.BEGINNING);
+        return new Recovered(state, sync() ? end : Micros.BEGINNING);
       } catch (DamagedException e) {
         LOG.info("{} So its last two horizons of events are fetched again.", e.getMessage());
       } catch (DiskUnavailableException e) {
@@ -84,16 +89,17 @@ public final class ShardRecovery {
             context.catalog.id());
       }
     }
-    PartitionState empty = newState();
 
+    PartitionState empty = newState();
     empty.warmUpFor(Math.max(end, neededFromMicros));
-    return new Recovered(empty, newAuthor, sync() ? empty.storedBeforeMicros() : Micros.BEGINNING);
+    return new Recovered(empty, sync() ? empty.storedBeforeMicros() : Micros.BEGINNING);
   }
 
   /** An earlier try may have spilled ids. */
   private PartitionState newState() throws IOException {
-    spill.ids().delete();
+    scratch.delete();
     crowds.clear();
+    diskTakesIds = true;
     PartitionState state = context.newState();
     state.archive = Optional.of(context.catalog);
     return state;
@@ -113,74 +119,76 @@ public final class ShardRecovery {
   private void read(PartitionState state, Archive archive, long endMicros) throws DamagedException {
     state.marks.startAt(
         endMicros, Math.max(Micros.BEGINNING, endMicros - state.influence.rememberedMicros()));
-    Author author = newAuthor;
-    for (long next = state.marks.expiredBeforeMicros(); next < endMicros; ) {
+    state.archived = Ranges.of(Micros.BEGINNING, endMicros);
+    for (long next = state.expiredBeforeMicros(); next < endMicros; ) {
       StoredWindow stored = archive.firstFrom(next);
-      if (author.equals(newAuthor) && stored.author().node() == newAuthor.node()) {
-        author = stored.author();
-      }
       for (PageView view : stored.pages()) {
-        if (!stored.author().equals(author)) {
-          view.marks().rememberAll();
-        }
-        remember(state, view, archive.load(view));
-        spillIds(state.ids);
+        makeRoom(state);
+        remember(state, view, archive.load(view).events);
       }
       next = stored.endMicros();
-      if (diskTakesSlots) {
-        spillSlots(state, next);
-      }
     }
   }
 
-  private void remember(PartitionState state, PageView view, EventPage page) {
-    PageSlot slot = state.adopt(view);
+  /** Takes in the ids, and adds to the totals of the unfinished windows that the stamps reach. */
+  private void remember(PartitionState state, PageView view, EventColumns events) {
+    int counted = 0;
     for (int i = 0; i < view.count(); i++) {
-      if (!view.marks().has(i, CopyFlags.FORGOTTEN)) {
-        state.ids.addOnHeap(page.tableIdentity(i), slot.locator(i), matches);
-        if (matches.size() > MANY_COPIES) {
-          thin(state, new SavedCopy(page.event(i), slot, i), page.tableIdentity(i));
-        }
-        matches.clear();
-      }
-      if (page.latest[i] >= state.marks.finalBeforeMicros() && view.marks().counts(i)) {
-        state.recount(page.event(i), 1);
+      long keyHash = state.hash.of(events.keys(), i);
+      keyHashes[i] = (int) keyHash;
+      identities[i] = RecentIds.identity(state.hash, events, i, keyHash);
+      chosen[counted] = i;
+      counted += view.marks().weight(i);
+    }
+    state.windows.tally(state.finalBeforeMicros(), events, keyHashes, chosen, counted, 1);
+
+    PageSlot slot = new PageSlot(view);
+    IdTable table = state.ids.table();
+    Arrays.fill(isSeen, false);
+    table.probe(identities, view.count(), firstEmpty, isSeen);
+    int firstLocator = table.locatorOf(slot);
+    for (int i = 0; i < view.count(); i++) {
+      if (isSeen[i] || !table.addProbed(identities[i], firstLocator + i, firstEmpty[i])) {
+        table.add(identities[i], slot, i);
+        thin(state, new SavedCopy(CopyPlace.in(slot, i), events, i, view.marks()), identities[i]);
       }
     }
   }
 
   /** Without this, the time of a start would grow with the square of an id's copies. */
   private void thin(PartitionState state, SavedCopy copy, long identity) {
-    List<SavedCopy> crowd = crowds.computeIfAbsent(identity, unused -> new ArrayList<>());
-    if (crowd.isEmpty() || SavedCopy.sameIdentity(crowd.get(0).event(), copy.event())) {
-      crowd.add(copy);
-      crowds.put(identity, Deduplicator.forgetMiddles(state, crowd, identity));
-    }
-  }
-
-  private void spillSlots(PartitionState state, long readBeforeMicros) {
-    boolean isShort = state.ids.heapBytes() + state.listingBytes() > idBudgetBytes;
-    SlotSpill some =
-        state.shortenListing(isShort ? idBudgetBytes / 4 : Long.MAX_VALUE, readBeforeMicros);
-    if (some != null) {
-      diskTakesSlots = some.write(spill.ids());
-      state.pages.endSpill(some);
-    }
-  }
-
-  private void spillIds(IdTable ids) throws DamagedException {
-    while (ids.heapBytes() > idBudgetBytes) {
-      IdSpill some = ids.beginSpill(ids.heapBytes() - idBudgetBytes, idBudgetBytes);
-      if (some == null) {
-        return;
+    matches.clear();
+    state.ids.table().find(identity, matches);
+    if (matches.size() > MANY_COPIES) {
+      List<SavedCopy> crowd = crowds.computeIfAbsent(identity, unused -> new ArrayList<>());
+      if (crowd.isEmpty() || crowd.get(0).isSameEvent(copy)) {
+        EventColumns own = new EventColumns();
+        own.add(copy.events(), copy.row());
+        crowd.add(new SavedCopy(copy.place(), own, 0, copy.marks()));
+        crowds.put(identity, Deduplicator.forgetMiddles(state, crowd, identity));
       }
-      // So there are never more crowds than the slots on the heap allow.
+    }
+  }
+
+  private void makeRoom(PartitionState state) throws DamagedException {
+    share.set(state.heapBytes());
+    state.windows.limitTotals(share.totalsLimitBytes(state.windows.totalsBytes()));
+    RecentIds ids = state.ids;
+    boolean isShort = share.excessBytes() > 0;
+    if (isShort && ids.filterBytes() > Math.max(MIN_SPILL_BYTES, ids.spillableBytes())) {
+      ids.shrinkFilters();
+    } else if (ids.table().isFull()
+        || (isShort && diskTakesIds && ids.spillableBytes() > MIN_SPILL_BYTES)) {
+      // So there are never more crowds than the table on the heap allows.
       crowds.clear();
-      boolean whole = some.write(spill.ids());
-      ids.endSpill(some);
-      ids.takeUnused().forEach(spill.ids()::free);
-      if (!whole) {
-        return;
+      IdTable frozen = ids.freeze();
+      Optional<RecentIds.Filtered> written =
+          scratch.tryTo(file -> RecentIds.write(frozen, Micros.BEGINNING, file));
+      written.ifPresent(ids::thaw);
+      diskTakesIds = written.isPresent();
+      if (!diskTakesIds && ids.table().isFull()) {
+        throw new DiskUnavailableException(
+            new IOException("The disk takes no ids, and the heap no more."));
       }
     }
   }

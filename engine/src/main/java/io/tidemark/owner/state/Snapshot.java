@@ -1,17 +1,21 @@
 package io.tidemark.owner.state;
 
-import io.tidemark.event.EventCursor;
-import io.tidemark.event.EventFlags;
-import io.tidemark.event.EventWriter;
+import io.tidemark.batch.BlockWriter;
+import io.tidemark.batch.EventColumns;
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.InfluenceBounds;
+import io.tidemark.owner.archive.KeptPages;
+import io.tidemark.owner.archive.PageLocation;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.StoredWindow;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.WireWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -19,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * not stored yet. Results are a function of these copies, so they are all the state that another
  * node needs in order to go on from here.
  *
- * <p>Making one on the shard's loop copies no event. It is then read by a job, once.
+ * <p>Making one on the shard's loop copies only the pages that are being filled. It is then read by
+ * a job, once.
  */
 public final class Snapshot {
   /** A chunk or a digest ends after this many stored windows, however small they are. */
@@ -57,12 +63,12 @@ public final class Snapshot {
 
   private final InfluenceBounds influence;
   private final long frontierMicros;
-  private final long postponedFromMicros;
+
   private final long archivedBeforeMicros;
   private final Ranges archived;
   private final long fedFromMicros;
   private final long incarnation;
-  private final PageListing recent;
+  private final KeptPages recent;
 
   /**
    * @param incarnation a random number that stands for this partition state's order of copies
@@ -71,13 +77,15 @@ public final class Snapshot {
    */
   public Snapshot(PartitionState state, long incarnation, long fromMicros, long frontierMicros) {
     this.influence = state.influence;
-    this.postponedFromMicros = state.marks.postponedFromMicros();
-    this.frontierMicros = Math.min(frontierMicros, postponedFromMicros);
+
+    this.frontierMicros = frontierMicros;
     this.archivedBeforeMicros = state.marks.expiredBeforeMicros();
     this.archived = state.archive.map(one -> one.coverage().local()).orElse(Ranges.NONE);
     this.fedFromMicros = state.fedFromMicros();
     this.incarnation = incarnation;
-    this.recent = state.pages.listing(state.settings.windowOf(fromMicros));
+    this.recent =
+        state.kept(
+            state.windows.all.tailMap(state.settings.windowOf(fromMicros)).values(), slot -> true);
   }
 
   /**
@@ -86,9 +94,7 @@ public final class Snapshot {
    */
   public Optional<SnapshotChunk> chunk(Archive archive, SnapshotCursor cursor, int maxBytes)
       throws DamagedException {
-    return postponedFromMicros == Micros.NEVER
-        ? chunk(archive, cursor, Range.ALL, archivedBeforeMicros, maxBytes)
-        : Optional.empty();
+    return chunk(archive, cursor, Range.ALL, archivedBeforeMicros, maxBytes);
   }
 
   /** Of a partition that no shard computes. */
@@ -102,7 +108,7 @@ public final class Snapshot {
 
   /**
    * Like {@link #chunk}, for the copies whose {@code earliest} is in a range. It serves the whole
-   * archive, and beyond the frontier gives the copies that are not postponed.
+   * archive, and also gives the copies beyond the frontier.
    */
   public Optional<SnapshotChunk> salvage(
       Archive archive, SnapshotCursor cursor, long untilMicros, int maxBytes)
@@ -125,7 +131,7 @@ public final class Snapshot {
       Archive archive, SnapshotCursor cursor, Range wanted, long archivedUntil, int maxBytes)
       throws DamagedException {
     TreeMap<Long, SnapshotCursor.Copied> copied = new TreeMap<>(cursor.windows());
-    EventWriter events = new EventWriter(0);
+    WireWriter events = new WireWriter();
     long next = startOfWindow(cursor.completeBeforeMicros());
     for (int stored = 0, sent = 0;
         next < wanted.until() && stored < MAX_STORED_WINDOWS && sent < MAX_WINDOWS; ) {
@@ -147,7 +153,9 @@ public final class Snapshot {
     copied.headMap(startOfWindow(completeBefore)).clear();
     return Optional.of(
         new SnapshotChunk(
-            events.batch(), new SnapshotCursor(completeBefore, copied), next >= wanted.until()));
+            new SavedBatch(events.array(), 0, events.size()),
+            new SnapshotCursor(completeBefore, copied),
+            next >= wanted.until()));
   }
 
   /** Writes the window's copies that have not been sent. Returns false if some did not fit. */
@@ -156,23 +164,24 @@ public final class Snapshot {
       WindowPages window,
       Range wanted,
       Map<Long, SnapshotCursor.Copied> copied,
-      EventWriter events,
+      WireWriter events,
       int maxBytes)
       throws DamagedException {
     SnapshotCursor.Copied before = copied.get(window.startMicros);
     long sent = before != null && before.order() == window.order ? before.copies() : 0;
     long passed = 0;
+    BlockWriter writer = new BlockWriter();
     for (PageView view : window.pages) {
       if (passed + view.count() > sent) {
         if (events.size() >= maxBytes) {
           return false;
         }
-        EventCursor event = archive.events(view);
-        for (int i = 0; i < view.count() && event.next(); i++) {
-          if (passed + i >= sent && wanted.contains(event.earliest())) {
-            events.add(event);
-          }
-        }
+        EventPage page = archive.load(view);
+        int[] rows =
+            IntStream.range((int) Math.max(0, sent - passed), view.count())
+                .filter(i -> wanted.contains(page.earliest(i)))
+                .toArray();
+        writer.write(page.events, rows, 0, rows.length, events);
         copied.put(
             window.startMicros, new SnapshotCursor.Copied(window.order, passed + view.count()));
       }
@@ -198,9 +207,7 @@ public final class Snapshot {
    */
   public Optional<Digest> digestOfAll(Archive archive, long fromMicros, long untilMicros, long seed)
       throws DamagedException {
-    return untilMicros > postponedFromMicros
-        ? Optional.empty()
-        : digest(archive, fromMicros, untilMicros, seed, false);
+    return digest(archive, fromMicros, untilMicros, seed, false);
   }
 
   private Optional<Digest> digest(
@@ -232,9 +239,9 @@ public final class Snapshot {
   }
 
   /**
-   * An owner keeps a copy twice if it came again after its page had left the memory, and marks at
-   * least one of the two as dropped. So only the dropped ones need a set to be counted once. If
-   * they are over {@code mostInSet}, the copies are taken in rounds, by their hashes.
+   * An owner may keep a copy twice, as when it came again after its page had left the memory, and
+   * marks at least one of the two as dropped. So only the dropped ones need a set to be counted
+   * once. If they are over {@code mostInSet}, the copies are taken in rounds, by their hashes.
    */
   static long checksum(
       Archive archive,
@@ -250,22 +257,22 @@ public final class Snapshot {
       LongSet dropped = new LongOpenHashSet();
       for (PageView view : pages) {
         if (view.marks().dropped() > 0) {
-          EventCursor event = archive.events(view);
-          for (int i = 0; i < view.count() && event.next(); i++) {
+          EventPage page = archive.load(view);
+          for (int i = 0; i < view.count(); i++) {
             if (!view.marks().counts(i)
-                && event.earliest() >= fromMicros
-                && event.earliest() < untilMicros) {
-              long one = hashOf(event, hash);
+                && page.earliest(i) >= fromMicros
+                && page.earliest(i) < untilMicros) {
+              long one = hashOf(page.events, i, hash);
               sum += Math.floorMod(one, rounds) == round && dropped.add(one) ? one : 0;
             }
           }
         }
       }
       for (PageView view : pages) {
-        EventCursor event = archive.events(view);
-        for (int i = 0; i < view.count() && event.next(); i++) {
-          if (event.earliest() >= fromMicros && event.earliest() < untilMicros) {
-            long one = hashOf(event, hash);
+        EventPage page = archive.load(view);
+        for (int i = 0; i < view.count(); i++) {
+          if (page.earliest(i) >= fromMicros && page.earliest(i) < untilMicros) {
+            long one = hashOf(page.events, i, hash);
             sum += Math.floorMod(one, rounds) == round && !dropped.contains(one) ? one : 0;
           }
         }
@@ -274,11 +281,16 @@ public final class Snapshot {
     return sum;
   }
 
-  private static long hashOf(EventCursor event, TableHash hash) {
-    long body = hash.of(event.array(), event.bodyOffset(), event.bodyLength());
-    long flagged = HashCommon.murmurHash3(body + (event.flags() & EventFlags.OF_BODY));
+  private static long hashOf(EventColumns events, int i, TableHash hash) {
+    long mixed = HashCommon.murmurHash3(RecentIds.identity(hash, events, i) + events.amounts()[i]);
+    mixed =
+        HashCommon.murmurHash3(
+            mixed + (events.devices().length(i) == 0 ? 0 : hash.of(events.devices(), i)));
+    mixed =
+        HashCommon.murmurHash3(
+            mixed + (events.fields().length(i) == 0 ? 0 : hash.of(events.fields(), i)));
     return HashCommon.murmurHash3(
-        HashCommon.murmurHash3(flagged + event.earliest()) + event.latest());
+        HashCommon.murmurHash3(mixed + events.earliest()[i]) + events.latest()[i]);
   }
 
   /**
@@ -291,8 +303,7 @@ public final class Snapshot {
     while (next < Math.min(archivedUntil, times.until())) {
       StoredWindow stored = archive.firstFrom(next);
       if (!stored.pages().isEmpty() && stored.endMicros() <= archivedUntil) {
-        long order = stored.pages().stream().map(PageView::location).toList().hashCode();
-        return new WindowPages(stored.startMicros(), order, stored.pages());
+        return windowOf(stored.pages());
       }
       next = Math.min(stored.endMicros(), archivedUntil);
     }
@@ -302,9 +313,19 @@ public final class Snapshot {
     if (next < fedFromMicros) {
       return null;
     }
-    List<PageView> found = recent.firstFrom(next);
-    return new WindowPages(
-        found.isEmpty() ? Micros.NEVER : found.get(0).window(), incarnation, found);
+    List<PageView> found = recent.first(archive, next, Micros.NEVER);
+    return found.isEmpty() ? new WindowPages(Micros.NEVER, incarnation, found) : windowOf(found);
+  }
+
+  /**
+   * A stored window may be replaced by another owner's at any time, and has an order of its own.
+   */
+  private WindowPages windowOf(List<PageView> pages) {
+    PageLocation first = pages.get(0).location();
+    boolean isStored = first != null && !(first instanceof PageLocation.Spilled);
+    long order =
+        isStored ? pages.stream().map(PageView::location).toList().hashCode() : incarnation;
+    return new WindowPages(pages.get(0).window(), order, pages);
   }
 
   private long startOfWindow(long timeMicros) {

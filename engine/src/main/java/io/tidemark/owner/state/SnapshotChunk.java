@@ -1,6 +1,6 @@
 package io.tidemark.owner.state;
 
-import io.tidemark.event.EventBatch;
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 
@@ -11,12 +11,12 @@ import io.tidemark.wire.WireWriter;
  * @param next where the copy stands once these have been taken
  * @param isLast the source had no other copy when it made this chunk
  */
-public record SnapshotChunk(EventBatch events, SnapshotCursor next, boolean isLast) {
+public record SnapshotChunk(SavedBatch events, SnapshotCursor next, boolean isLast) {
   public WireWriter writeTo(WireWriter out) {
     return next.writeTo(events.writeTo(out.varint(events.sizeBytes()))).bool(isLast);
   }
 
   public static SnapshotChunk read(WireReader in) {
-    return new SnapshotChunk(EventBatch.read(in, in.count()), SnapshotCursor.read(in), in.bool());
+    return new SnapshotChunk(SavedBatch.read(in, in.count()), SnapshotCursor.read(in), in.bool());
   }
 }

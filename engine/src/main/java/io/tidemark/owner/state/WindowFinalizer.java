@@ -2,33 +2,30 @@ package io.tidemark.owner.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.host.SizeLimit;
+import io.tidemark.cluster.Settings;
+import io.tidemark.history.Range;
 import io.tidemark.host.Timing;
-import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.ArchiveWriter;
-import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.KeptPages;
 import io.tidemark.owner.archive.PageScope;
+import io.tidemark.owner.archive.PageSpill;
 import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.owner.archive.WindowFinals;
-import io.tidemark.owner.pairs.WindowJoin;
-import io.tidemark.owner.pairs.WindowRecount;
-import io.tidemark.result.KeyFilter;
-import io.tidemark.result.ResultBlock;
-import io.tidemark.result.Stage;
-import io.tidemark.time.Loop;
+import io.tidemark.owner.state.WindowCounter.Counted;
 import io.tidemark.time.Micros;
+import io.tidemark.window.IndexedResults;
 import io.tidemark.window.WindowTotals;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Turns windows final in order as the frontier passes them, and then has them stored. */
 public final class WindowFinalizer {
-
   private static final Logger LOG = LoggerFactory.getLogger(WindowFinalizer.class);
 
   /**
@@ -37,29 +34,30 @@ public final class WindowFinalizer {
    */
   private static final int SLICES = 8;
 
-  /** {@code rest} is null once all keys are counted. */
-  private record Counted(WindowFinals finals, long digest, WindowRecount.@Nullable KeyRanges rest) {
-    Counted(WindowFinals finals, WindowRecount.@Nullable KeyRanges rest) {
-      this(finals, Digests.of(finals), rest);
-    }
-  }
+  private static final int UNSTORED_WINDOW_BYTES = 512;
 
   private final PartitionState state;
+  private final PartitionMarks marks;
+  private final Settings settings;
   private final ShardJobs jobs;
   private final ShardContext context;
-  private final Loop loop;
   private final ArchiveWriter writer;
+  private final ScratchFile scratch;
   private final long storeByMicros;
   private final Runnable onProgress;
-  private final WindowJoin join;
+  private final WindowCounter counter;
 
-  /** How far the next window has come, if it is large and lacks keys. Each job counts one round. */
+  /** The windows that have finals and are not stored yet, in order, and what those take. */
+  private final ArrayDeque<WindowState> unstored = new ArrayDeque<>();
+
+  private long unstoredBytes;
+
+  /** What the last job came to, if that did not finish its window. */
   private @Nullable Counted partly;
 
   private boolean counting;
   private boolean storing;
   private boolean diskFull;
-
   private long retryAtMicros = Long.MIN_VALUE;
   private long nextSliceAtMicros = Long.MIN_VALUE;
   private long syncedBeforeMicros;
@@ -73,16 +71,19 @@ public final class WindowFinalizer {
       ShardJobs jobs,
       ShardContext context,
       ArchiveWriter writer,
+      ScratchFile scratch,
       long syncedBeforeMicros,
       long storeByMicros,
       Runnable onProgress) {
     this.state = state;
+    this.marks = state.marks;
+    this.settings = state.settings;
     this.jobs = jobs;
     this.context = context;
-    this.loop = context.loop;
     this.writer = writer;
+    this.scratch = scratch;
     this.onProgress = onProgress;
-    this.join = new WindowJoin(state.settings, state.hash);
+    this.counter = new WindowCounter(context);
     this.syncedBeforeMicros = syncedBeforeMicros;
     this.storeByMicros = storeByMicros;
   }
@@ -91,86 +92,160 @@ public final class WindowFinalizer {
     if (!counting) {
       countNext();
     }
-    if (!storing && loop.nowMicros() >= retryAtMicros) {
+    if (!storing && context.loop.nowMicros() >= retryAtMicros) {
       storeNext();
     }
   }
 
   private void countNext() {
-    Map.Entry<Long, WindowState> next = state.windows.ceilingEntry(state.marks.finalBeforeMicros());
-    while (next != null && isComplete(next.getValue()) && !state.isExactFor(next.getKey())) {
-      state.finish(next.getValue(), WindowFinals.none(state.partition, next.getKey()));
-      partly = null;
-      next = state.windows.ceilingEntry(state.marks.finalBeforeMicros());
+    long closedBefore = state.closedBeforeMicros();
+    long unwantedBefore = Math.min(closedBefore, marks.exactFromMicros());
+    if (unwantedBefore > marks.finalBeforeMicros()) {
+      state
+          .windows
+          .all
+          .subMap(marks.finalBeforeMicros(), unwantedBefore)
+          .values()
+          .forEach(state.windows::finish);
+      marks.finishBefore(unwantedBefore);
+      setPartly(null);
     }
-    state.finishBefore(
-        Math.min(state.totalsFinalBeforeMicros(), next == null ? Micros.NEVER : next.getKey()));
-    if (next != null && !isComplete(next.getValue())) {
-      park();
+    long next =
+        Objects.requireNonNullElse(
+            state.windows.all.ceilingKey(marks.finalBeforeMicros()), Micros.NEVER);
+    Range uncached = state.windows.uncached();
+    marks.finishBefore(Math.min(closedBefore, Math.min(next, uncached.from())));
+    if (marks.finalBeforeMicros() == closedBefore
+        || unstoredBytes > context.memory.unhinderedBytes()) {
+      return;
+    } else if (marks.finalBeforeMicros() < next) {
+      findNext(Math.min(closedBefore, Math.min(next, uncached.until())));
       return;
     }
-    if (next == null || mustStoreFirst(next.getValue())) {
-      return;
+    WindowState window = state.windows.open(next);
+    if (window.hasTotals()) {
+      countFromTotals(window);
+    } else {
+      countFromPages(window);
     }
-    Counted before = partly;
-    if (before != null && before.finals().window() != next.getKey()) {
-      throw new IllegalStateException("A window was left when only some of its keys were counted.");
-    }
-    long mostBytes = diskFull ? waitingFinalsBytes() : waitingFinalsBytes() / 4;
-    if (before != null && before.finals().heapBytes() > mostBytes) {
-      spill(before);
-      return;
-    }
-    WindowState window = next.getValue();
-    WindowTotals totals = window.totals();
-    long within = state.settings.withinMicros();
-    boolean lacksKeys = window.lacksKeys;
-    long lastNeeded = lacksKeys ? window.endMicros - 1 : window.startMicros;
-    PageScope scope =
-        state.scope(
-            Math.min(window.startMicros, window.firstEarliest - within),
-            Math.max(lastNeeded, window.lastLatest + within));
-    long poolBytes = context.host.memoryBudget() / 4;
+  }
+
+  /** Only the pages can tell which windows have events, where none is in memory. */
+  private void findNext(long untilMicros) {
+    long from = marks.finalBeforeMicros();
+    PageScope before = state.scope(from, from - 1);
     counting = true;
     jobs.read(
         ShardJobs.Line.COUNT,
-        archive -> count(totals, lacksKeys, before, scope.pages(archive), archive, poolBytes),
-        counted -> {
+        archive -> {
+          if (before.pages(archive).stream().anyMatch(view -> view.latest() >= from)) {
+            return from;
+          }
+          List<PageView> first = before.kept().first(archive, from, untilMicros);
+          return first.isEmpty() ? untilMicros : first.get(0).window();
+        },
+        found -> {
           counting = false;
-          partly = counted.rest() == null ? null : counted;
-          if (partly == null) {
-            state.finish(window, counted.finals());
-            window.digest = counted.digest();
+          marks.finishBefore(found);
+          if (found < untilMicros) {
+            state.windows.open(found);
           }
           onProgress.run();
         });
   }
 
-  /** Makes room for the copies that the next window's pairs wait for, if there is none. */
-  private void park() {
-    if (state.firstUnstoredMicros() < state.marks.finalBeforeMicros()
-        || loop.nowMicros() < retryAtMicros) {
+  private void countFromTotals(WindowState window) {
+    WindowTotals totals = window.totals();
+    long reach = totals.lastLatest() + settings.withinMicros();
+    if (marks.frontier() > reach) {
+      IndexedResults encoded = window.finalTotals;
+      PageScope scope = scopeOf(window, Math.max(window.startMicros, reach));
+      count(window, archive -> counter.fromTotals(totals, encoded, scope.pages(archive), archive));
+    }
+  }
+
+  private void countFromPages(WindowState window) {
+    Counted last = partly;
+    long frontier = marks.frontier();
+    if (last != null && last.finals().window() != window.startMicros) {
+      throw new IllegalStateException("A window was left when only some of its keys were counted.");
+    } else if (last != null && frontier < last.notBeforeMicros()) {
+      return;
+    } else if (last != null && last.finals().heapBytes() > mostPartlyBytes()) {
+      spillParts(last);
       return;
     }
-    List<WindowState> windows = state.windowsToPark();
-    if (windows.isEmpty()) {
-      return;
-    }
-    List<PageSlot> slots =
-        windows.stream().flatMap(one -> one.pages.stream()).filter(slot -> slot.count > 0).toList();
-    List<PageView> views = slots.stream().map(PageSlot::view).toList();
+    Counted before = last != null && last.rest() != null ? last : null;
+    long reach = window.endMicros + settings.maxUncertaintyMicros() / 2 + settings.withinMicros();
+    PageScope scope = scopeOf(window, Math.min(reach, frontier));
+    count(
+        window,
+        archive ->
+            counter.fromPages(window.startMicros, frontier, before, scope.pages(archive), archive));
+  }
+
+  /** No authorization of a window starts more than half of the widest stamp before it. */
+  private PageScope scopeOf(WindowState window, long toMicros) {
+    return state.scope(
+        window.startMicros - (settings.maxUncertaintyMicros() + 1) / 2 - settings.withinMicros(),
+        toMicros);
+  }
+
+  private void count(WindowState window, ShardJobs.Reading<Counted> job) {
     counting = true;
-    jobs.run(
-        ShardJobs.Line.WRITE,
-        () -> writer.spill(views),
+    jobs.read(
+        ShardJobs.Line.COUNT,
+        job,
+        counted -> {
+          counting = false;
+          boolean isDone = counted.rest() == null && counted.notBeforeMicros() == Micros.BEGINNING;
+          setPartly(isDone ? null : counted);
+          if (isDone) {
+            state.windows.finish(window);
+            marks.finishBefore(window.endMicros);
+            setFinals(window, counted.finals());
+            unstored.add(window);
+            unstoredBytes += UNSTORED_WINDOW_BYTES + counted.finals().heapBytes();
+          }
+          onProgress.run();
+        });
+  }
+
+  private void setPartly(@Nullable Counted counted) {
+    state.finalsBytes +=
+        (counted == null ? 0 : counted.finals().heapBytes())
+            - (partly == null ? 0 : partly.finals().heapBytes());
+    partly = counted;
+  }
+
+  private void setFinals(WindowState window, WindowFinals finals) {
+    state.finalsBytes +=
+        finals.heapBytes() - (window.finals == null ? 0 : window.finals.heapBytes());
+    window.finals = finals;
+  }
+
+  /** While the disk refuses the parts, counting goes on for as long as it hinders nobody. */
+  private long mostPartlyBytes() {
+    return diskFull
+        ? context.memory.unhinderedBytes()
+        : context.memory.evenShareOf(context.memory.workBytes() / 16);
+  }
+
+  private void spillParts(Counted counted) {
+    if (context.loop.nowMicros() < retryAtMicros) {
+      return;
+    }
+    List<PageSpill.Held> pieces = new ArrayList<>();
+    counting = true;
+    jobs.read(
+        ShardJobs.Line.COUNT,
+        archive -> scratch.tryTo(file -> PageSpill.write(counted.finals(), file, pieces)),
         spilled -> {
           counting = false;
           if (spilled.isPresent()) {
-            for (int i = 0; i < slots.size(); i++) {
-              slots.get(i).location = spilled.get().get(i);
-            }
             diskFull = false;
-            state.park(windows);
+            state.spilled.addAll(pieces);
+            setPartly(new Counted(spilled.get(), counted.rest()));
           } else {
             retryLater();
           }
@@ -178,163 +253,68 @@ public final class WindowFinalizer {
         });
   }
 
-  private void spill(Counted counted) {
-    if (loop.nowMicros() < retryAtMicros) {
-      return;
-    }
-    counting = true;
-    jobs.run(
-        ShardJobs.Line.WRITE,
-        () -> writer.spill(counted.finals()),
-        spilled -> {
-          counting = false;
-          spilled.ifPresentOrElse(
-              finals -> partly = new Counted(finals, counted.rest()), this::retryLater);
-          onProgress.run();
-        });
-  }
-
-  /** Runs in a job. */
-  private Counted count(
-      WindowTotals totals,
-      boolean lacksKeys,
-      @Nullable Counted before,
-      List<PageView> views,
-      Archive archive,
-      long poolBytes)
-      throws DamagedException {
-    long window = totals.startMicros();
-    int partBytes = context.host.tuning().get(SizeLimit.FINALS_PART_BYTES);
-    long shareBytes = context.shareOf(poolBytes);
-    long limitBytes = context.workMemory.take(WindowJoin.mostBytes(views), poolBytes, shareBytes);
-    try {
-      if (lacksKeys) {
-        WindowRecount recount = new WindowRecount(state.settings, archive, window, views);
-        return before == null
-            ? beginRecount(recount, window, limitBytes, partBytes)
-            : countRound(recount, before, limitBytes, partBytes);
-      }
-      WindowTotals.PairWriter pairs = join.count(totals, views, archive, limitBytes);
-      return new Counted(
-          totals.encodedBytes() <= partBytes
-              ? WindowFinals.of(block(window, totals.encode(KeyFilter.ALL, pairs)))
-              : plus(
-                  WindowFinals.none(state.partition, window),
-                  totals.encodeInParts(pairs, partBytes)),
-          null);
-    } finally {
-      context.workMemory.giveBack(limitBytes);
-      if (join.peakBytes() > shareBytes) {
-        join.release();
-      }
-    }
-  }
-
-  /** Counts all keys, unless they turn out to be too many for one block. */
-  private Counted beginRecount(WindowRecount recount, long window, long limitBytes, int partBytes)
-      throws DamagedException {
-    Optional<byte[]> all =
-        recount.ofMany(new WindowRecount.Wanted(KeyFilter.ALL, true, false), limitBytes, partBytes);
-    return all.isPresent()
-        ? new Counted(WindowFinals.of(block(window, all.get())), null)
-        : new Counted(WindowFinals.none(state.partition, window), recount.allKeys());
-  }
-
-  private Counted countRound(WindowRecount recount, Counted before, long limitBytes, int partBytes)
-      throws DamagedException {
-    WindowRecount.Round round =
-        recount.nextRound(requireNonNull(before.rest()), limitBytes, partBytes);
-    return new Counted(
-        plus(before.finals(), round.parts()), round.rest().isEmpty() ? null : round.rest());
-  }
-
-  private WindowFinals plus(WindowFinals finals, List<byte[]> more) {
-    List<WindowFinals.Part> parts = new ArrayList<>(finals.parts());
-    for (byte[] bytes : more) {
-      ResultBlock block = block(finals.window(), bytes);
-      parts.add(WindowFinals.Part.of(block, Digests.of(block)));
-    }
-    return finals.withParts(parts);
-  }
-
-  /**
-   * Other finals are smaller than the totals that they replace. Those of windows that lack keys
-   * could fill the memory faster than they are stored.
-   */
-  private boolean mustStoreFirst(WindowState window) {
-    return window.lacksKeys
-        && state.resultBytes(state.marks.storedBeforeMicros(), state.marks.finalBeforeMicros())
-            > waitingFinalsBytes();
-  }
-
-  private long waitingFinalsBytes() {
-    return context.shareOf(context.host.memoryBudget() / 4);
-  }
-
-  private boolean isComplete(WindowState window) {
-    return state.marks.settledBeforeMicros() >= window.endMicros
-        && state.marks.settledBeforeMicros() > window.lastLatest + state.settings.withinMicros();
-  }
-
   private void storeNext() {
-    Map.Entry<Long, WindowState> next =
-        state.windows.ceilingEntry(state.marks.storedBeforeMicros());
-    if (next != null && next.getKey() < state.marks.finalBeforeMicros()) {
-      WindowState window = next.getValue();
-      window.filling = null;
-      window.pages.removeIf(slot -> slot.count == 0 && state.pages.evict(slot) != null);
-      store(requireNonNull(window.finals), window.pages);
-    } else if (state.marks.finalBeforeMicros() - state.marks.storedBeforeMicros()
+    WindowState window = unstored.peek();
+    if (window != null) {
+      store(requireNonNull(window.finals), window);
+    } else if (marks.finalBeforeMicros() - marks.storedBeforeMicros()
             >= state.influence.storePeriodMicros()
-        || isStillToStore(state.marks.exactFromMicros())
+        || isStillToStore(marks.exactFromMicros())
         || isStillToStore(storeByMicros)) {
-      long last = state.marks.finalBeforeMicros() - state.settings.windowMicros();
-      store(WindowFinals.none(state.partition, last), List.of());
+      store(
+          WindowFinals.none(state.partition, marks.finalBeforeMicros() - settings.windowMicros()),
+          null);
     }
   }
 
   private boolean isStillToStore(long timeMicros) {
-    return state.marks.storedBeforeMicros() < timeMicros
-        && timeMicros <= state.marks.finalBeforeMicros();
+    return marks.storedBeforeMicros() < timeMicros && timeMicros <= marks.finalBeforeMicros();
   }
 
-  /** A window is written in one go if the next is final too, since the shard is behind then. */
-  private void store(WindowFinals finals, List<PageSlot> slots) {
-    long end = finals.window() + state.settings.windowMicros();
-    int slices = state.marks.finalBeforeMicros() > end ? 1 : SLICES;
-    if (slices > 1 && loop.nowMicros() < nextSliceAtMicros) {
+  /**
+   * A window is written in one go if the next is final too, since the shard is behind then.
+   *
+   * @param window null at the end of a stretch with nothing to store
+   */
+  private void store(WindowFinals finals, @Nullable WindowState window) {
+    long end = finals.window() + settings.windowMicros();
+    int slices = marks.finalBeforeMicros() > end ? 1 : SLICES;
+    long startedAtMicros = context.loop.nowMicros();
+    if (slices > 1 && startedAtMicros < nextSliceAtMicros) {
       return;
     }
-    PageScope.Unlisted parked =
-        state.pooled(finals.window(), Math.min(end, state.marks.parkedBeforeMicros()));
-    List<PageView> views = slots.stream().map(PageSlot::view).toList();
-    long from = state.marks.storedBeforeMicros();
-    long exactFrom = state.marks.exactFromMicros();
-    long pauseMicros = Math.min(state.settings.windowMicros(), Micros.SECOND) / 10;
-    long startedAtMicros = loop.nowMicros();
+    KeptPages kept = window == null ? KeptPages.NONE : state.kept(List.of(window), slot -> true);
+    long from = marks.storedBeforeMicros();
+    long exactFrom = marks.exactFromMicros();
     storing = true;
     jobs.read(
         ShardJobs.Line.WRITE,
         archive ->
             writer.store(
-                archive, from, exactFrom, finals, views.isEmpty() ? parked.read() : views, slices),
+                archive,
+                from,
+                exactFrom,
+                finals,
+                kept.between(archive, finals.window(), end),
+                slices),
         outcome -> {
           storing = false;
           if (outcome instanceof ArchiveWriter.Outcome.Stored stored) {
-            for (int i = 0; i < slots.size(); i++) {
-              slots.get(i).location = stored.pages().get(i);
-            }
-            if (!finals.parts().isEmpty()) {
-              // The spill files may go once the window is stored.
-              requireNonNull(state.windows.get(finals.window())).finals = stored.finals();
+            if (window != null) {
+              unstored.remove();
+              unstoredBytes -= UNSTORED_WINDOW_BYTES + finals.heapBytes();
+              setFinals(window, stored.finals());
             }
             diskFull = false;
             nextSliceAtMicros = Long.MIN_VALUE;
             syncedBeforeMicros = Math.max(syncedBeforeMicros, stored.syncedBeforeMicros());
-            state.marks.storeBefore(end);
+            state.archived = state.archived.with(stored.readable());
+            marks.storeBefore(end);
           } else if (outcome instanceof ArchiveWriter.Outcome.Unfinished) {
-            nextSliceAtMicros = startedAtMicros + pauseMicros;
-            loop.schedule(Math.max(0, nextSliceAtMicros - loop.nowMicros()), onProgress);
+            nextSliceAtMicros =
+                startedAtMicros + Math.min(settings.windowMicros(), Micros.SECOND) / 10;
+            context.loop.schedule(
+                Math.max(0, nextSliceAtMicros - context.loop.nowMicros()), onProgress);
           } else {
             retryLater();
           }
@@ -349,32 +329,21 @@ public final class WindowFinalizer {
           state.partition);
     }
     diskFull = true;
-    retryAtMicros = loop.nowMicros() + Timing.REFRESH_MICROS;
-    loop.schedule(Timing.REFRESH_MICROS, onProgress);
+    retryAtMicros = context.loop.nowMicros() + Timing.REFRESH_MICROS;
+    context.loop.schedule(Timing.REFRESH_MICROS, onProgress);
   }
 
-  private ResultBlock block(long window, byte[] bytes) {
-    return new ResultBlock(state.partition, window, Stage.FINAL, true, bytes);
-  }
-
-  /** The frontier, unless a window that it passed a while ago is still being counted. */
+  /** The frontier, unless a window that it passed a while ago is still to be counted. */
   public long workedBeforeMicros() {
     long due =
-        state.marks.finalBeforeMicros()
-            + state.settings.windowMicros()
-            + state.settings.maxUncertaintyMicros()
-            + state.settings.withinMicros();
-    return counting || partly != null
-        ? Math.min(state.marks.settledBeforeMicros(), due)
-        : state.marks.settledBeforeMicros();
+        marks.finalBeforeMicros()
+            + settings.windowMicros()
+            + settings.maxUncertaintyMicros()
+            + settings.withinMicros();
+    return Math.min(marks.frontier(), due);
   }
 
   public long syncedBeforeMicros() {
     return syncedBeforeMicros;
-  }
-
-  /** Whether windows are waiting for a job here, and not for more events. */
-  public boolean isBusy() {
-    return counting || storing || diskFull || nextSliceAtMicros > Long.MIN_VALUE;
   }
 }

@@ -2,72 +2,45 @@ package io.tidemark.owner.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.owner.archive.DecodedBatch;
-import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.WindowFinals;
-import io.tidemark.result.KeyFilter;
-import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
+import io.tidemark.window.IndexedResults;
 import io.tidemark.window.WindowTotals;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a shard holds of one window: its totals, and the copies whose {@code earliest} is in it. */
-public final class WindowState implements WindowView {
+/**
+ * What the heap has of one window: its results, and of the copies whose {@code earliest} is in it.
+ */
+final class WindowState implements WindowView {
   final long startMicros;
   final long endMicros;
-  final List<PageSlot> pages = new ArrayList<>(2);
 
-  /** Null once the window is final. */
+  /** Those that are in memory, by number. */
+  final List<PageSlot> pages = new ArrayList<>(1);
+
+  /** As {@link KeptPages.InMemory#drops}. */
+  final LongArrayList drops = new LongArrayList();
+
+  /** Of all copies that touch it, or null. Once they have been dropped, it never gets any again. */
   @Nullable WindowTotals totals;
 
+  @Nullable IndexedResults finalTotals;
   @Nullable WindowFinals finals;
 
-  long digest;
-
-  /** The page that is being filled, if any. */
+  /** The page that takes its next copies, if any. */
   @Nullable PageSlot filling;
 
-  /** How many pages have been opened since one was spilled before it was full. */
-  int pagesInARow;
-
-  /** The span of the authorizations that are filed here. */
-  long firstEarliest = Micros.NEVER;
-
-  long lastLatest = Micros.BEGINNING;
-
+  int pageCount;
   long version;
 
-  /**
-   * Whether a key has got no row, for lack of memory. No later one gets any, so each row is whole.
-   * The finals are then counted from the pages.
-   */
-  boolean lacksKeys;
+  /** What it has been counted with in {@link OpenWindows#totalsBytes}. */
+  long chargedBytes;
 
   WindowState(long startMicros, long endMicros) {
     this.startMicros = startMicros;
     this.endMicros = endMicros;
-  }
-
-  @Override
-  public @Nullable WindowFinals finals() {
-    return finals;
-  }
-
-  @Override
-  public long digest() {
-    return digest;
-  }
-
-  @Override
-  public WindowTotals totals() {
-    return requireNonNull(totals, "The window is final.");
-  }
-
-  @Override
-  public long version() {
-    return version;
   }
 
   @Override
@@ -76,54 +49,50 @@ public final class WindowState implements WindowView {
   }
 
   @Override
-  public int pageCount() {
-    return pages.size();
-  }
-
-  public boolean lacksKeys() {
-    return lacksKeys;
+  public @Nullable WindowFinals finals() {
+    return finals;
   }
 
   @Override
-  public boolean mayLack(KeyFilter keys) {
-    return lacksKeys && (keys.shares() > 0 || !keys.keys().stream().allMatch(totals()::has));
+  public boolean hasTotals() {
+    return totals != null;
   }
 
-  /** Adds events of one stretch to the totals, and leaves each one's row beside it. */
-  void tally(DecodedBatch batch, int from, int to, int weight, long version, boolean hasRoom) {
-    boolean mayGrow = hasRoom && !lacksKeys;
-    EventPage events = batch.events;
-    long earliest = events.earliest[from];
-    long latest = events.latest[from];
-    WindowTotals totals = totals();
-    int signals = 0;
-    for (int i = from; i < to; i++) {
-      int hash = events.keyHashes[i];
-      int row =
-          mayGrow
-              ? totals.row(hash, events.bytes(), events.keyOffset(i), events.keyLength(i))
-              : totals.keys().find(hash, events.bytes(), events.keyOffset(i), events.keyLength(i));
-      if (row >= 0) {
-        totals.add(row, earliest, latest, events.signal(i), batch.amounts[i], weight, version);
+  @Override
+  public WindowTotals totals() {
+    return requireNonNull(totals, "The window has no running totals.");
+  }
+
+  @Override
+  public IndexedResults finalTotals() {
+    if (finalTotals == null) {
+      finalTotals = totals().encodeAll();
+    }
+    return finalTotals;
+  }
+
+  @Override
+  public long version() {
+    return version;
+  }
+
+  @Override
+  public int pageCount() {
+    return pageCount;
+  }
+
+  /** Null if that page is not in memory. */
+  @Nullable PageSlot page(long number) {
+    for (int low = 0, high = pages.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (pages.get(middle).number == number) {
+        return pages.get(middle);
+      } else if (pages.get(middle).number < number) {
+        low = middle + 1;
       } else {
-        lacksKeys = true;
+        high = middle;
       }
-      events.rows[i] = row;
-      signals += events.signal(i);
     }
-    this.version = version;
-    if (signals < to - from && holds(Stamp.midpoint(earliest, latest))) {
-      firstEarliest = Math.min(firstEarliest, earliest);
-      lastLatest = Math.max(lastLatest, latest);
-    }
-  }
-
-  @SuppressWarnings("ShortCircuitBoolean") // && would be a branch, which follows no pattern.
-  boolean isTouchedBy(long earliest, long latest) {
-    return earliest < endMicros & latest >= startMicros;
-  }
-
-  boolean holds(long timeMicros) {
-    return timeMicros >= startMicros && timeMicros < endMicros;
+    return null;
   }
 }

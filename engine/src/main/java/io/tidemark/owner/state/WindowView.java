@@ -1,7 +1,7 @@
 package io.tidemark.owner.state;
 
 import io.tidemark.owner.archive.WindowFinals;
-import io.tidemark.result.KeyFilter;
+import io.tidemark.window.IndexedResults;
 import io.tidemark.window.WindowTotals;
 import org.jspecify.annotations.Nullable;
 
@@ -12,17 +12,18 @@ public interface WindowView {
   /** Null until the window is final, and again a little after it has been stored. */
   @Nullable WindowFinals finals();
 
-  /** The checksum of the finals, if this process computed them. It outlasts them in memory. */
-  long digest();
+  /** Whether it has running totals. A final window has none, and any other may have lost them. */
+  boolean hasTotals();
 
-  /** The running totals, which a reader must not change. A final window has none. */
+  /** The running totals, which a reader must not change. */
   WindowTotals totals();
 
-  /** The partition's version when the totals last changed. */
+  /** The totals, encoded once for all readers. The frontier must have passed the window. */
+  IndexedResults finalTotals();
+
+  /** The partition's version when a copy that touches it last came to count, or ceased to. */
   long version();
 
-  /** Whether its totals may lack any of these keys. */
-  boolean mayLack(KeyFilter keys);
-
+  /** How many pages it has filled since it last came into memory. */
   int pageCount();
 }

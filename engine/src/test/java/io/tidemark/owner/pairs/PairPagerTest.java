@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventWriter;
 import io.tidemark.host.TableHash;
 import io.tidemark.join.PairList;
 import io.tidemark.join.PairListPosition;
@@ -17,6 +16,7 @@ import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -69,19 +69,17 @@ class PairPagerTest {
   private static PageView view(int number, boolean readable) {
     int first = number * STEPS_PER_PAGE;
     int last = first + STEPS_PER_PAGE - 1;
-    EventWriter events = new EventWriter(64);
+    List<Event> events = new ArrayList<>();
     for (int step = first; step <= last; step++) {
       Stamp stamp = new Stamp(step * STEP, step * STEP + WIDTH);
       events.add(Event.authorization("a" + step, "m", 1).withStamp(stamp));
       events.add(Event.signal("s" + step, "m").withStamp(stamp));
     }
-    int count = events.count();
-    EventPage page =
-        readable
-            ? EventPage.forReading(count, TableHash.UNSEEDED).decode(events.toBytes(), count)
-            : null;
+    int count = events.size();
+    EventPage page = readable ? EventPage.of(events) : null;
     return new PageView(
         0,
+        number,
         count,
         first * STEP,
         last * STEP + WIDTH,

@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventWriter;
 import io.tidemark.event.Kind;
 import io.tidemark.host.TableHash;
 import io.tidemark.join.PairList;
 import io.tidemark.join.PairListPosition;
 import io.tidemark.join.PairRule;
 import io.tidemark.owner.archive.Archive;
-import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
@@ -23,7 +21,6 @@ import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -113,31 +110,8 @@ class SlicedPairsTest {
   private static List<PageView> views(List<Event> events) {
     List<PageView> views = new ArrayList<>();
     for (int first = 0; first < EVENTS; first += PAGE_EVENTS) {
-      EventWriter writer = new EventWriter(64);
-      LongSummaryStatistics earliest = new LongSummaryStatistics();
-      LongSummaryStatistics latest = new LongSummaryStatistics();
-      LongSummaryStatistics width = new LongSummaryStatistics();
-      for (Event event : events.subList(first, first + PAGE_EVENTS)) {
-        writer.add(event);
-        Stamp stamp = event.savedStamp();
-        earliest.accept(stamp.earliest());
-        latest.accept(stamp.latest());
-        width.accept(stamp.latest() - stamp.earliest());
-      }
-      EventPage page =
-          EventPage.forReading(PAGE_EVENTS, TableHash.UNSEEDED)
-              .decode(writer.toBytes(), PAGE_EVENTS);
       views.add(
-          new PageView(
-              0,
-              PAGE_EVENTS,
-              earliest.getMin(),
-              latest.getMax(),
-              earliest.getMax(),
-              width.getMin(),
-              new CopyFlags(PAGE_EVENTS),
-              page,
-              null));
+          PageView.of(0, views.size(), EventPage.of(events.subList(first, first + PAGE_EVENTS))));
     }
     return views;
   }

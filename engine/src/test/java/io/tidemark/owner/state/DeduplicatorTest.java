@@ -4,46 +4,88 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventWriter;
-import io.tidemark.host.Counters;
 import io.tidemark.host.TableHash;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** An id arrives again after the page with its first copy, in window 0, has left the memory. */
+/** One id comes again and again, while the pages with its earlier copies spill. */
 class DeduplicatorTest {
-  private final PartitionState state = new PartitionState(Settings.DEFAULTS, 0, new TableHash(1));
-  private int reads;
-  private final Deduplicator deduplicator =
-      new Deduplicator(state, (reading, done) -> reads++, new Counters(), () -> {});
-  private final long firstAt = state.influence.window() - 1;
+  private static final Settings LONG_WINDOWS = Settings.of(Map.of("window", "1h", "horizon", "1s"));
 
-  DeduplicatorTest() {
-    takeCopyAt(firstAt);
-    state.windows.get(0L).pages.forEach(state.pages::evict);
+  private static List<Event> copy(long timeMicros, long amount) {
+    return List.of(
+        Event.authorization("a", "m", amount).withStamp(new Stamp(timeMicros, timeMicros)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60999999, 1", "61000000, 0"})
+  void aPageIsReadAndHoldsTheFrontierOnlyIfItMayDropTheCopy(long secondAt, int reads)
+      throws IOException {
+    TestPartition partition = new TestPartition(Settings.DEFAULTS, new TableHash(1));
+    partition.take(copy(999_999, 1)).spillPages();
+    partition.take(copy(secondAt, 1));
+    assertThat(partition.reads).hasSize(reads);
+    assertThat(partition.deduplicator.settledBeforeMicros())
+        .isEqualTo(reads == 1 ? secondAt : Micros.NEVER);
   }
 
   @Test
-  void aPageThatMayDropTheCopyIsReadAndHoldsTheFrontier() {
-    long secondAt = firstAt + state.influence.repeatsMicros();
-    takeCopyAt(secondAt);
-
-    assertThat(reads).isOne();
-    assertThat(deduplicator.settledBeforeMicros()).isEqualTo(secondAt);
+  void neitherChecksNorRememberedCopiesGrowWithTheRoundsOfSpilling() throws IOException {
+    TestPartition partition = new TestPartition(LONG_WINDOWS, new TableHash(1));
+    for (int round = 0; round < 100; round++) {
+      for (int i = 0; i < 20; i++) {
+        partition.take(copy(round, 20 * round + i));
+      }
+      assertThat(partition.deduplicator.pendingCheckBytes()).isLessThan(384 * 2 * 20);
+      assertThat(partition.state.copiesOf(copy(0, 0).get(0)).size()).isLessThan(20);
+      partition.readAll();
+      partition.spillPages();
+    }
+    assertThat(partition.totals(0).of("m").count()).isOne();
   }
 
+  /** Some stretches of time are crowded, and gaps of about two horizons lie between them. */
   @Test
-  void anOlderPageIsNotReadSinceKeepMayDeleteItMeanwhile() {
-    takeCopyAt(firstAt + state.influence.repeatsMicros() + 1);
+  void inAnyOrderJustTheCopiesCountThatFollowNoOtherWithinTwoHorizons() throws IOException {
+    for (int seed = 0; seed < 40; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      List<Event> copies = new ArrayList<>();
+      long expected = 0;
+      for (long i = 0, time = 0; i < 80; i++) {
+        long gap =
+            random.nextInt(12) == 0
+                ? 2 * Micros.SECOND + random.nextInt(-1, 2)
+                : 1 + random.nextLong(Micros.SECOND / 4);
+        time += gap;
+        long amount = random.nextInt(1_000_000);
+        expected += i == 0 || gap > 2 * Micros.SECOND ? amount : 0;
+        copies.addAll(random.nextInt(copies.size() + 1), copy(time, amount));
+      }
 
-    assertThat(reads).isZero();
-    assertThat(deduplicator.settledBeforeMicros()).isEqualTo(Micros.NEVER);
-  }
-
-  private void takeCopyAt(long time) {
-    EventWriter run = new EventWriter(64);
-    run.add(Event.authorization("a", "m", 1).withStamp(new Stamp(time, time)));
-    deduplicator.take(run.batch(), Micros.BEGINNING);
+      TestPartition partition = new TestPartition(LONG_WINDOWS, new TableHash(1));
+      for (int from = 0, to; from < copies.size(); from = to) {
+        to = Math.min(copies.size(), from + 1 + random.nextInt(1 + seed % 4));
+        partition.take(copies.subList(Math.max(0, from - random.nextInt(2)), to));
+        switch (random.nextInt(9)) {
+          case 0, 1, 2 -> partition.spillPages();
+          case 3 -> partition.spillIds();
+          case 4 -> partition.state.ids.freeze();
+          default -> {}
+        }
+        if (random.nextInt(6) == 0 && !partition.reads.isEmpty()) {
+          partition.reads.remove().run();
+        }
+      }
+      partition.readAll();
+      assertThat(partition.totals(0).of("m").sum()).as("seed %d", seed).isEqualTo(expected);
+    }
   }
 }

@@ -5,15 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventWriter;
-import io.tidemark.host.Counters;
 import io.tidemark.host.TableHash;
-import io.tidemark.owner.archive.Archive;
-import io.tidemark.owner.archive.DecodedBatch;
-import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.pairs.WindowJoin;
 import io.tidemark.result.KeyFilter;
-import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
 import java.io.IOException;
@@ -35,7 +29,7 @@ class HashFloodTest {
   void idsWithOnePublicHashDoNotMeetInTheTable() {
     List<Event> flood = collidingIds(500);
 
-    assertThat(copiesUnderOneHash(TableHash.UNSEEDED, flood)).as("the attack").isEqualTo(500);
+    assertThat(flood.stream().map(KnownCopies::identityOf).distinct()).as("the attack").hasSize(1);
     assertThat(copiesUnderOneHash(SECRET, flood)).isEqualTo(1);
   }
 
@@ -48,12 +42,7 @@ class HashFloodTest {
             .limit(200)
             .toList();
 
-    assertThat(
-            keys.stream()
-                .map(key -> DecodedBatch.of(Event.signal("s", key).withStamp(STAMP), SECRET))
-                .map(arrival -> arrival.events.keyHashes[0] & 1023)
-                .distinct())
-        .hasSizeGreaterThan(150);
+    assertThat(keys.stream().map(key -> SECRET.of(key) & 1023).distinct()).hasSizeGreaterThan(150);
   }
 
   @Test
@@ -73,29 +62,20 @@ class HashFloodTest {
   }
 
   private static int copiesUnderOneHash(TableHash hash, List<Event> events) {
-    return stateOf(hash, events)
-        .ids
-        .find(EventPage.tableIdentity(SavedCopy.cursorAt(events.get(0)), hash))
-        .size();
+    return partitionOf(hash, events).state.copiesOf(events.get(0)).size();
   }
 
   private static byte[] block(TableHash hash, List<Event> events) throws IOException {
-    PartitionState state = stateOf(hash, events);
-    WindowTotals totals = state.windows.get(0L).totals;
-    try (Archive none = Archive.none(hash)) {
-      return totals.encode(
-          KeyFilter.ALL,
-          new WindowJoin(state.settings, hash).count(totals, state.scopeOf(0), none));
-    }
+    TestPartition partition = partitionOf(hash, events);
+    WindowTotals totals = partition.totals(0);
+    return totals.encode(
+        KeyFilter.ALL,
+        new WindowJoin(partition.state.settings, hash)
+            .count(totals, partition.pages(0), partition.archive, 1 << 20));
   }
 
-  private static PartitionState stateOf(TableHash hash, List<Event> events) {
-    PartitionState state = new PartitionState(Settings.of(Map.of("match_device", "true")), 0, hash);
-    EventWriter run = new EventWriter(1 << 16);
-    events.forEach(run::add);
-    new Deduplicator(state, (reading, done) -> {}, new Counters(), () -> {})
-        .take(run.batch(), Micros.BEGINNING);
-    return state;
+  private static TestPartition partitionOf(TableHash hash, List<Event> events) {
+    return new TestPartition(Settings.of(Map.of("match_device", "true")), hash).take(events);
   }
 
   /**

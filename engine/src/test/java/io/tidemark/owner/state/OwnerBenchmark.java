@@ -1,144 +1,245 @@
 package io.tidemark.owner.state;
 
+import io.tidemark.batch.BlockReader;
+import io.tidemark.batch.EventColumns;
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventBatch;
-import io.tidemark.event.EventWriter;
-import io.tidemark.host.Counters;
+import io.tidemark.history.Appender;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.HistoryRecord;
+import io.tidemark.history.SeriesId;
 import io.tidemark.host.TableHash;
-import io.tidemark.owner.archive.Archive;
+import io.tidemark.host.Tuning;
+import io.tidemark.owner.archive.ArchiveWriter;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.SegmentSink;
 import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.owner.pairs.WindowJoin;
-import io.tidemark.result.KeyFilter;
-import io.tidemark.result.ResultBlock;
-import io.tidemark.result.Stage;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import io.tidemark.window.IndexedResults;
 import io.tidemark.window.WindowTotals;
+import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.util.Arrays;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
- * Times one shard's computing on a load like {@code steady.json}, without disk or threads.
- * Arguments: events a second, events to a stamp, the clocks' largest bound in ms, and one
- * merchant's share.
+ * Times one shard's computing on a load like {@code everyday.json}, without threads or a real disk.
+ * Each argument is {@code name=value}, for one of the {@link #DEFAULTS}.
  */
 final class OwnerBenchmark {
-  private static final int SECONDS = 120;
-  private static final int LANES = 6;
-  private static final int DELIVERIES = 250;
+  /** {@code run} is the events to a stamp, and {@code padding} makes keys longer. */
+  private static final Map<String, String> DEFAULTS =
+      Map.of(
+          "rate",
+          "250000",
+          "seconds",
+          "90",
+          "run",
+          "125",
+          "keys",
+          "1000000",
+          "resends",
+          "0.001",
+          "ids",
+          "text",
+          "padding",
+          "0",
+          "match_device",
+          "false");
+
+  private static final int DELIVERIES = 100;
+  private static final int PARTITIONS = 8;
+  private static final String LETTERS =
+      "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final PartitionState state = new PartitionState(Settings.DEFAULTS, 0, new TableHash(1));
-  private final Deduplicator deduplicator =
-      new Deduplicator(state, (reading, done) -> {}, new Counters(), () -> {});
-  private final WindowJoin join = new WindowJoin(Settings.DEFAULTS, state.hash);
+  private final Map<String, String> options;
   private final int rate;
-  private final int eventsPerStamp;
-  private final long[] bounds;
-  private final double hotShare;
-  private long ids = 1L << 60;
+  private final TestPartition partition;
+  private final PartitionState state;
+  private final WindowJoin join;
+  private final List<Event> lastSecond = new ArrayList<>();
+  private final Map<String, Long> sums = new LinkedHashMap<>();
+  private long lastNanos;
 
-  private OwnerBenchmark(int rate, int eventsPerStamp, long boundMicros, double hotShare) {
-    this.rate = rate;
-    this.eventsPerStamp = eventsPerStamp;
-    this.bounds = random.longs(LANES, boundMicros / 2, boundMicros).toArray();
-    this.hotShare = hotShare;
+  private OwnerBenchmark(Map<String, String> options) {
+    this.options = options;
+    rate = number("rate");
+    partition =
+        new TestPartition(
+            Settings.of(Map.of("match_device", options.get("match_device"))), new TableHash(1));
+    state = partition.state;
+    join = new WindowJoin(state.settings, state.hash);
   }
 
   public static void main(String[] args) throws IOException {
-    OwnerBenchmark benchmark =
-        new OwnerBenchmark(
-            Integer.parseInt(args[0]),
-            Integer.parseInt(args[1]),
-            Long.parseLong(args[2]) * Micros.MILLI,
-            Double.parseDouble(args[3]));
-    benchmark.run();
+    Map<String, String> options = new HashMap<>(DEFAULTS);
+    Stream.of(args).map(one -> one.split("=")).forEach(pair -> options.put(pair[0], pair[1]));
+    new OwnerBenchmark(options).run();
+  }
+
+  private int number(String name) {
+    return Integer.parseInt(options.get(name));
   }
 
   private void run() throws IOException {
-    long[] nanos = new long[4];
-    for (int second = 0; second < SECONDS; second++) {
-      List<byte[]> deliveries =
-          IntStream.range(second * DELIVERIES, (second + 1) * DELIVERIES)
-              .mapToObj(this::delivery)
-              .toList();
-      for (byte[] run : deliveries) {
-        long start = cpuNanos();
-        deduplicator.take(new EventBatch(run), Micros.BEGINNING);
-        nanos[0] += cpuNanos() - start;
-        nanos[3] = Math.max(nanos[3], cpuNanos() - start);
+    BlockReader reader = new BlockReader();
+    EventColumns arrivals = new EventColumns();
+    int period = number("seconds") / 3;
+    for (int second = 0; second < number("seconds"); second++) {
+      List<SavedBatch> deliveries = deliveries(second);
+      lap("");
+      for (SavedBatch batch : deliveries) {
+        for (WireReader blocks = batch.blocks(); blocks.remaining() > 0; ) {
+          arrivals.clear();
+          reader.read(blocks, arrivals);
+          partition.intake.take(arrivals, Micros.BEGINNING);
+        }
       }
+      lap("take");
       if (second > 0) {
-        finish(state.windows.get((second - 1) * Micros.SECOND), nanos);
+        finish(state.windows.all.get((second - 1) * Micros.SECOND));
       }
-      if (second % 20 == 19) {
-        System.out.printf(
-            "ns per event: %d to take, %d to count pairs; %.2f ms to encode totals; longest take %.1f ms; ids %d MB%n",
-            nanos[0] / 20 / rate,
-            nanos[2] / 20 / rate,
-            nanos[1] / 20e6,
-            nanos[3] / 1e6,
-            state.ids.heapBytes() >> 20);
-        Arrays.fill(nanos, 0);
+      if (second % period == period - 1) {
+        sums.remove("");
+        sums.forEach(
+            (name, sum) -> System.out.printf("%s %.1f, ", name, (double) sum / period / rate));
+        System.out.printf("ns or bytes for each event; ids %d MB%n", state.ids.heapBytes() >> 20);
+        sums.clear();
       }
     }
   }
 
-  private void finish(WindowState window, long[] nanos) throws IOException {
-    long start = cpuNanos();
-    window.totals.encode(KeyFilter.ALL, WindowTotals.PairWriter.NONE);
-    long encoded = cpuNanos();
-    try (Archive none = Archive.none(state.hash)) {
-      byte[] bytes =
-          window.totals.encode(
-              KeyFilter.ALL, join.count(window.totals, state.scopeOf(window.startMicros), none));
-      state.finish(
-          window,
-          WindowFinals.of(new ResultBlock(0, window.startMicros, Stage.FINAL, true, bytes)));
-    }
-    Digests.of(window.finals);
-    nanos[1] += encoded - start;
-    nanos[2] += cpuNanos() - encoded;
-    WindowState old = state.windows.get(window.startMicros - 3 * Micros.SECOND);
+  private void lap(String name) {
+    long now = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    sums.merge(name, now - lastNanos, Long::sum);
+    lastNanos = now;
+  }
+
+  private void finish(WindowState window) throws IOException {
+    IndexedResults totals = window.finalTotals();
+    lap("totals");
+    List<PageView> views = state.scopeOf(window.startMicros).pages(partition.archive);
+    WindowTotals.PairWriter pairs =
+        join.count(window.totals(), views, partition.archive, Long.MAX_VALUE);
+    lap("join");
+    WindowFinals finals = WindowFinals.of(0, window.startMicros, totals.withPairs(pairs));
+    lap("finals");
+    store(finals, partition.pages(window.startMicros));
+    state.windows.finish(window);
+    WindowState old = state.windows.all.get(window.startMicros - 3 * Micros.SECOND);
     if (old != null) {
-      old.finals = null;
-      state.pages.recycle(old.pages.stream().map(state.pages::evict).toList());
+      state.windows.recycle(state.windows.remove(old));
     }
-    state.expireBefore(window.startMicros - state.influence.rememberedMicros());
+    state.ids.expireBefore(window.startMicros - state.influence.rememberedMicros());
   }
 
-  private static long cpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  private void store(WindowFinals finals, List<PageView> pages) throws IOException {
+    Catalog catalog = Catalog.open(new SimulatedDisk(1), SeriesId.archive(0));
+    long[] bytes = new long[2];
+    // It keeps nothing.
+    Appender counting =
+        new Appender() {
+          @Override
+          public void append(List<HistoryRecord> records, long until) {}
+
+          @Override
+          public boolean attach(long position, int firstIndex, List<ByteBuffer> contents) {
+            contents.forEach(content -> bytes[0] += content.remaining());
+            return true;
+          }
+
+          @Override
+          public boolean append(HistoryRecord record, int attachmentCount, long until) {
+            bytes[1] += record.body().length;
+            return true;
+          }
+
+          @Override
+          public void writeBack() {}
+        };
+    SegmentSink end = new SegmentSink.End(catalog);
+    SegmentSink sink =
+        (SegmentSink)
+            Proxy.newProxyInstance(
+                SegmentSink.class.getClassLoader(),
+                new Class<?>[] {SegmentSink.class},
+                (self, method, args) ->
+                    method.getName().equals("segment") ? counting : method.invoke(end, args));
+    ArchiveWriter writer =
+        new ArchiveWriter(new SimulatedDisk(1), Tuning.USUAL, state.influence, sink, 0);
+    lap("");
+    while (writer.store(partition.archive, Micros.BEGINNING, Micros.BEGINNING, finals, pages, 1)
+        instanceof ArchiveWriter.Outcome.Unfinished) {
+      lap("archive");
+    }
+    lap("archive");
+    sums.merge("page bytes", bytes[0], Long::sum);
+    sums.merge("record bytes", bytes[1], Long::sum);
   }
 
-  private byte[] delivery(int number) {
-    EventWriter run = new EventWriter(1 << 16);
+  private List<SavedBatch> deliveries(int second) {
+    double resends = Double.parseDouble(options.get("resends"));
+    int run = number("run");
+    List<Event> earlier = List.copyOf(lastSecond);
+    lastSecond.clear();
+    List<SavedBatch> deliveries = new ArrayList<>();
+    List<Event> events = new ArrayList<>();
     Stamp stamp = null;
-    for (int i = 0; i < rate / DELIVERIES; i++) {
-      if (i % eventsPerStamp == 0) {
-        long now =
-            number * Micros.SECOND / DELIVERIES + i * Micros.SECOND / rate + 100 * Micros.MILLI;
-        long bound = bounds[random.nextInt(LANES)];
+    String key = key();
+    for (int i = 0; i < rate; i++) {
+      if (i % run == 0) {
+        long now = second * Micros.SECOND + i * Micros.SECOND / rate + 100 * Micros.MILLI;
+        long bound = random.nextLong(10 * Micros.MILLI, 60 * Micros.MILLI);
         stamp = new Stamp(now - bound, now + bound);
       }
-      // Zipf's law with exponent 1, over about one partition's share of the merchants.
-      String key =
-          "m"
-              + (random.nextDouble() < hotShare
-                  ? 1
-                  : (long) Math.pow(250_000, random.nextDouble()));
-      String id = Long.toHexString(ids++);
+      key = i % 2 == 1 && random.nextInt(5) > 0 ? key : key();
       Event event =
-          random.nextBoolean()
-              ? Event.signal(id, key)
-              : Event.authorization(id, key, random.nextInt(20_000));
-      run.add(event.withStamp(stamp));
+          i % 2 == 1
+              ? Event.signal(id(), key)
+              : Event.authorization(id(), key, random.nextInt(20_000));
+      event = state.settings.matchDevice() ? event.withDevice("d" + i / 2 % 100_000) : event;
+      if (!earlier.isEmpty() && random.nextDouble() < resends) {
+        event = earlier.get(random.nextInt(earlier.size()));
+      } else {
+        lastSecond.add(event);
+      }
+      events.add(event.withStamp(stamp));
+      if (events.size() == rate / DELIVERIES) {
+        deliveries.add(SavedBatch.of(events));
+        events.clear();
+      }
     }
-    return run.toBytes();
+    return deliveries;
+  }
+
+  /** Zipf's law with exponent 1, over one partition's share of the merchants. */
+  private String key() {
+    long rank = (long) Math.pow(number("keys") + PARTITIONS, random.nextDouble()) / PARTITIONS;
+    return "m" + (number("keys") == 1 ? 0 : rank) + "x".repeat(number("padding"));
+  }
+
+  private String id() {
+    if (options.get("ids").equals("uuid")) {
+      return new UUID(random.nextLong(), random.nextLong()).toString();
+    }
+    StringBuilder id = new StringBuilder("evt_");
+    for (int i = 0; i < 16; i++) {
+      id.append(LETTERS.charAt(random.nextInt(LETTERS.length())));
+    }
+    return id.toString();
   }
 }

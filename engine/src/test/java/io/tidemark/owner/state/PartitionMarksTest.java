@@ -1,6 +1,5 @@
 package io.tidemark.owner.state;
 
-import static io.tidemark.time.Micros.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
@@ -13,8 +12,8 @@ class PartitionMarksTest {
   private static PartitionMarks underWay() {
     PartitionMarks marks = new PartitionMarks();
     marks.startAt(20, 10);
-    marks.settleBefore(45, NEVER);
-    marks.finishBefore(30, NEVER);
+    marks.settleBefore(45);
+    marks.finishBefore(30);
     return marks;
   }
 
@@ -22,39 +21,15 @@ class PartitionMarksTest {
   void noMarkPassesTheNextOrGoesBack() {
     List<Consumer<PartitionMarks>> mistakes =
         List.of(
-            marks -> marks.finishBefore(50, NEVER),
-            marks -> marks.finishBefore(20, NEVER),
-            marks -> marks.settleBefore(29, NEVER),
+            marks -> marks.finishBefore(50),
+            marks -> marks.finishBefore(20),
+            marks -> marks.settleBefore(44),
             marks -> marks.storeBefore(40),
             marks -> marks.releaseBefore(30),
-            marks -> marks.expireBefore(30),
-            marks -> marks.unlistBefore(30),
-            marks -> marks.parkBefore(50),
-            marks -> marks.guard(20));
-
+            marks -> marks.expireBefore(30));
     assertThat(mistakes)
         .allSatisfy(
             mistake ->
                 assertThatIllegalStateException().isThrownBy(() -> mistake.accept(underWay())));
-  }
-
-  @Test
-  void aWindowThatLacksKeysHoldsTheFrontierBackUntilItIsFinal() {
-    PartitionMarks marks = underWay();
-    marks.settleBefore(65, 50);
-    assertThat(marks.frontier()).isEqualTo(49);
-
-    marks.finishBefore(50, NEVER);
-    assertThat(marks.frontier()).isEqualTo(65);
-  }
-
-  @Test
-  void parkingTakesNoFrontierBack() {
-    PartitionMarks marks = underWay();
-    marks.parkBefore(40);
-    marks.settleBefore(45, 40);
-
-    assertThat(marks.talliedBeforeMicros()).isEqualTo(39);
-    assertThat(marks.frontier()).isEqualTo(45);
   }
 }

@@ -5,20 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventWriter;
-import io.tidemark.host.Counters;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.pairs.CountFromPages;
 import io.tidemark.owner.pairs.WindowJoin;
-import io.tidemark.owner.pairs.WindowRecount;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import io.tidemark.window.IndexedResults;
 import io.tidemark.window.WindowTotals;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -56,13 +56,13 @@ class SlicedCountTest {
   @Test
   void pagesWithoutSignalsAreNotReadAgainForEachSlice() throws IOException {
     for (int signals : List.of(0, 1)) {
-      PartitionState state = new PartitionState(Settings.DEFAULTS, 0, hash);
-      EventWriter run = new EventWriter(1 << 20);
+
+      List<Event> run = new ArrayList<>();
       for (int i = 0; i < 30_000; i++) {
         Event event = i < signals ? Event.signal("s", "m") : Event.authorization("a" + i, "m", 1);
         run.add(event.withStamp(new Stamp(5, 5)));
       }
-      take(state, run);
+      PartitionState state = new TestPartition(Settings.DEFAULTS, hash).take(run).state;
       WindowJoin join = new WindowJoin(state.settings, hash);
       byte[] atOnce = count(state, join, Long.MAX_VALUE);
       AtomicInteger reads = new AtomicInteger();
@@ -80,16 +80,16 @@ class SlicedCountTest {
 
     ResultBlock inRounds =
         block(
-            new WindowRecount(state.settings, archive, 0, pages(state))
-                .ofMany(new WindowRecount.Wanted(KeyFilter.ALL, true, false), 0, Long.MAX_VALUE)
+            new CountFromPages(state.settings, archive, 0, pages(state))
+                .ofMany(new CountFromPages.Wanted(KeyFilter.ALL, true, false), 0, Long.MAX_VALUE)
                 .orElseThrow());
 
     assertThat(inRounds.bytes()).hasSameSizeAs(atOnce.bytes());
-    assertThat(Digests.of(inRounds)).isEqualTo(Digests.of(atOnce));
+    assertThat(IndexedResults.digestOf(inRounds)).isEqualTo(IndexedResults.digestOf(atOnce));
   }
 
   private byte[] count(PartitionState state, WindowJoin join, long limitBytes) throws IOException {
-    WindowTotals totals = requireNonNull(state.windows.get(0L)).totals();
+    WindowTotals totals = requireNonNull(state.windows.all.get(0L)).totals();
     return totals.encode(KeyFilter.ALL, join.count(totals, pages(state), archive, limitBytes));
   }
 
@@ -103,9 +103,9 @@ class SlicedCountTest {
 
   /** The events come roughly in order, each with a stamp of its own, and a few are repeats. */
   private PartitionState stateOf(Map<String, String> settings, int keys) {
-    PartitionState state = new PartitionState(Settings.of(settings), 0, hash);
+
     SplittableRandom random = new SplittableRandom(1);
-    EventWriter run = new EventWriter(1 << 20);
+    List<Event> run = new ArrayList<>();
     for (int i = 0; i < 30_000; i++) {
       String id = "e" + random.nextInt(300_000);
       String key = "m" + random.nextInt(keys);
@@ -115,12 +115,6 @@ class SlicedCountTest {
               .withDevice("d" + random.nextInt(3))
               .withStamp(new Stamp(earliest, earliest + random.nextLong(30 * Micros.MILLI))));
     }
-    take(state, run);
-    return state;
-  }
-
-  private static void take(PartitionState state, EventWriter run) {
-    new Deduplicator(state, (reading, done) -> {}, new Counters(), () -> {})
-        .take(run.batch(), Micros.BEGINNING);
+    return new TestPartition(Settings.of(settings), hash).take(run).state;
   }
 }

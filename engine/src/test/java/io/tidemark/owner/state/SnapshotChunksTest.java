@@ -4,15 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventBatch;
-import io.tidemark.event.EventCursor;
-import io.tidemark.event.EventWriter;
-import io.tidemark.host.Counters;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -81,12 +76,9 @@ class SnapshotChunksTest {
     other.take(all);
     // With its page out of memory, the partition state can't tell at once that it has this very
     // copy.
-    PageSlot slot = other.state.windows.get(0L).pages.get(0);
-    EventPage page = other.state.pages.evict(slot);
-    other.state.windows.get(0L).filling = null;
+    other.partition.spillPages();
     other.take(all.subList(0, 1));
-    slot.page = page;
-    assertThat(other.state.windows.get(0L).pages).hasSize(2);
+    assertThat(other.partition.pages(0)).hasSize(2);
     assertThat(other.digest(0, 3 * SECOND)).isEqualTo(source.digest(0, 3 * SECOND));
 
     source.take(List.of(all.get(0).withStamp(new Stamp(2 * SECOND, 2 * SECOND))));
@@ -103,12 +95,12 @@ class SnapshotChunksTest {
             .filter(event -> event.savedStamp().earliest() < SECOND)
             .map(event -> event.withStamp(new Stamp(500, 500)))
             .toList());
-    List<PageView> pages = source.state.windows.get(0L).pages.stream().map(PageSlot::view).toList();
+    List<PageView> pages = source.partition.pages(0);
     List<PageView> twice = new ArrayList<>(pages);
     PageView last = pages.get(pages.size() - 1);
     CopyFlags dropped = new CopyFlags(last.count());
-    IntStream.range(0, last.count()).forEach(i -> dropped.set(i, CopyFlags.DROPPED));
-    twice.add(new PageView(0, last.count(), 0, SECOND, SECOND, 0, dropped, last.page(), null));
+    IntStream.range(0, last.count()).forEach(dropped::drop);
+    twice.add(new PageView(0, 0, last.count(), 0, SECOND, SECOND, 0, dropped, last.page(), null));
     TableHash hash = new TableHash(7);
 
     assertThat(Snapshot.checksum(UNREAD, twice, 0, SECOND, hash, 10))
@@ -118,10 +110,11 @@ class SnapshotChunksTest {
   @Test
   void aDigestTakesManyRepeatsInRounds() throws DamagedException {
     source.take(events(300));
-    PageView page = source.state.windows.get(0L).pages.get(0).view();
+    PageView page = source.partition.pages(0).get(0);
     CopyFlags dropped = new CopyFlags(page.count());
-    IntStream.range(0, page.count()).forEach(i -> dropped.set(i, CopyFlags.DROPPED));
-    var repeats = new PageView(0, page.count(), 0, SECOND, SECOND, 0, dropped, page.page(), null);
+    IntStream.range(0, page.count()).forEach(dropped::drop);
+    var repeats =
+        new PageView(0, 0, page.count(), 0, SECOND, SECOND, 0, dropped, page.page(), null);
     var reads = new AtomicInteger();
     List<PageView> counted =
         new AbstractList<>() {
@@ -173,9 +166,8 @@ class SnapshotChunksTest {
   }
 
   private static final class Source {
-    final PartitionState state = new PartitionState(Settings.DEFAULTS, 0, TableHash.UNSEEDED);
-    private final Deduplicator deduplicator =
-        new Deduplicator(state, (reading, done) -> {}, new Counters(), () -> {});
+    final TestPartition partition = new TestPartition(Settings.DEFAULTS, TableHash.UNSEEDED);
+    final PartitionState state = partition.state;
     private final long incarnation;
 
     Source(long incarnation) {
@@ -183,9 +175,7 @@ class SnapshotChunksTest {
     }
 
     void take(List<Event> events) {
-      EventWriter run = new EventWriter(64);
-      events.forEach(run::add);
-      deduplicator.take(run.batch(), Micros.BEGINNING);
+      partition.take(events);
     }
 
     Optional<SnapshotChunk> chunk(SnapshotCursor cursor, long frontier, List<Event> copied)
@@ -193,10 +183,7 @@ class SnapshotChunksTest {
       Optional<SnapshotChunk> chunk =
           new Snapshot(state, incarnation, cursor.completeBeforeMicros(), frontier)
               .chunk(UNREAD, cursor, 100);
-      EventCursor event = chunk.map(SnapshotChunk::events).orElse(EventBatch.EMPTY).cursor();
-      while (event.next()) {
-        copied.add(event.toEvent());
-      }
+      chunk.ifPresent(one -> copied.addAll(one.events().toEvents()));
       return chunk;
     }
 

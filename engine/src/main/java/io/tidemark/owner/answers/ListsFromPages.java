@@ -1,7 +1,7 @@
 package io.tidemark.owner.answers;
 
 import io.tidemark.owner.archive.PageScope;
-import io.tidemark.owner.pairs.WindowRecount;
+import io.tidemark.owner.pairs.CountFromPages;
 import io.tidemark.owner.state.PartitionView;
 import io.tidemark.query.Answer;
 import io.tidemark.result.ResultBlock;
@@ -11,11 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/**
- * Lists the results of open windows from their pages. That is slow, but the totals of a window that
- * {@linkplain PartitionView#lacksKeys(long) lacks keys} would give a list with some left out.
- */
-final class RecountedWindows {
+/** Lists the results of open windows that {@linkplain PartitionView#lacksTotals lack totals}. */
+final class ListsFromPages {
   private static final long MOST_ROW_BYTES = 192;
 
   /** However small the budget, an answer may have this much. */
@@ -25,7 +22,7 @@ final class RecountedWindows {
       new Answer.Unavailable(
           "An open window has more keys than this owner can list within memory_mb. Ask for single keys, or wait until it is final.");
 
-  private RecountedWindows() {}
+  private ListsFromPages() {}
 
   /** Gives {@code done} a block for each window, unless it answers or puts off the query. */
   static void list(
@@ -33,14 +30,12 @@ final class RecountedWindows {
       PendingQuery pending,
       PartitionView state,
       List<Long> starts,
-      WindowRecount.Wanted wanted,
+      CountFromPages.Wanted wanted,
       Consumer<List<ResultBlock>> done) {
     List<Stage> stages = starts.stream().map(state::stageOfOpen).toList();
     List<PageScope> scopes = starts.stream().map(state::scopeOf).toList();
     long events = scopes.stream().mapToLong(PageScope::knownEvents).sum();
-    // The events of parked windows are not among the known ones.
-    boolean knowsAll =
-        scopes.stream().allMatch(one -> one.unlisted().equals(PageScope.Unlisted.NONE));
+    boolean knowsAll = scopes.stream().allMatch(PageScope::isAllKnown);
     long rows =
         wanted.keys().shares() == 0
             ? (long) wanted.keys().keys().size() * starts.size()
@@ -62,7 +57,7 @@ final class RecountedWindows {
           long leftBytes = mostBytes;
           for (int i = 0; i < starts.size(); i++) {
             Optional<byte[]> bytes =
-                new WindowRecount(
+                new CountFromPages(
                         state.settings(), archive, starts.get(i), scopes.get(i).pages(archive))
                     .ofMany(wanted, joinBytes, leftBytes);
             if (bytes.isEmpty()) {

@@ -5,13 +5,13 @@ import static io.tidemark.owner.EventFixtures.ms;
 import static io.tidemark.owner.EventFixtures.steady;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
-import io.tidemark.host.SizeLimit;
-import io.tidemark.owner.answers.PendingQueries;
+import io.tidemark.owner.state.PartitionState;
+import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
-import io.tidemark.owner.state.WindowState;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Result;
@@ -20,17 +20,21 @@ import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Events that find no room for their windows wait, and no answer takes them for absent. */
-class PostponedEventsTest {
+/** More windows are open than the memory holds, and no answer shows it. */
+class ManyOpenWindowsTest {
   private static final Settings SETTINGS =
       Settings.of(
           Map.of("window", "10ms", "horizon", "1h", "max_uncertainty", "10ms", "partitions", "1"));
@@ -67,7 +71,7 @@ class PostponedEventsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
-  void windowsThatWideStampsSkippedHaveTheContractsFinals(int seed) {
+  void windowsThatOnlyWideStampsTouchHaveTheContractsFinals(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
     Settings settings =
         Settings.of(Map.of("window", "10ms", "max_uncertainty", "1s", "partitions", "1"));
@@ -95,7 +99,7 @@ class PostponedEventsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
-  void parkedWindowsHaveTheContractsFinals(int seed) {
+  void windowsThatWaitOutALongWithinHaveTheContractsFinals(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
     Settings settings =
         Settings.of(
@@ -139,27 +143,27 @@ class PostponedEventsTest {
   }
 
   @Test
-  void aPostponedEventIsNeitherAbsentNorLeftOutOfAResult() {
+  void aSpilledEventIsFoundAndIsInItsProvisionalResult() {
     OwnerFixture fixture = withAllAhead();
-    Query find = new Query.FindEvent(0, KEY, Kind.AUTHORIZATION, "never", null);
-    Query result = new Query.KeyResult(0, KEY, ms(5_000));
-
-    assertThat(fixture.ask(find, 0)).isEqualTo(PendingQueries.POSTPONED);
-    assertThat(fixture.ask(result, 0)).isEqualTo(PendingQueries.POSTPONED);
-
-    List<Answer> waited = fixture.askLater(result, 60 * Micros.SECOND);
-    fixture.settle(ms(END));
-    fixture.finals(ms(END));
-    assertThat(((Answer.OneResult) waited.get(0)).result().totals().count()).isEqualTo(1);
-    assertThat(fixture.ask(find, 0)).isInstanceOf(Answer.NotFound.class);
+    assertThat(
+            fixture
+                .ask(
+                    new Query.FindEvent(0, KEY, Kind.AUTHORIZATION, "a500", null),
+                    Answer.Found.class)
+                .pairs()
+                .certain())
+        .isEqualTo(3);
+    fixture.ask(
+        new Query.FindEvent(0, KEY, Kind.AUTHORIZATION, "never", null), Answer.NotFound.class);
+    assertThat(fixture.result(KEY, ms(5_000)).totals().count()).isOne();
   }
 
   @Test
-  void noSnapshotLeavesThemOutAndTheOwnDigestWaitsForThem() {
+  void aSnapshotAndItsDigestHaveThem() {
     OwnerFixture fixture = withAllAhead();
     OwnerFixture roomy = new OwnerFixture(1, SETTINGS, 64 << 20, steady(6, 100));
     roomy.settle(ms(0), ms(END));
-    List<Optional<?>> chunks = new ArrayList<>();
+    List<Optional<SnapshotChunk>> chunks = new ArrayList<>();
     shard(fixture)
         .readSnapshot(
             ms(0),
@@ -167,7 +171,8 @@ class PostponedEventsTest {
             chunks::add);
     fixture.world.runFor(Micros.SECOND);
 
-    assertThat(chunks).containsExactly(Optional.empty());
+    assertThat(new HashSet<>(chunks.get(0).orElseThrow().events().toEvents()))
+        .isEqualTo(new HashSet<>(steady(6, 100)));
     assertThat(digestOf(fixture)).isPresent().isEqualTo(digestOf(roomy));
   }
 
@@ -176,7 +181,6 @@ class PostponedEventsTest {
     shard(fixture)
         .readSnapshot(
             ms(0),
-            ms(3_000),
             (snapshot, archive) -> snapshot.digestOfAll(archive, ms(0), ms(3_000), 7),
             digests::add);
     fixture.world.runFor(5 * Micros.SECOND);
@@ -186,12 +190,7 @@ class PostponedEventsTest {
   @Test
   void aLostWriteOfThemLosesNoEvent() throws IOException {
     OwnerFixture fixture = withAllAhead();
-    for (String path : fixture.machine.disk().paths()) {
-      if (path.endsWith("-ids")) {
-        int length = (int) fixture.machine.disk().size(path);
-        fixture.machine.disk().open(path).write(0, new byte[length], 0, length);
-      }
-    }
+    fixture.loseSpills();
     fixture.settle(ms(END));
     assertThat(fixture.feedsOpened).isEqualTo(2);
     fixture.settle(ms(END));
@@ -200,44 +199,54 @@ class PostponedEventsTest {
   }
 
   @Test
-  void openWindowsStayFewWhileTheFrontierCatchesUp() {
+  void memoryStaysWithinTheBudgetWhileTheFrontierCatchesUp() {
     OwnerFixture fixture = withAllAhead();
     for (long time = 0; time <= END; time += 1_000) {
       fixture.settle(ms(time));
-      assertThat(
-              ReachableBytes.sum(
-                  shard(fixture),
-                  each ->
-                      each instanceof WindowState one && one.startMicros() >= frontier(fixture)
-                          ? 1
-                          : 0))
-          .isLessThan(WINDOWS / 10);
+      assertThat(fixture.heldBytes()).isLessThanOrEqualTo(16 * 2_560);
     }
     assertAgrees(new Oracle(SETTINGS, steady(6, 100)), fixture.finals(ms(END)));
   }
 
   @Test
-  void nothingStaysPostponedOnceAllWindowsFitAgain() {
-    OwnerFixture fixture = withRoomFor(128, 1, SETTINGS, steady(6, 100));
-    fixture.settle(ms(0), ms(2_000));
-    assertThat(shard(fixture).report().postpones()).isTrue();
-
-    for (long time = 1_000; time <= 4_000; time += 250) {
-      fixture.settle(ms(time), ms(time + 1_000));
+  void windowsGetRunningTotalsAgainOnceAllFit() {
+    OwnerFixture fixture = withRoomFor(512, 1, SETTINGS, steady(12, 100));
+    fixture.settle(ms(0), ms(8_000));
+    assertThat(lacksTotals(fixture, 0, 8_000)).isTrue();
+    for (long time = 7_000; time <= 10_000; time += 250) {
+      fixture.settle(ms(time), ms(time + 500));
     }
+    assertThat(lacksTotals(fixture, 10_000, 12_000)).isFalse();
+  }
 
-    assertThat(fixture.ask(new Query.KeyResult(0, KEY, ms(4_990)), 0))
-        .isInstanceOf(Answer.OneResult.class);
-    assertThat(shard(fixture).report().postpones()).isFalse();
+  private static boolean lacksTotals(OwnerFixture fixture, long fromMillis, long untilMillis) {
+    return 0
+        < ReachableBytes.sum(
+            shard(fixture),
+            each ->
+                each instanceof PartitionState state
+                        && LongStream.range(fromMillis / 10, untilMillis / 10)
+                            .anyMatch(n -> state.lacksTotals(ms(10 * n)))
+                    ? 1
+                    : 0);
   }
 
   @Test
-  void finalsAreStillReadWhileAFullDiskTakesNoPostponedEvents() {
+  @Tag("slow")
+  void finalsAreStillReadWhileEventsWaitForAFullDisk() {
     OwnerFixture fixture = withRoomFor(16, 1, SETTINGS, steady(6, 100));
     fixture.settle(ms(1_000));
     fixture.machine.disk().fill(0);
-    fixture.settle(ms(1_000), ms(3_000));
-    fixture.settle(ms(1_000), ms(5_000));
+    // Repeats of one event, which fill the memory and change no result.
+    fixture
+        .feed()
+        .sink
+        .events(
+            0,
+            SavedBatch.of(
+                IntStream.range(0, 100_000)
+                    .mapToObj(n -> EventFixtures.authorization("a150", 2 + n, 1_501, 1_501))
+                    .toList()));
     fixture.settle(ms(1_000), ms(END));
     Event unread = steady(6, 100).get(WINDOWS - 1);
     List<Answer> lookUp =
@@ -247,15 +256,11 @@ class PostponedEventsTest {
     assertThat(fixture.finals(ms(500))).hasSizeGreaterThanOrEqualTo(50);
     Query old = new Query.FindEvent(0, KEY, Kind.AUTHORIZATION, "never", ms(-3_600_000));
     assertThat(fixture.ask(old, 0)).isInstanceOf(Answer.NotFound.class);
-    assertThat(lookUp).noneMatch(Answer.NotFound.class::isInstance);
+    assertThat(lookUp).isEmpty();
 
     fixture.machine.disk().fill(1L << 40);
     fixture.settle(ms(END));
     assertAgrees(new Oracle(SETTINGS, steady(6, 100)), fixture.finals(ms(END)));
-  }
-
-  private static long frontier(OwnerFixture fixture) {
-    return fixture.feeds.get(0).frontier().micros();
   }
 
   private static OwnerFixture withAllAhead() {
@@ -266,9 +271,7 @@ class PostponedEventsTest {
 
   private static OwnerFixture withRoomFor(
       int windows, long seed, Settings settings, List<Event> events) {
-    OwnerFixture fixture = new OwnerFixture(seed, settings, 64 << 20, events);
-    fixture.machine.setTuning(size -> size == SizeLimit.OPEN_WINDOWS ? windows : size.usual());
-    return fixture;
+    return new OwnerFixture(seed, settings, 2_560L * windows, events);
   }
 
   private static ShardHandle shard(OwnerFixture fixture) {

@@ -1,5 +1,6 @@
 package io.tidemark.owner.pairs;
 
+import io.tidemark.batch.ByteColumn;
 import io.tidemark.cluster.Settings;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
@@ -11,6 +12,7 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.ResultCursor;
 import io.tidemark.result.ResultWriter;
 import io.tidemark.result.Totals;
+import io.tidemark.time.Micros;
 import io.tidemark.window.WindowTotals;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -19,8 +21,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Counts a window's totals and pairs from its pages alone, within a limit of memory, in a job. */
-public final class WindowRecount {
+/**
+ * The slow path: counts a window's totals and pairs from its pages alone, wherever those lie,
+ * within a limit of memory, in a job. It gives the results of every window that has no running
+ * totals.
+ */
+public final class CountFromPages {
   private static final long ALL_HASHES = 1L << 32;
 
   /** With less, the rounds would be too many. */
@@ -60,7 +66,7 @@ public final class WindowRecount {
   public record Round(List<byte[]> parts, KeyRanges rest) {}
 
   private interface KeyChoice {
-    boolean takes(EventPage page, int i);
+    boolean takes(ByteColumn keys, int i, int hash);
   }
 
   private final Archive archive;
@@ -70,7 +76,7 @@ public final class WindowRecount {
   private final WindowJoin join;
 
   /** {@code views} must have every page with a stamp that touches the window or pairs with it. */
-  public WindowRecount(Settings settings, Archive archive, long window, List<PageView> views) {
+  public CountFromPages(Settings settings, Archive archive, long window, List<PageView> views) {
     this.archive = archive;
     this.views = views;
     this.startMicros = window;
@@ -83,9 +89,37 @@ public final class WindowRecount {
     int keyHash = (int) archive.hash().of(key);
     WindowTotals totals = new WindowTotals(startMicros, endMicros, archive.hash());
     totals.row(keyHash, name, 0, name.length);
-    tally(totals, (page, i) -> page.hasKey(i, keyHash, name), false, Long.MAX_VALUE);
+    tally(
+        totals,
+        (keys, i, hash) -> hash == keyHash && compareKey(keys, i, name) == 0,
+        false,
+        Long.MAX_VALUE);
     join.countApart(totals, views, archive, limitBytes);
     return new OfKey(totals.of(key), join.pairsOf(0), join.lastLatest());
+  }
+
+  /**
+   * The highest {@code latest} of the window's authorizations, if that is at least {@code
+   * leastMicros}; otherwise something lower. It reads only the pages that reach so far.
+   */
+  public long lastLatest(long leastMicros) throws DamagedException {
+    long last = Micros.BEGINNING;
+    for (PageView view : views) {
+      if (view.latest() >= Math.max(leastMicros, last + 1)
+          && view.hasMidpoints(startMicros, endMicros - 1)) {
+        EventPage page = archive.load(view);
+        for (int i = 0; i < view.count(); i++) {
+          long midpoint = page.midpointMicros(i);
+          if (page.signal(i) == 0
+              && view.marks().counts(i)
+              && midpoint >= startMicros
+              && midpoint < endMicros) {
+            last = Math.max(last, page.latest(i));
+          }
+        }
+      }
+    }
+    return last;
   }
 
   /** All keys, for {@link #nextRound}. The borders are a sample of them, chosen by their hashes. */
@@ -98,10 +132,10 @@ public final class WindowRecount {
       }
       EventPage page = archive.load(view);
       for (int i = 0; i < view.count(); i++) {
-        long hash = Integer.toUnsignedLong(page.keyHashes[i]);
+        ByteColumn keys = page.events.keys();
+        long hash = archive.hash().of(keys, i) & ALL_HASHES - 1;
         if (hash < below && touches(page, i) && view.marks().counts(i)) {
-          int key = page.keyOffset(i);
-          sample.put(Arrays.copyOfRange(page.bytes(), key, key + page.keyLength(i)), hash);
+          sample.put(Arrays.copyOfRange(keys.bytes(), keys.start(i), keys.start(i + 1)), hash);
         }
       }
       while (sample.size() > MOST_BORDERS) {
@@ -122,9 +156,9 @@ public final class WindowRecount {
       byte[] last = until > borders.size() ? null : borders.get(until - 1);
       WindowTotals totals = new WindowTotals(startMicros, endMicros, archive.hash());
       KeyChoice inRange =
-          (page, i) ->
-              (after == null || compareKey(page, i, after) > 0)
-                  && (last == null || compareKey(page, i, last) <= 0);
+          (keys, i, hash) ->
+              (after == null || compareKey(keys, i, after) > 0)
+                  && (last == null || compareKey(keys, i, last) <= 0);
       long totalsBytes = width == 1 ? Long.MAX_VALUE : Math.max(MIN_TOTALS_BYTES, limitBytes / 2);
       if (tally(totals, inRange, false, totalsBytes)) {
         WindowTotals.PairWriter pairs = join.countApart(totals, views, archive, limitBytes / 2);
@@ -134,14 +168,13 @@ public final class WindowRecount {
     }
   }
 
-  private static int compareKey(EventPage page, int i, byte[] other) {
-    int key = page.keyOffset(i);
+  private static int compareKey(ByteColumn keys, int i, byte[] other) {
     return Arrays.compareUnsigned(
-        page.bytes(), key, key + page.keyLength(i), other, 0, other.length);
+        keys.bytes(), keys.start(i), keys.start(i + 1), other, 0, other.length);
   }
 
   private boolean touches(EventPage page, int i) {
-    return page.earliest[i] < endMicros && page.latest[i] >= startMicros;
+    return page.earliest(i) < endMicros && page.latest(i) >= startMicros;
   }
 
   /**
@@ -159,13 +192,11 @@ public final class WindowRecount {
       WindowTotals totals = new WindowTotals(startMicros, endMicros, archive.hash());
       // A table finds a key by the low bits of its hash, so the ranges go by the high ones.
       KeyChoice inRange =
-          (page, i) -> {
-            long hash = Integer.toUnsignedLong(page.keyHashes[i]);
-            return hash >= from
-                && hash < until
-                && (wanted.keys.isAll()
-                    || wanted.keys.accepts(page.bytes(), page.keyOffset(i), page.keyLength(i)));
-          };
+          (keys, i, hash) ->
+              Integer.toUnsignedLong(hash) >= from
+                  && Integer.toUnsignedLong(hash) < until
+                  && (wanted.keys.isAll()
+                      || wanted.keys.accepts(keys.bytes(), keys.start(i), keys.length(i)));
       long totalsBytes = width == 1 ? Long.MAX_VALUE : Math.max(MIN_TOTALS_BYTES, limitBytes / 2);
       if (tally(totals, inRange, wanted.zeros, totalsBytes)) {
         WindowTotals.PairWriter pairs =
@@ -217,19 +248,35 @@ public final class WindowRecount {
   /** Returns false, and gives up, once the totals take more than {@code limitBytes}. */
   private boolean tally(WindowTotals totals, KeyChoice keys, boolean zeros, long limitBytes)
       throws DamagedException {
+    int most = views.stream().mapToInt(PageView::count).max().orElse(0);
+    int[] hashes = new int[most];
+    int[] chosen = new int[most];
+    int[] rows = new int[most];
     for (PageView view : views) {
       if (!view.overlaps(startMicros, endMicros - 1)) {
         continue;
       }
       EventPage page = archive.load(view);
+      int count = 0;
       for (int i = 0; i < view.count(); i++) {
-        if (keys.takes(page, i) && touches(page, i) && (zeros || view.marks().counts(i))) {
-          int row =
-              totals.row(page.keyHashes[i], page.bytes(), page.keyOffset(i), page.keyLength(i));
-          int weight = view.marks().counts(i) ? 1 : 0;
-          totals.add(
-              row, page.earliest[i], page.latest[i], page.signal(i), page.amount(i), weight, 1);
+        hashes[i] = (int) archive.hash().of(page.events.keys(), i);
+        if (touches(page, i)
+            && (zeros || view.marks().counts(i))
+            && keys.takes(page.events.keys(), i, hashes[i])) {
+          chosen[count++] = i;
         }
+      }
+      totals.rows(page.events, hashes, chosen, count, rows);
+      for (int n = 0; n < count; n++) {
+        int i = chosen[n];
+        totals.add(
+            rows[n],
+            page.earliest(i),
+            page.latest(i),
+            page.signal(i),
+            page.events.amounts()[i],
+            view.marks().weight(i),
+            1);
       }
       if (totals.memoryBytes() > limitBytes) {
         return false;

@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
-import io.tidemark.host.SizeLimit;
-import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.state.PartitionState;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -32,9 +30,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What an owner has called final stays final, and right, when it parks windows. */
+/**
+ * What an owner has called final stays final, and right, when its windows lose their totals and
+ * pages to the disk.
+ */
 @Tag("slow")
-class ParkedAnswersTest {
+class SlowPathAnswersTest {
   private static final Settings SETTINGS =
       Settings.of(
           Map.of(
@@ -63,9 +64,9 @@ class ParkedAnswersTest {
     }
     oracle = new Oracle(SETTINGS, events);
     fixture = new OwnerFixture(seed, SETTINGS, 64 << 20, events);
-    fixture.machine.setTuning(size -> size == SizeLimit.OPEN_WINDOWS ? 8 + 8 * seed : size.usual());
+    fixture.machine.setMemoryBudget((8 + 8 * seed) << 11);
 
-    long parked = 0;
+    long withoutTotals = 0;
     for (long time = 0; time < 2_200; time += random.nextInt(100)) {
       fixture.settle(ms(time));
       for (long window = 0; window < Math.min(time, 1_300); window += 10) {
@@ -73,15 +74,15 @@ class ParkedAnswersTest {
       }
       oracle.counted(KEY).forEach(this::askAbout);
       askForChanges();
-      parked += reachedAndParked();
+      withoutTotals += reachedWithoutTotals();
     }
 
-    assertThat(parked).isPositive();
+    assertThat(withoutTotals).isPositive();
   }
 
   /**
    * The finals leave the memory before a long {@code within} has passed again. Events come ahead of
-   * the frontier, and are postponed. A short horizon leaves old ones only in the archive.
+   * the frontier. A short horizon leaves old ones only in the archive.
    */
   @ParameterizedTest
   @CsvSource({
@@ -120,7 +121,7 @@ class ParkedAnswersTest {
     }
     oracle = new Oracle(settings, events);
     fixture = new OwnerFixture(seed, settings, 64 << 20, events);
-    fixture.machine.setTuning(size -> size == SizeLimit.OPEN_WINDOWS ? 16 : size.usual());
+    fixture.machine.setMemoryBudget(32 << 10);
 
     long end = 10_000 + widestMillis + withinMillis;
     for (long time = 0; time < end + 600; time += random.nextInt(600)) {
@@ -134,7 +135,7 @@ class ParkedAnswersTest {
   }
 
   @Test
-  void oneAuthorizationsPairsStayFinalWhenLaterEventsArePostponed() {
+  void oneAuthorizationsPairsStayFinalWhenLaterEventsFillTheMemory() {
     Settings settings =
         Settings.of(
             Map.of(
@@ -145,7 +146,7 @@ class ParkedAnswersTest {
     }
     oracle = new Oracle(settings, events);
     fixture = new OwnerFixture(1, settings, 64 << 20, events);
-    fixture.machine.setTuning(size -> size == SizeLimit.OPEN_WINDOWS ? 16 : size.usual());
+    fixture.machine.setMemoryBudget(32 << 10);
     Query pairs = new Query.Pairs(0, KEY, ms(0), Grade.POSSIBLE, "a", null, 1_000);
 
     fixture.settle(ms(50));
@@ -153,7 +154,7 @@ class ParkedAnswersTest {
     assertThat(reached).containsKey(pairs);
 
     fixture.settle(ms(50), ms(9_000));
-    assertThat(fixture.ask(pairsOf(ms(0)), 0)).isEqualTo(PendingQueries.POSTPONED);
+    assertThat(fixture.ask(pairsOf(ms(0)), Answer.PairPage.class).pairs()).hasSize(1);
     ask(pairs);
   }
 
@@ -167,7 +168,7 @@ class ParkedAnswersTest {
     }
     oracle = new Oracle(SETTINGS, events);
     fixture = new OwnerFixture(1, SETTINGS, 64 << 20, events);
-    fixture.machine.setTuning(size -> size == SizeLimit.OPEN_WINDOWS ? 16 : size.usual());
+    fixture.machine.setMemoryBudget(32 << 10);
     fixture.settle(ms(1_101));
     List<Answer> pairs = fixture.askLater(pairsOf(ms(500)), 20 * Micros.SECOND);
     List<Answer> found = fixture.askLater(lookUp(wanted), 20 * Micros.SECOND);
@@ -210,13 +211,17 @@ class ParkedAnswersTest {
     return new Query.Pairs(0, KEY, window, Grade.POSSIBLE, null, null, 1_000);
   }
 
-  private long reachedAndParked() {
+  private long reachedWithoutTotals() {
     return ReachableBytes.sum(
         ((ShardGroup) fixture.feed().sink).shard(0),
         each ->
             each instanceof PartitionState state
                 ? reached.keySet().stream()
-                    .filter(query -> query instanceof Query.Window one && state.skips(one.window()))
+                    .filter(
+                        query ->
+                            query instanceof Query.Window one
+                                && !state.answersFromFinals(one.window())
+                                && state.lacksTotals(one.window()))
                     .count()
                 : 0);
   }

@@ -1,0 +1,187 @@
+package io.tidemark.owner.archive;
+
+import io.tidemark.batch.ByteColumn;
+import io.tidemark.batch.EventColumns;
+import io.tidemark.batch.IdSpelling;
+import io.tidemark.batch.IntColumn;
+import io.tidemark.event.Event;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes and reads a page of events, in the page's own order.
+ *
+ * <pre>
+ * stamps:varint  runs:varint  has:byte
+ * earliest:ints  width:ints              for each stamp
+ * kind:ints  events:ints                 for each run. The kind is twice its stamp, plus 1 for signals
+ * amount:ints                            for each authorization
+ * place:ints  [key:bytes]  id:bytes  [device:bytes]  [fields:bytes]
+ * </pre>
+ *
+ * The columns are {@link IntColumn}s and {@link ByteColumn}s. An event names its key by its place
+ * in the window's finals, counted from 1. Only the keys of those with a place of 0 are spelled out.
+ * One thread at a time may use an instance.
+ */
+final class PageCodec {
+  private static final int HAS_DEVICES = 1;
+  private static final int HAS_FIELDS = 2;
+  private static final int STAMP_SLOT_BITS = 9;
+
+  private final int[] all = IntStream.range(0, EventPage.MAX_EVENTS).toArray();
+  private final int[] spelledOut = new int[EventPage.MAX_EVENTS];
+  private final long[] earliest = new long[EventPage.MAX_EVENTS];
+  private final long[] widths = new long[EventPage.MAX_EVENTS];
+  private final long[] kinds = new long[EventPage.MAX_EVENTS];
+  private final long[] values = new long[EventPage.MAX_EVENTS];
+
+  /** By a stamp's hash, where it was last listed. A stamp that is not found is listed again. */
+  private final int[] stampSlots = new int[1 << STAMP_SLOT_BITS];
+
+  private int stamps;
+
+  /** {@code places} has the place of each of the page's rows, or is empty. */
+  void write(EventPage page, int[] places, WireWriter out) {
+    EventColumns events = page.events;
+    int count = events.count();
+    boolean hasDevices = events.devices().sizeBytes() > 0;
+    boolean hasFields = events.fields().sizeBytes() > 0;
+    int runs = findRuns(events);
+    out.varint(stamps)
+        .varint(runs)
+        .int8((hasDevices ? HAS_DEVICES : 0) | (hasFields ? HAS_FIELDS : 0));
+    IntColumn.write(earliest, stamps, out);
+    IntColumn.write(widths, stamps, out);
+    IntColumn.write(kinds, runs, out);
+    IntColumn.write(values, runs, out);
+    writeAmounts(events, out);
+    writeKeys(events, places.length == 0 ? null : page.rows(), places, out);
+    events.ids().write(all, 0, count, values, out);
+    if (hasDevices) {
+      events.devices().write(all, 0, count, values, out);
+    }
+    if (hasFields) {
+      events.fields().write(all, 0, count, values, out);
+    }
+  }
+
+  /** Leaves the length of each run among the values. */
+  private int findRuns(EventColumns events) {
+    stamps = 0;
+    int runs = 0;
+    for (int first = 0, end; first < events.count(); first = end) {
+      end = events.runEnd(first);
+      long from = events.earliest()[first];
+      long width = events.latest()[first] - from;
+      int slot = (int) HashCommon.mix(from + (width << 32)) & stampSlots.length - 1;
+      int stamp = stampSlots[slot];
+      if (stamp >= stamps || earliest[stamp] != from || widths[stamp] != width) {
+        stamp = stamps++;
+        stampSlots[slot] = stamp;
+        earliest[stamp] = from;
+        widths[stamp] = width;
+      }
+      kinds[runs] = 2L * stamp + events.signal(first);
+      values[runs++] = (long) end - first;
+    }
+    return runs;
+  }
+
+  private void writeAmounts(EventColumns events, WireWriter out) {
+    long[] amounts = events.amounts();
+    int authorizations = 0;
+    for (int i = 0; i < events.count(); i++) {
+      values[authorizations] = amounts[i];
+      authorizations += 1 - events.signal(i);
+    }
+    IntColumn.write(values, authorizations, out);
+  }
+
+  private void writeKeys(EventColumns events, int @Nullable [] rows, int[] places, WireWriter out) {
+    int spelled = 0;
+    for (int i = 0; i < events.count(); i++) {
+      int place = rows == null ? 0 : places[rows[i]];
+      values[i] = place;
+      spelledOut[spelled] = i;
+      spelled += place == 0 ? 1 : 0;
+    }
+    IntColumn.write(values, events.count(), out);
+    if (spelled > 0) {
+      events.keys().write(spelledOut, 0, spelled, values, out);
+    }
+  }
+
+  /** The keys of a window's finals, which are read only if a page names any. */
+  interface ListedKeys {
+    ByteColumn read() throws DamagedException;
+  }
+
+  /** Reads so many events into empty columns. */
+  static void read(byte[] bytes, int count, ListedKeys listed, EventColumns into)
+      throws DamagedException {
+    WireReader in = new WireReader(bytes);
+    int stamps = in.below(count + 1);
+    int runs = in.below(count + 1);
+    int has = in.below((HAS_DEVICES | HAS_FIELDS) + 1);
+    IntColumn earliest = IntColumn.read(in, stamps);
+    IntColumn widths = IntColumn.read(in, stamps);
+    IntColumn kinds = IntColumn.read(in, runs);
+    IntColumn lengths = IntColumn.read(in, runs);
+    int authorizations = 0;
+    int left = count;
+    for (int run = 0; run < runs; run++) {
+      int length = lengths.getWithin(run, 1, left);
+      left -= length;
+      authorizations += (kinds.getWithin(run, 0, 2 * stamps - 1) & 1) == 0 ? length : 0;
+    }
+    if (left > 0) {
+      throw new MalformedException("A page has fewer events than its list says.");
+    }
+    IntColumn amounts = IntColumn.read(in, authorizations);
+    readKeys(in, count, listed, into.keys());
+    into.ids().read(in, count, 2, IdSpelling.MAX_BYTES);
+    IdSpelling.requireForms(into.ids(), 0);
+    if ((has & HAS_DEVICES) != 0) {
+      into.devices().read(in, count, 0, Event.MAX_KEY_BYTES);
+    }
+    if ((has & HAS_FIELDS) != 0) {
+      into.fields().read(in, count, 0, bytes.length);
+    }
+    for (int run = 0, amount = 0; run < runs; run++) {
+      int kind = (int) kinds.get(run);
+      long from = earliest.get(kind / 2);
+      long to = from + widths.get(kind / 2);
+      if (to < from || !Micros.isTime(from) || !Micros.isTime(to)) {
+        throw new MalformedException("A stored event has a wrong stamp.");
+      }
+      for (long i = lengths.get(run); i > 0; i--) {
+        into.endRow(0, kind & 1, from, to, (kind & 1) == 0 ? amounts.get(amount++) : 0);
+      }
+    }
+  }
+
+  private static void readKeys(WireReader in, int count, ListedKeys listed, ByteColumn into)
+      throws DamagedException {
+    IntColumn places = IntColumn.read(in, count);
+    int spelled = 0;
+    for (int i = 0; i < count; i++) {
+      spelled += places.get(i) == 0 ? 1 : 0;
+    }
+    ByteColumn own = spelled == count ? into : new ByteColumn();
+    if (spelled > 0) {
+      own.read(in, spelled, 1, Event.MAX_KEY_BYTES);
+    }
+    if (spelled < count) {
+      ByteColumn keys = listed.read();
+      for (int i = 0, next = 0; i < count; i++) {
+        int place = places.getWithin(i, 0, keys.count());
+        into.add(place == 0 ? own : keys, place == 0 ? next++ : place - 1);
+      }
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package io.tidemark.owner.archive;
+
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Checksums;
+import io.tidemark.wire.LittleEndian;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
+
+/**
+ * Entries in a {@link ScratchFile}, sorted by key. Each also has a time, at which it expires, and a
+ * value. A run never changes once it is written, and any thread may read it.
+ *
+ * <p>It is a tree of three levels. The heap lists its pieces. Each piece ends with an index of its
+ * blocks. Each level has the checksums of the next, so no damage or lost write can hide an entry.
+ */
+public final class Run {
+  private static final int BLOCK_BYTES = 1 << 10;
+  private static final int PIECE_BLOCKS = 128;
+  private static final int INDEX_ENTRY_BYTES = Long.BYTES + 2 * Integer.BYTES;
+  private static final int OBJECT_BYTES = 80;
+
+  private record Part(long firstKey, ScratchFile.Piece piece, int indexOffset, int indexChecksum) {}
+
+  private final List<Part> parts = new ArrayList<>(1);
+  private long count;
+  private long lastKey = Long.MIN_VALUE;
+  private long firstMicros = Micros.NEVER;
+  private long lastMicros = Micros.BEGINNING;
+
+  private Run() {}
+
+  public long count() {
+    return count;
+  }
+
+  /** The lowest time of any entry. */
+  public long firstMicros() {
+    return firstMicros;
+  }
+
+  public long lastMicros() {
+    return lastMicros;
+  }
+
+  public long heapBytes() {
+    return OBJECT_BYTES * (1L + parts.size());
+  }
+
+  public List<ScratchFile.Piece> pieces() {
+    return parts.stream().map(Part::piece).toList();
+  }
+
+  /** Writes a run a piece at a time, so that none is ever on the heap as a whole. */
+  public static final class Writer {
+    private final Run run = new Run();
+    private final ScratchFile.Writing file;
+    private final WireWriter piece = new WireWriter();
+    private final WireWriter index = new WireWriter();
+    private long pieceKey;
+    private long blockKey;
+    private int blockStart;
+    private long lastMicros;
+
+    public Writer(ScratchFile.Writing file) {
+      this.file = file;
+    }
+
+    public void add(long key, long timeMicros, byte[] value, int offset, int length)
+        throws IOException {
+      if (key < run.lastKey) {
+        throw new IllegalStateException(
+            "A run's keys would go back from %d to %d.".formatted(run.lastKey, key));
+      }
+      if (piece.size() == blockStart) {
+        pieceKey = blockStart == 0 ? key : pieceKey;
+        blockKey = key;
+        run.lastKey = key;
+        lastMicros = 0;
+      }
+      piece
+          .varint(key - run.lastKey)
+          .zigzag(timeMicros - lastMicros)
+          .varint(length)
+          .raw(value, offset, length);
+      lastMicros = timeMicros;
+      run.lastKey = key;
+      run.firstMicros = Math.min(run.firstMicros, timeMicros);
+      run.lastMicros = Math.max(run.lastMicros, timeMicros);
+      run.count++;
+      if (piece.size() - blockStart >= BLOCK_BYTES) {
+        endBlock();
+        if (index.size() == PIECE_BLOCKS * INDEX_ENTRY_BYTES) {
+          endPiece();
+        }
+      }
+    }
+
+    private void endBlock() {
+      index.int64(blockKey).int32(piece.size() - blockStart);
+      index.int32(Checksums.of(piece.array(), blockStart, piece.size() - blockStart));
+      blockStart = piece.size();
+    }
+
+    private void endPiece() throws IOException {
+      piece.raw(index.array(), 0, index.size());
+      int checksum = Checksums.of(index.array(), 0, index.size());
+      run.parts.add(
+          new Part(pieceKey, file.write(piece.array(), piece.size(), true), blockStart, checksum));
+      piece.clear();
+      index.clear();
+      blockStart = 0;
+    }
+
+    public Run finish() throws IOException {
+      if (piece.size() > blockStart) {
+        endBlock();
+      }
+      if (index.size() > 0) {
+        endPiece();
+      }
+      return run;
+    }
+  }
+
+  /** Goes through the entries whose keys lie in a closed range. */
+  public Cursor read(long fromKey, long toKey) {
+    return new Cursor(fromKey, toKey);
+  }
+
+  /** One run of all the entries that do not expire before that time. It tells of each key. */
+  public static Run merge(
+      List<Run> runs, long fromMicros, ScratchFile.Writing file, LongConsumer onKey)
+      throws IOException {
+    PriorityQueue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingLong(Cursor::key));
+    for (Run run : runs) {
+      Cursor cursor = run.read(Long.MIN_VALUE, Long.MAX_VALUE);
+      if (cursor.next()) {
+        cursors.add(cursor);
+      }
+    }
+    Writer writer = new Writer(file);
+    for (Cursor lowest; (lowest = cursors.poll()) != null; ) {
+      if (lowest.timeMicros >= fromMicros) {
+        writer.add(
+            lowest.key,
+            lowest.timeMicros,
+            lowest.block.array(),
+            lowest.valueOffset,
+            lowest.valueLength);
+        onKey.accept(lowest.key);
+      }
+      if (lowest.next()) {
+        cursors.add(lowest);
+      }
+    }
+    return writer.finish();
+  }
+
+  /** It starts before its first entry. */
+  public final class Cursor {
+    private final long fromKey;
+    private final long toKey;
+    private WireReader index = new WireReader(new byte[0]);
+    private WireReader block = index;
+    private int nextPart;
+    private int blockOffset;
+    private long key;
+    private long timeMicros;
+    private int valueOffset;
+    private int valueLength;
+
+    private Cursor(long fromKey, long toKey) {
+      this.fromKey = fromKey;
+      this.toKey = toKey;
+      // Equal keys may go on from one piece or block into the next, so it takes the last that
+      // starts lower.
+      for (int last = parts.size() - 1; nextPart < last; ) {
+        int middle = (nextPart + last + 1) >>> 1;
+        if (parts.get(middle).firstKey() < fromKey) {
+          nextPart = middle;
+        } else {
+          last = middle - 1;
+        }
+      }
+      nextPart = lastKey < fromKey ? parts.size() : nextPart;
+    }
+
+    /** Moves to the next entry. It must not be called again once it has returned false. */
+    public boolean next() throws DamagedException {
+      do {
+        if (block.remaining() == 0 && !readBlock()) {
+          return false;
+        }
+        key += block.varint();
+        timeMicros += block.zigzag();
+        valueLength = block.natural();
+        valueOffset = block.skip(valueLength);
+      } while (key < fromKey);
+      return key <= toKey;
+    }
+
+    private boolean readBlock() throws DamagedException {
+      if (index.remaining() == 0) {
+        if (nextPart == parts.size() || parts.get(nextPart).firstKey() > toKey) {
+          return false;
+        }
+        Part part = parts.get(nextPart++);
+        int indexBytes = part.piece().lengthBytes() - part.indexOffset();
+        index =
+            new WireReader(
+                part.piece().part(part.indexOffset(), indexBytes).read(part.indexChecksum()));
+        blockOffset = 0;
+      }
+      int length;
+      int checksum;
+      do {
+        key = index.int64();
+        length = index.int32();
+        checksum = index.int32();
+        blockOffset += length;
+      } while (index.remaining() > 0
+          && LittleEndian.getLong(index.array(), index.position()) < fromKey);
+      timeMicros = 0;
+      block = new WireReader(piece().part(blockOffset - length, length).read(checksum));
+      return true;
+    }
+
+    /** The one that it is in. */
+    ScratchFile.Piece piece() {
+      return parts.get(nextPart - 1).piece();
+    }
+
+    public long key() {
+      return key;
+    }
+
+    public long timeMicros() {
+      return timeMicros;
+    }
+
+    public WireReader value() {
+      return new WireReader(block.array(), valueOffset, valueLength);
+    }
+  }
+}

@@ -1,0 +1,288 @@
+package io.tidemark.owner.state;
+
+import io.tidemark.batch.EventColumns;
+import io.tidemark.batch.Identities;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
+import io.tidemark.host.TableHash;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Takes saved events into a partition state, some hundreds at a time. Each step is one loop over
+ * all of them, whatever their stamps, so that their waits for memory overlap.
+ *
+ * <ol>
+ *   <li>Hash the keys and ids, and look for the ids.
+ *   <li>Hold those that were seen against their copies in memory. That settles the usual cases.
+ *   <li>For each window: append to its page, remember the ids, and add to the totals.
+ *   <li>Pass all other copies of known ids to the {@link Deduplicator}.
+ * </ol>
+ */
+public final class Intake {
+  /** With fewer, the steps cost more than their loops. */
+  public static final int USUAL_EVENTS = 256;
+
+  private static final int FEW_COPIES = 4;
+
+  // What becomes of a copy.
+  private static final byte COUNTS = 0;
+
+  /** It is kept, and does not count. */
+  private static final byte REPEAT = 1;
+
+  /** It is kept, and the deduplicator decides. */
+  private static final byte SUSPECT = 2;
+
+  /** It has been here, or bears on nothing. */
+  private static final byte UNWANTED = 3;
+
+  private record Suspect(CopyPlace place, long identity, int keyHash) {}
+
+  private final PartitionState state;
+  private final Deduplicator deduplicator;
+  private final Counters counters;
+  private final Identities hasher = new Identities();
+  private final IntArrayList matches = new IntArrayList();
+  private final IntArrayList matchEnds = new IntArrayList();
+  private final List<Suspect> suspects = new ArrayList<>();
+
+  // By row.
+  private long[] identities = {};
+  private int[] keyHashes = {};
+  private int[] firstEmpty = {};
+  private boolean[] isInTable = {};
+  private boolean[] isOlder = {};
+  private byte[] verdicts = {};
+
+  // Lists of rows, and the chosen ones' rows in their window's totals.
+  private int[] left = {};
+  private int[] chosen = {};
+  private int[] keyRows = {};
+
+  /** How many of the present events have been found to be repeats here. */
+  private int repeats;
+
+  /** Kept only so that the compiler keeps the reads that fill the cache. */
+  long touched;
+
+  public Intake(PartitionState state, Deduplicator deduplicator, Counters counters) {
+    this.state = state;
+    this.deduplicator = deduplicator;
+    this.counters = counters;
+  }
+
+  /** Those before {@code fromMicros} have been here, or bear on nothing. */
+  public void take(EventColumns events, long fromMicros) {
+    state.windows.version++;
+    reserve(events.count());
+    hash(events);
+    probe(events, fromMicros);
+    judgeSeen(events);
+    int count = 0;
+    for (int i = 0; i < events.count(); i++) {
+      left[count] = i;
+      count += (verdicts[i] - UNWANTED) >>> 31;
+    }
+    while (count > 0) {
+      count = takeFirstWindow(events, count);
+    }
+    if (repeats > 0) {
+      counters.add(Counter.REPEATED_COPIES, repeats);
+      repeats = 0;
+    }
+    suspects.forEach(one -> deduplicator.judge(one.place(), one.identity(), one.keyHash()));
+    suspects.clear();
+    deduplicator.readPendingChecks();
+  }
+
+  private void reserve(int count) {
+    if (identities.length < count) {
+      int capacity = count + count / 2;
+      identities = new long[capacity];
+      keyHashes = new int[capacity];
+      firstEmpty = new int[capacity];
+      isInTable = new boolean[capacity];
+      isOlder = new boolean[capacity];
+      verdicts = new byte[capacity];
+      left = new int[capacity];
+      chosen = new int[capacity];
+      keyRows = new int[capacity];
+    }
+  }
+
+  private void hash(EventColumns events) {
+    TableHash hash = state.hash;
+    for (int i = 0, count = events.count(); i < count; i++) {
+      long keyHash = hash.of(events.keys(), i);
+      keyHashes[i] = (int) keyHash;
+      identities[i] = RecentIds.identity(hash, events, i, keyHash);
+    }
+  }
+
+  private void probe(EventColumns events, long fromMicros) {
+    int count = events.count();
+    long[] earliest = events.earliest();
+    long[] latest = events.latest();
+    long first = Micros.NEVER;
+    long last = Micros.BEGINNING;
+    long widest = 0;
+    for (int i = 0; i < count; i++) {
+      verdicts[i] = earliest[i] < fromMicros ? UNWANTED : COUNTS;
+      first = Math.min(first, earliest[i]);
+      last = Math.max(last, earliest[i]);
+      widest = Math.max(widest, latest[i] - earliest[i]);
+    }
+    if (widest > state.settings.maxUncertaintyMicros()) {
+      throw new IllegalStateException(
+          "A saved stamp is wider than max_uncertainty, which no node allows. Run the audit.");
+    }
+    Arrays.fill(isInTable, 0, count, false);
+    Arrays.fill(isOlder, 0, count, false);
+    state.ids.probeOlder(identities, count, Math.max(first, fromMicros), last, firstEmpty, isOlder);
+    state.ids.table().probe(identities, count, firstEmpty, isInTable);
+  }
+
+  /** After a failure most copies are resends, just when there is no time to spare. */
+  private void judgeSeen(EventColumns events) {
+    int count = 0;
+    for (int i = 0; i < events.count(); i++) {
+      if ((isInTable[i] || isOlder[i]) && verdicts[i] == COUNTS) {
+        chosen[count++] = i;
+      }
+    }
+    if (count == 0) {
+      return;
+    }
+    findMatches(count);
+    for (int n = 0, from = 0; n < count; from = matchEnds.getInt(n++)) {
+      byte verdict = judge(events, chosen[n], from, matchEnds.getInt(n));
+      verdicts[chosen[n]] = verdict;
+      repeats += verdict == REPEAT || verdict == UNWANTED ? 1 : 0;
+    }
+  }
+
+  /** Also reads what they will be compared by. */
+  private void findMatches(int count) {
+    IdTable table = state.ids.table();
+    matches.clear();
+    matchEnds.clear();
+    for (int n = 0; n < count; n++) {
+      table.find(identities[chosen[n]], matches);
+      matchEnds.add(matches.size());
+    }
+    long sum = 0;
+    for (int m = 0; m < matches.size(); m++) {
+      EventPage page = table.pageOf(matches.getInt(m)).page;
+      if (page != null) {
+        int row = IdTable.indexOf(matches.getInt(m));
+        EventColumns there = page.events;
+        sum += there.earliest()[row] + there.amounts()[row] + there.signal(row);
+        sum +=
+            there.keys().bytes()[there.keys().start(row)]
+                + there.ids().bytes()[there.ids().start(row)];
+      }
+    }
+    touched += sum;
+  }
+
+  /**
+   * A copy is unwanted if that very copy is in memory, as half of all are while a feed is doubled.
+   * It is a repeat if it follows a few in memory that differ from it only in their stamps.
+   */
+  private byte judge(EventColumns events, int i, int fromMatch, int toMatch) {
+    IdTable table = state.ids.table();
+    boolean isPlain = !isOlder[i] && toMatch > fromMatch && toMatch - fromMatch <= FEW_COPIES;
+    for (int m = fromMatch; m < toMatch; m++) {
+      EventPage page = table.pageOf(matches.getInt(m)).page;
+      int row = IdTable.indexOf(matches.getInt(m));
+      if (page == null
+          || !events.sameIdentity(i, page.events, row)
+          || !events.sameContent(i, page.events, row)) {
+        isPlain = false;
+        continue;
+      }
+      long gap = events.earliest()[i] - page.earliest(row);
+      if (gap == 0 && events.latest()[i] == page.latest(row)) {
+        return UNWANTED;
+      }
+      isPlain &= gap > 0 && gap <= state.influence.repeatsMicros();
+    }
+    return isPlain ? REPEAT : SUSPECT;
+  }
+
+  /**
+   * Takes those of the copies that are left which share the first one's window. Returns how many
+   * stay.
+   */
+  private int takeFirstWindow(EventColumns events, int leftCount) {
+    long[] earliest = events.earliest();
+    WindowState window = state.windows.open(state.settings.windowOf(earliest[left[0]]));
+    int count = 0;
+    int others = 0;
+    for (int n = 0; n < leftCount; n++) {
+      int i = left[n];
+      int isOutside =
+          (int)
+              (((earliest[i] - window.startMicros) | (window.endMicros - 1 - earliest[i])) >>> 63);
+      chosen[count] = i;
+      left[others] = i;
+      count += 1 - isOutside;
+      others += isOutside;
+    }
+    if (window.totals != null) {
+      window.totals.rows(events, keyHashes, chosen, count, keyRows);
+    }
+    for (int from = 0; from < count; ) {
+      from = append(window, events, from, count);
+    }
+    int counted = 0;
+    for (int n = 0; n < count; n++) {
+      int i = chosen[n];
+      chosen[counted] = i;
+      keyRows[counted] = keyRows[n];
+      counted += (verdicts[i] - REPEAT) >>> 31;
+    }
+    state.windows.add(window, events, chosen, keyRows, counted, 1);
+    state.windows.tally(window.endMicros, events, keyHashes, chosen, counted, 1);
+    return others;
+  }
+
+  /**
+   * Appends chosen copies until a page is full, and remembers their ids. Returns where it stopped.
+   */
+  private int append(WindowState window, EventColumns events, int from, int count) {
+    PageSlot slot = state.windows.filling(window);
+    EventPage page = slot.page();
+    int first = page.count();
+    int to = Math.min(count, from + EventPage.MAX_EVENTS - first);
+    page.append(events, chosen, from, to, hasher);
+    if (window.totals != null) {
+      page.setLastRows(keyRows, from, to);
+    }
+    slot.noteAppended(first);
+    state.windows.charge(slot);
+
+    IdTable table = state.ids.table();
+    int firstLocator = table.locatorOf(slot);
+    for (int n = from, index = first; n < to; n++, index++) {
+      int i = chosen[n];
+      // The table declines a second copy among these events, and then both must be held against
+      // each other.
+      if (verdicts[i] == SUSPECT
+          || !table.addProbed(identities[i], firstLocator + index, firstEmpty[i])) {
+        repeats -= verdicts[i] == REPEAT ? 1 : 0;
+        verdicts[i] = SUSPECT;
+        suspects.add(new Suspect(CopyPlace.in(slot, index), identities[i], keyHashes[i]));
+      }
+      if (verdicts[i] != COUNTS) {
+        slot.marks().drop(index);
+      }
+    }
+    return to;
+  }
+}

@@ -1,0 +1,115 @@
+package io.tidemark.owner.state;
+
+import io.tidemark.host.MemoryBudget;
+import io.tidemark.host.MemoryBudget.Use;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * How a node's shards share the state's part of its {@link MemoryBudget}, and the part for work. No
+ * shard has a fixed share, since any may be hot: the large ones give way when the sum is too much.
+ * Any thread may use it.
+ */
+public final class OwnerMemory {
+  /** However small the budget, the shards together go on with so much while the disk is behind. */
+  private static final long MIN_UNHINDERED_BYTES = 4 << 20;
+
+  private final MemoryBudget budget;
+  private final AtomicInteger shards = new AtomicInteger();
+
+  /** What the spills that are under way will free. */
+  private final AtomicLong leavingBytes = new AtomicLong();
+
+  public OwnerMemory(MemoryBudget budget) {
+    this.budget = budget;
+  }
+
+  /**
+   * The sizes of jobs and answers are parts of this. A small {@code memory_mb} keeps them small
+   * too.
+   */
+  public long workBytes() {
+    return Math.min(budget.ceilingBytes(Use.STATE), budget.ceilingBytes(Use.WORK) * 3 / 2);
+  }
+
+  /**
+   * What a job that counts a window may take. With little it is slower, and comes to the same
+   * result.
+   */
+  long countingBytes() {
+    long poolBytes = workBytes() / 4;
+    return Math.max(
+        evenShareOf(Math.min(poolBytes, budget.reserveBytes(Use.WORK))),
+        Math.min(poolBytes, budget.roomBytes(Use.WORK) / 2));
+  }
+
+  MemoryBudget.Account openWork() {
+    return budget.open(Use.WORK);
+  }
+
+  /** Of an amount for all the shards that are open. */
+  public long evenShareOf(long bytes) {
+    return bytes / Math.max(1, shards.get());
+  }
+
+  /** What a shard may hold of anything that waits for the disk, whatever the others hold. */
+  public long unhinderedBytes() {
+    return evenShareOf(Math.max(MIN_UNHINDERED_BYTES, budget.reserveBytes(Use.STATE)));
+  }
+
+  public Share open() {
+    shards.incrementAndGet();
+    return new Share();
+  }
+
+  /** What one shard's state holds. */
+  public final class Share {
+    private final MemoryBudget.Account account = budget.open(Use.STATE);
+    private long ownLeavingBytes;
+    private boolean closed;
+
+    void set(long bytes) {
+      account.set(bytes);
+    }
+
+    /** A spill has begun that will free so much, or with a negative number, has ended. */
+    synchronized void addLeaving(long bytes) {
+      if (!closed) {
+        ownLeavingBytes += bytes;
+        leavingBytes.addAndGet(bytes);
+      }
+    }
+
+    /** Whether all shards should give up what costs them nothing. */
+    boolean isShort() {
+      return budget.excessBytes(Use.STATE) > 0;
+    }
+
+    /** How much this shard should spill or drop now. The largest shard is always asked. */
+    long excessBytes() {
+      boolean isLarge = account.bytes() >= evenShareOf(budget.heldBytes(Use.STATE) / 2);
+      return isLarge || isFull() ? budget.excessBytes(Use.STATE) - leavingBytes.get() : 0;
+    }
+
+    /** Whether it should take no more events until the disk has freed something. */
+    boolean isFull() {
+      return budget.roomBytes(Use.STATE) <= 0 && account.bytes() > unhinderedBytes();
+    }
+
+    /** How far totals that now take so much may grow in one step. */
+    long totalsLimitBytes(long totalsBytes) {
+      return Math.max(
+          evenShareOf(budget.ceilingBytes(Use.STATE) / 2),
+          totalsBytes + budget.roomBytes(Use.STATE) / 2);
+    }
+
+    public synchronized void close() {
+      if (!closed) {
+        addLeaving(-ownLeavingBytes);
+        closed = true;
+        account.close();
+        shards.decrementAndGet();
+      }
+    }
+  }
+}

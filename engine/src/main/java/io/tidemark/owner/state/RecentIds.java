@@ -1,0 +1,274 @@
+package io.tidemark.owner.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.batch.EventColumns;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.TableHash;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.InfluenceBounds;
+import io.tidemark.owner.archive.KeptPages;
+import io.tidemark.owner.archive.Run;
+import io.tidemark.owner.archive.ScratchFile;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the copies lie that a new one may repeat. Their ids are in a table on the heap. When memory
+ * is short, that table is <em>frozen</em>, a job writes it out as a {@link Run}, and an empty one
+ * takes its place.
+ *
+ * <p>A new copy is looked for only in the runs that are near it in time, so a long stall does not
+ * slow it down. One that gets past a run's filter is read there on the caller's thread.
+ */
+final class RecentIds {
+  private static final int READ_TRIES = 3;
+  private static final long KEY_FACTOR = 0x9E3779B97F4A7C15L;
+  private static final long KIND_FACTOR = 0xBF58476D1CE4E5B9L;
+
+  /** A run, and what spares most new ids the read. */
+  record Filtered(Run run, BloomFilter filter) {}
+
+  final RunSet runs;
+
+  private final InfluenceBounds influence;
+  private final Consumer<DamagedException> onDamage;
+  private final Map<Run, BloomFilter> filters = new LinkedHashMap<>();
+  private final IntArrayList locators = new IntArrayList();
+  private IdTable table;
+  private @Nullable IdTable frozen;
+  private int generations;
+  private long filterBytes;
+  private long lastProbedMicros = Micros.BEGINNING;
+  private boolean isDamaged;
+
+  RecentIds(
+      InfluenceBounds influence,
+      Consumer<List<ScratchFile.Piece>> onUnused,
+      Consumer<DamagedException> onDamage) {
+    this.influence = influence;
+    this.onDamage = onDamage;
+    this.runs = new RunSet(2 * influence.rememberedMicros(), onUnused);
+    this.table = new IdTable(generations++, influence.rememberedMicros());
+  }
+
+  /** What the ids know a row's key, kind and id by. It depends on the node's secret. */
+  static long identity(TableHash hash, EventColumns events, int row) {
+    return identity(hash, events, row, hash.of(events.keys(), row));
+  }
+
+  static long identity(TableHash hash, EventColumns events, int row, long keyHash) {
+    return hash.of(events.ids(), row) + keyHash * KEY_FACTOR + events.signal(row) * KIND_FACTOR;
+  }
+
+  /** The one that takes new copies. */
+  IdTable table() {
+    return table;
+  }
+
+  /**
+   * Sets {@code isSeen} for the identities that may be among the ids that have left the table. The
+   * copies' {@code earliest} lie in that closed range.
+   */
+  void probeOlder(
+      long[] identities,
+      int count,
+      long fromMicros,
+      long toMicros,
+      int[] scratch,
+      boolean[] isSeen) {
+    lastProbedMicros = toMicros;
+    if (frozen != null) {
+      frozen.probe(identities, count, scratch, isSeen);
+    }
+    filters.forEach(
+        (run, filter) -> {
+          if (isNear(run, fromMicros, toMicros)) {
+            for (int i = 0; i < count; i++) {
+              isSeen[i] |= filter.mayHave(IdTable.keyOf(identities[i]));
+            }
+          }
+        });
+  }
+
+  /** An entry's time is the lowest {@code earliest} in its page, so it is in the copy's window. */
+  private boolean isNear(Run run, long fromMicros, long toMicros) {
+    return run.firstMicros() <= toMicros + influence.repeatsMicros()
+        && run.lastMicros() + influence.window() >= fromMicros - influence.repeatsMicros();
+  }
+
+  /**
+   * All copies that may have this identity and lie within two horizons of that range, and maybe
+   * more.
+   */
+  List<CopyPlace> find(long identity, long fromMicros, long toMicros) {
+    List<CopyPlace> places = new ArrayList<>(2);
+    find(table, identity, places);
+    if (frozen != null) {
+      find(frozen, identity, places);
+    }
+    long key = IdTable.keyOf(identity);
+    filters.forEach(
+        (run, filter) -> {
+          if (!isDamaged && isNear(run, fromMicros, toMicros) && filter.mayHave(key)) {
+            places.addAll(find(run, key));
+          }
+        });
+    return places;
+  }
+
+  private void find(IdTable among, long identity, List<CopyPlace> places) {
+    locators.clear();
+    among.find(identity, locators);
+    for (int i = 0; i < locators.size(); i++) {
+      places.add(
+          CopyPlace.in(among.pageOf(locators.getInt(i)), IdTable.indexOf(locators.getInt(i))));
+    }
+  }
+
+  /** The loop can't wait for an error to pass, so it gives up after a few tries. */
+  private List<CopyPlace> find(Run run, long key) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return read(run, key);
+      } catch (DamagedException damage) {
+        return giveUp(damage);
+      } catch (DiskUnavailableException error) {
+        if (tries == READ_TRIES) {
+          return giveUp(
+              DamagedException.inScratch("a run of ids", String.valueOf(error.getMessage()), true));
+        }
+      }
+    }
+  }
+
+  private List<CopyPlace> giveUp(DamagedException damage) {
+    // A failing disk may take seconds over each further read.
+    isDamaged = true;
+    onDamage.accept(damage);
+    return List.of();
+  }
+
+  private List<CopyPlace> read(Run run, long key) throws DamagedException {
+    List<CopyPlace> places = new ArrayList<>();
+    for (Run.Cursor entry = run.read(key, key); entry.next(); ) {
+      WireReader in = entry.value();
+      long first = entry.timeMicros();
+      long locator = in.varint();
+      places.add(
+          new CopyPlace(
+              influence.settings().windowOf(first),
+              locator >>> EventPage.INDEX_BITS,
+              IdTable.indexOf((int) locator),
+              first,
+              first + in.varint(),
+              null));
+    }
+    return places;
+  }
+
+  /** The table that is to be written next. It stays the same until that has been done. */
+  IdTable freeze() {
+    if (frozen == null) {
+      frozen = table;
+      table = new IdTable(generations++, influence.rememberedMicros());
+    }
+    return frozen;
+  }
+
+  /** Writes a frozen table without the windows before that one. For a job. */
+  static Filtered write(IdTable frozen, long fromWindow, ScratchFile.Writing file)
+      throws IOException {
+    Run.Writer writer = new Run.Writer(file);
+    BloomFilter filter = BloomFilter.forKeys(frozen.mostCopies(), Long.MAX_VALUE);
+    WireWriter value = new WireWriter();
+    frozen.forEach(
+        (key, page, index) -> {
+          if (page.window >= fromWindow) {
+            long first = page.firstEarliest;
+            value.clear();
+            value.varint(KeptPages.locator(page.number, index)).varint(page.lastEarliest - first);
+            writer.add(key, first, value.array(), 0, value.size());
+            filter.add(key);
+          }
+        });
+    return new Filtered(writer.finish(), filter);
+  }
+
+  /** The frozen table has been written. */
+  void thaw(Filtered written) {
+    frozen = null;
+    replace(List.of(), written);
+  }
+
+  /** What a job does to make one run of several. Its filter takes no more than theirs do. */
+  ScratchFile.Task<Filtered> merging(List<Run> merged, long fromWindow) {
+    long count = merged.stream().mapToLong(Run::count).sum();
+    long bytes =
+        merged.stream().mapToLong(run -> requireNonNull(filters.get(run)).heapBytes()).sum();
+    return file -> {
+      BloomFilter filter = BloomFilter.forKeys(count, bytes);
+      return new Filtered(Run.merge(merged, fromWindow, file, filter::add), filter);
+    };
+  }
+
+  void replace(List<Run> merged, Filtered written) {
+    runs.replace(merged, written.run());
+    filters.put(written.run(), written.filter());
+    dropUnusedFilters();
+  }
+
+  void expireBefore(long window) {
+    table.expireBefore(window);
+    runs.expireBefore(window);
+    dropUnusedFilters();
+  }
+
+  private void dropUnusedFilters() {
+    filters.keySet().retainAll(new HashSet<>(runs.runs()));
+    filterBytes = filters.values().stream().mapToLong(BloomFilter::heapBytes).sum();
+  }
+
+  /** Halves the largest filter, unless those that new events do not need take a quarter of all. */
+  void shrinkFilters() {
+    List<BloomFilter> far =
+        filters.entrySet().stream()
+            .filter(one -> !isNear(one.getKey(), lastProbedMicros, lastProbedMicros))
+            .map(Map.Entry::getValue)
+            .toList();
+    boolean areMany = far.stream().mapToLong(BloomFilter::heapBytes).sum() > filterBytes / 4;
+    Collections.max(
+            areMany ? far : filters.values(), Comparator.comparingLong(BloomFilter::heapBytes))
+        .halve();
+    dropUnusedFilters();
+  }
+
+  long filterBytes() {
+    return filterBytes;
+  }
+
+  /** What the next spill would free. */
+  long spillableBytes() {
+    return frozen != null ? frozen.heapBytes() : table.mostCopies() == 0 ? 0 : table.heapBytes();
+  }
+
+  long heapBytes() {
+    return table.heapBytes()
+        + (frozen == null ? 0 : frozen.heapBytes())
+        + filterBytes
+        + runs.heapBytes();
+  }
+}

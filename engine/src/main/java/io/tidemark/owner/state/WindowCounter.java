@@ -1,0 +1,134 @@
+package io.tidemark.owner.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.MemoryBudget;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.WindowFinals;
+import io.tidemark.owner.pairs.CountFromPages;
+import io.tidemark.owner.pairs.WindowJoin;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.time.Micros;
+import io.tidemark.window.IndexedResults;
+import io.tidemark.window.WindowTotals;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts a window's finals, in the jobs of one worker. With running totals it only joins. Without,
+ * it takes the slow path, and if the keys are too many for one block, each job counts one round of
+ * them.
+ */
+final class WindowCounter {
+  /** About what a join takes for each event of a usual window. */
+  private static final long USUAL_EVENT_BYTES = 48;
+
+  /**
+   * What a job has come to.
+   *
+   * @param rest null once all keys are counted
+   * @param notBeforeMicros if above {@code BEGINNING}, nothing was counted, and the frontier must
+   *     first get this far
+   */
+  record Counted(
+      WindowFinals finals, CountFromPages.@Nullable KeyRanges rest, long notBeforeMicros) {
+    Counted(WindowFinals finals, CountFromPages.@Nullable KeyRanges rest) {
+      this(finals, rest, Micros.BEGINNING);
+    }
+  }
+
+  private final ShardContext context;
+  private final Settings settings;
+  private final WindowJoin join;
+
+  WindowCounter(ShardContext context) {
+    this.context = context;
+    this.settings = context.settings;
+    this.join = new WindowJoin(settings, context.host.tableHash());
+  }
+
+  /** {@code encoded} are the same totals, if a reader has asked for them. */
+  Counted fromTotals(
+      WindowTotals totals, @Nullable IndexedResults encoded, List<PageView> views, Archive archive)
+      throws DamagedException {
+    long window = totals.startMicros();
+    long limitBytes = Math.min(WindowJoin.mostBytes(views), context.memory.countingBytes());
+    MemoryBudget.Account work = charge(views, limitBytes);
+    try {
+      WindowTotals.PairWriter pairs = join.count(totals, views, archive, limitBytes);
+      if (totals.encodedBytes() > partBytes()) {
+        return new Counted(plus(none(window), totals.encodeInParts(pairs, partBytes())), null);
+      }
+      IndexedResults results = (encoded != null ? encoded : totals.encodeAll()).withPairs(pairs);
+      return new Counted(WindowFinals.of(context.partition, window, results), null);
+    } finally {
+      work.close();
+      // Between jobs its arrays are in no budget.
+      if (join.peakBytes() > context.memory.evenShareOf(context.memory.workBytes() / 4)) {
+        join.release();
+      }
+    }
+  }
+
+  /** {@code before} is what the last job of this window came to, if it left some keys. */
+  Counted fromPages(
+      long window, long frontier, @Nullable Counted before, List<PageView> views, Archive archive)
+      throws DamagedException {
+    CountFromPages count = new CountFromPages(settings, archive, window, views);
+    long limitBytes = context.memory.countingBytes();
+    MemoryBudget.Account work = charge(views, limitBytes);
+    try {
+      if (before != null) {
+        CountFromPages.Round round =
+            count.nextRound(requireNonNull(before.rest()), limitBytes, partBytes());
+        return new Counted(
+            plus(before.finals(), round.parts()), round.rest().isEmpty() ? null : round.rest());
+      }
+      long reach = count.lastLatest(frontier - settings.withinMicros()) + settings.withinMicros();
+      if (reach >= frontier) {
+        return new Counted(none(window), null, reach + 1);
+      }
+      Optional<byte[]> all =
+          count.ofMany(
+              new CountFromPages.Wanted(KeyFilter.ALL, true, false), limitBytes, partBytes());
+      return all.isPresent()
+          ? new Counted(WindowFinals.of(block(window, all.get())), null)
+          : new Counted(none(window), count.allKeys());
+    } finally {
+      work.close();
+    }
+  }
+
+  private MemoryBudget.Account charge(List<PageView> views, long limitBytes) {
+    MemoryBudget.Account work = context.memory.openWork();
+    work.set(
+        Math.min(limitBytes, USUAL_EVENT_BYTES * views.stream().mapToLong(PageView::count).sum()));
+    return work;
+  }
+
+  private WindowFinals plus(WindowFinals finals, List<byte[]> more) {
+    List<WindowFinals.Part> parts = new ArrayList<>(finals.parts());
+    more.forEach(bytes -> parts.add(WindowFinals.Part.of(block(finals.window(), bytes))));
+    return finals.withParts(parts);
+  }
+
+  private int partBytes() {
+    return context.host.tuning().get(SizeLimit.FINALS_PART_BYTES);
+  }
+
+  private WindowFinals none(long window) {
+    return WindowFinals.none(context.partition, window);
+  }
+
+  private ResultBlock block(long window, byte[] bytes) {
+    return new ResultBlock(context.partition, window, Stage.FINAL, true, bytes);
+  }
+}

@@ -1,0 +1,126 @@
+package io.tidemark.owner;
+
+import static io.tidemark.owner.EventFixtures.KEY;
+import static io.tidemark.owner.EventFixtures.authorization;
+import static io.tidemark.owner.EventFixtures.ms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.batch.SavedBatch;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Finals are stuck at 5 s, and far more events come than the memory holds. */
+class StallTest {
+  private static final long BUDGET = 512 << 10;
+  private static final int PER_SECOND = 1_000;
+
+  private final OwnerFixture fixture =
+      new OwnerFixture(1, Settings.of(Map.of("partitions", "1")), BUDGET, List.of());
+
+  private static List<Event> copies(int ofSecond, int count, int atSecond) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> authorization(ofSecond + "-" + i, 1, atSecond * 1_000L, atSecond * 1_000L))
+        .toList();
+  }
+
+  private void feed(List<Event> events) {
+    fixture.passed = Math.max(fixture.passed, events.get(0).stamp().latest());
+    fixture.feed().sink.events(0, SavedBatch.of(events));
+    fixture.feed().deliver(ms(5_000), ms(5_000), 1);
+    fixture.world.runFor(Micros.SECOND);
+  }
+
+  private void load(int fromSecond, int untilSecond) {
+    for (int second = fromSecond; second < untilSecond; second++) {
+      feed(copies(second, PER_SECOND, second));
+      assertThat(fixture.heldBytes()).isLessThanOrEqualTo(BUDGET);
+    }
+  }
+
+  private long count(int second) {
+    return fixture.result(KEY, ms(second * 1_000L)).totals().count();
+  }
+
+  private static Query find(String id) {
+    return new Query.FindEvent(0, KEY, Kind.AUTHORIZATION, id, null);
+  }
+
+  @Test
+  void everySavedEventIsFoundAndEveryWindowCanBeRead() {
+    load(5, 90);
+    for (int second = 5; second < 90; second += 7) {
+      assertThat(fixture.ask(find(second + "-7"), Answer.Found.class).event())
+          .isEqualTo(copies(second, 8, second).get(7));
+      assertThat(count(second)).isEqualTo(PER_SECOND);
+      assertThat(
+              fixture
+                  .ask(new Query.Events(0, KEY, ms(second * 1_000L), 10), Answer.Events.class)
+                  .events())
+          .hasSize(10);
+    }
+    fixture.ask(find("absent"), Answer.NotFound.class);
+    assertThat(fixture.feeds).hasSize(1);
+    assertThat(fixture.feed().sink.leadMicros()).isGreaterThan(85 * Micros.SECOND);
+  }
+
+  @Test
+  void aResendDoesNotCountForTwoHorizonsAndAnIdCountsAgainAfterThem() {
+    load(5, 65);
+    feed(copies(5, PER_SECOND + 7, 65));
+    assertThat(count(65)).isEqualTo(7);
+    feed(copies(6, PER_SECOND, 67));
+    assertThat(count(67)).isEqualTo(PER_SECOND);
+  }
+
+  @Test
+  void aFirstCopyThatComesLateTakesItsSpilledResendOutAgain() {
+    load(20, 40);
+    feed(copies(21, PER_SECOND - 7, 6));
+    assertThat(count(21)).isEqualTo(7);
+    load(40, 50);
+    assertThat(count(21)).isEqualTo(7);
+
+    fixture.settle(ms(51_000));
+    assertThat(
+            fixture.finals(ms(50_000)).stream().mapToLong(result -> result.totals().count()).sum())
+        .isEqualTo(30 * PER_SECOND);
+    assertThat(count(21)).isEqualTo(7);
+  }
+
+  @Test
+  void newEventsShowWhileTheBacklogWaitsToBeCounted() {
+    load(5, 40);
+    Runnable countAgain = fixture.machine.disk().stall("owner-count-0");
+    fixture.settle(ms(40_000));
+    load(40, 50);
+    Answer.Changes changes =
+        fixture.ask(new Query.Changes(0, 0, KeyFilter.ALL, false), Answer.Changes.class);
+    assertThat(changes.blocks()).extracting(ResultBlock::window).contains(ms(49_000));
+    assertThat(fixture.feed().sink.backlogBytes()).isZero();
+
+    countAgain.run();
+    assertThat(fixture.finals(ms(40_000)))
+        .hasSize(35)
+        .allMatch(result -> result.totals().count() == PER_SECOND);
+  }
+
+  @Test
+  void theDiskGetsItsRoomBackAfterwards() {
+    load(5, 30);
+    fixture.settle(ms(31_000));
+    assertThat(fixture.spillFiles()).isNotEmpty();
+    fixture.settle(ms(120_000));
+    assertThat(fixture.spillFiles()).isEmpty();
+    assertThat(fixture.heldBytes()).isLessThan(8 << 10);
+  }
+}

@@ -1,0 +1,98 @@
+package io.tidemark.owner.state;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.host.Counters;
+import io.tidemark.host.TableHash;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.KeptPages;
+import io.tidemark.owner.archive.PageSpill;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.Run;
+import io.tidemark.owner.archive.ScratchFile;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.time.Micros;
+import io.tidemark.window.WindowTotals;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** A partition's state by itself. Its pages spill, and its checks are read, when a test says so. */
+final class TestPartition {
+  final PartitionState state;
+  final Deduplicator deduplicator;
+  final Intake intake;
+  final Archive archive;
+  final ArrayDeque<ShardJobs.Change> reads = new ArrayDeque<>();
+  final ScratchFile file = new ScratchFile(new SimulatedDisk(1), 1);
+
+  TestPartition(Settings settings, TableHash hash) {
+    state = new PartitionState(settings, 0, hash);
+    archive = Archive.none(hash);
+    Counters counters = new Counters();
+    deduplicator =
+        new Deduplicator(
+            state,
+            (reading, done) -> reads.add(() -> done.accept(reading.from(archive))),
+            counters,
+            () -> {});
+    intake = new Intake(state, deduplicator, counters);
+  }
+
+  TestPartition take(List<Event> events) {
+    for (int from = 0; from < events.size(); from += Intake.USUAL_EVENTS) {
+      intake.take(
+          EventPage.of(events.subList(from, Math.min(events.size(), from + Intake.USUAL_EVENTS)))
+              .events,
+          Micros.BEGINNING);
+    }
+    return this;
+  }
+
+  WindowTotals totals(long window) {
+    return state.windows.all.get(window).totals();
+  }
+
+  List<PageView> pages(long window) throws DamagedException {
+    return state
+        .kept(state.windows.all.values(), slot -> true)
+        .between(archive, window, window + 1);
+  }
+
+  void spillPages() throws DamagedException {
+    for (WindowState window : state.windows.all.values()) {
+      List<PageSlot> slots = window.pages.stream().filter(slot -> slot.pendingChecks == 0).toList();
+      var content =
+          new KeptPages.InMemory(
+              window.startMicros,
+              slots.stream().map(slot -> slot.view(false)).toList(),
+              new long[0]);
+      state.listings.replace(
+          List.of(),
+          file.tryTo(writing -> PageSpill.write(List.of(content), writing))
+              .orElseThrow()
+              .listing());
+      state.windows.evict(window, slots);
+      window.filling = null;
+    }
+  }
+
+  void spillIds() throws DamagedException {
+    IdTable frozen = state.ids.freeze();
+    state.ids.thaw(
+        file.tryTo(writing -> RecentIds.write(frozen, Micros.BEGINNING, writing)).orElseThrow());
+    List<Run> merged = state.ids.runs.toMerge();
+    if (!merged.isEmpty()) {
+      state.ids.replace(
+          merged, file.tryTo(state.ids.merging(merged, Micros.BEGINNING)).orElseThrow());
+    }
+  }
+
+  void readAll() throws IOException {
+    while (!reads.isEmpty()) {
+      reads.remove().run();
+    }
+  }
+}
