@@ -1,0 +1,168 @@
+package io.tidemark.simulator.old.join;
+
+import io.tidemark.result.Grade;
+import io.tidemark.result.PairCounts;
+import io.tidemark.result.ResultWriter;
+import io.tidemark.time.Micros;
+import java.util.Arrays;
+
+/**
+ * The pair counts and digests of many keys. Add all authorizations, then the signals, then count.
+ *
+ * <p>Keys and groups are numbers from 0. A group is a key, or with {@code match_device} one device
+ * of a key. The events that decide a key's pairs, and so make its digest, are its authorizations
+ * and the signals that come within reach of their span.
+ *
+ * <p>Counts add up. So a caller that is short of memory may give every event to the digests once,
+ * and pair and count them in slices, each slice of authorizations with each slice of signals.
+ */
+public final class Join {
+  private static final int FROM = 0;
+  private static final int TO = 1;
+  private static final int DIGEST = 2;
+  private static final int WIDTH = 3;
+
+  private final long withinMicros;
+  private final PairCounter counter;
+  private long[] spans = new long[0];
+  private long[] sums = new long[0];
+  private int[] keyOfAuthorization = new int[8];
+
+  public Join(long withinMicros) {
+    this.withinMicros = withinMicros;
+    this.counter = new PairCounter(withinMicros);
+  }
+
+  public void reset(int keys) {
+    if (spans.length < keys * WIDTH) {
+      spans = new long[(keys + keys / 4) * WIDTH];
+      sums = new long[spans.length];
+    }
+    Arrays.fill(sums, 0, keys * WIDTH, 0);
+    for (int at = 0; at < keys * WIDTH; at += WIDTH) {
+      spans[at + FROM] = Micros.NEVER;
+      spans[at + TO] = Micros.BEGINNING;
+      spans[at + DIGEST] = 0;
+    }
+    counter.authorizations.clear();
+    counter.signals.clear();
+  }
+
+  /** {@code hash} stands for all that matters to a pair, apart from the stamp. */
+  public void addAuthorization(int key, int group, long earliest, long latest, long hash) {
+    digestAuthorization(key, earliest, latest, hash);
+    pairAuthorization(key, group, earliest, latest);
+  }
+
+  public void digestAuthorization(int key, long earliest, long latest, long hash) {
+    int at = key * WIDTH;
+    spans[at + FROM] = Math.min(spans[at + FROM], earliest - withinMicros);
+    spans[at + TO] = Math.max(spans[at + TO], latest + withinMicros);
+    spans[at + DIGEST] += mix(hash, earliest, latest);
+  }
+
+  public void pairAuthorization(int key, int group, long earliest, long latest) {
+    int number = counter.authorizations.size;
+    if (number == keyOfAuthorization.length) {
+      keyOfAuthorization = Arrays.copyOf(keyOfAuthorization, 2 * number);
+    }
+    keyOfAuthorization[number] = key;
+    counter.authorizations.add(group, earliest, latest);
+  }
+
+  /** Ignores a signal that is out of reach of all the key's authorizations. */
+  public void addSignal(int key, int group, long earliest, long latest, long hash) {
+    if (reaches(key, earliest, latest)) {
+      digestSignal(key, earliest, latest, hash);
+      pairSignal(group, earliest, latest);
+    }
+  }
+
+  /** Whether a signal is within reach of the span of the key's authorizations. */
+  public boolean reaches(int key, long earliest, long latest) {
+    return latest >= spans[key * WIDTH + FROM] && earliest <= spans[key * WIDTH + TO];
+  }
+
+  public void digestSignal(int key, long earliest, long latest, long hash) {
+    spans[key * WIDTH + DIGEST] += mix(hash, earliest, latest);
+  }
+
+  public void pairSignal(int group, long earliest, long latest) {
+    counter.signals.add(group, earliest, latest);
+  }
+
+  /**
+   * Counts signals that pair for certain with every authorization of their group in the slice.
+   *
+   * @param signalsByGroup how many there are
+   */
+  public void countCertain(int[] signalsByGroup) {
+    for (int a = 0; a < counter.authorizations.size; a++) {
+      int at = keyOfAuthorization[a] * WIDTH;
+      int signals = signalsByGroup[counter.authorizations.groups[a]];
+      sums[at] += signals;
+      sums[at + 1] += signals;
+      sums[at + 2] += signals;
+    }
+  }
+
+  /** Ends a slice. Digests and counts stay. */
+  public void clearAuthorizations() {
+    counter.authorizations.clear();
+  }
+
+  public void clearSignals() {
+    counter.signals.clear();
+  }
+
+  /** About what the present slice takes once it is counted. */
+  public long authorizationBytes() {
+    return counter.authorizations.memoryBytes();
+  }
+
+  public long signalBytes() {
+    return counter.signals.memoryBytes();
+  }
+
+  public void count(int groups) {
+    counter.count(groups);
+    int[] certain = counter.counts(Grade.CERTAIN);
+    int[] likely = counter.counts(Grade.LIKELY);
+    int[] possible = counter.counts(Grade.POSSIBLE);
+    for (int a = 0; a < counter.authorizations.size; a++) {
+      int at = keyOfAuthorization[a] * WIDTH;
+      sums[at] += certain[a];
+      sums[at + 1] += likely[a];
+      sums[at + 2] += possible[a];
+    }
+  }
+
+  public PairCounts of(int key) {
+    int at = key * WIDTH;
+    return sums[at + 2] == 0
+        ? PairCounts.ZERO
+        : new PairCounts(sums[at], sums[at + 1], sums[at + 2], spans[at + DIGEST]);
+  }
+
+  public void write(int key, ResultWriter out) {
+    int at = key * WIDTH;
+    out.pairs(sums[at], sums[at + 1], sums[at + 2], spans[at + DIGEST]);
+  }
+
+  /** For each authorization in the order added, its pairs of this grade or better. */
+  int[] counts(Grade grade) {
+    return counter.counts(grade);
+  }
+
+  /** Whether most of its room went unused, so that it is not worth using again. */
+  public boolean isOversized() {
+    return keyOfAuthorization.length > 8 * (counter.authorizations.size + 64);
+  }
+
+  private static long mix(long hash, long earliest, long latest) {
+    long mixed = (hash + earliest) * 0x9E3779B97F4A7C15L;
+    mixed = ((mixed ^ mixed >>> 32) + latest) * 0xBF58476D1CE4E5B9L;
+    mixed = (mixed ^ mixed >>> 29) * 0x94D049BB133111EBL;
+    return mixed ^ mixed >>> 32;
+  }
+}

@@ -1,0 +1,161 @@
+package io.tidemark.simulator.old.join;
+
+import io.tidemark.result.Grade;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+
+/**
+ * Counts each authorization's pairs without ever forming one, for all groups at once.
+ *
+ * <p>A grade is two inequalities between a signal's times and an authorization's. For {@code
+ * possible} and {@code likely} no signal can break both, so the count is the signals that are not
+ * too late, less those that are too early: two sweeps over time with a counter for each group. For
+ * {@code certain} a signal can break both, which takes a Fenwick tree for each group.
+ */
+final class PairCounter {
+  final JoinSide authorizations = new JoinSide();
+  final JoinSide signals = new JoinSide();
+
+  private final long withinMicros;
+  private final int[][] counts = new int[Grade.values().length][0];
+  private int groups;
+  private int[] seen = new int[0];
+  private int[] ranks = new int[0];
+  private int[] trees = new int[0];
+  private int[] treeStarts = new int[0];
+
+  PairCounter(long withinMicros) {
+    this.withinMicros = withinMicros;
+  }
+
+  /** For each authorization in the order added, its pairs of this grade or better. */
+  int[] counts(Grade grade) {
+    return counts[grade.ordinal()];
+  }
+
+  void count(int groups) {
+    this.groups = groups;
+    Arrays.setAll(counts, grade -> zeroed(counts[grade], authorizations.size));
+    authorizations.sort();
+    signals.sort();
+    tally(Grade.POSSIBLE, authorizations.byLatest, signals.byEarliest, withinMicros, 1);
+    tally(Grade.POSSIBLE, authorizations.byEarliest, signals.byLatest, -withinMicros - 1, -1);
+    tally(Grade.LIKELY, authorizations.byMidpoint, signals.byMidpoint, withinMicros, 1);
+    tally(Grade.LIKELY, authorizations.byMidpoint, signals.byMidpoint, -withinMicros - 1, -1);
+    if (authorizations.narrowestMicros() + signals.narrowestMicros() <= 2 * withinMicros) {
+      rankNarrowSignals();
+      countCertain();
+    }
+  }
+
+  private void tally(
+      Grade grade, RadixSort ofAuthorizations, RadixSort ofSignals, long slackMicros, int sign) {
+    int[] out = counts(grade);
+    seen = zeroed(seen, groups);
+    int[] passed = seen;
+    int[] signalGroups = signals.groups;
+    int[] authorizationGroups = authorizations.groups;
+    sweep(
+        ofAuthorizations,
+        ofSignals,
+        slackMicros,
+        run -> {
+          for (int s = signals.start(run), end = signals.end(run); s < end; s++) {
+            passed[signalGroups[s]]++;
+          }
+        },
+        run -> {
+          for (int a = authorizations.start(run), end = authorizations.end(run); a < end; a++) {
+            out[a] += sign * passed[authorizationGroups[a]];
+          }
+        });
+  }
+
+  /**
+   * Ranks each group's signals by {@code earliest}, and leaves in place of each certain count how
+   * many of them start too early for that authorization.
+   */
+  private void rankNarrowSignals() {
+    int[] tooEarly = counts(Grade.CERTAIN);
+    seen = zeroed(seen, groups);
+    ranks = zeroed(ranks, signals.size);
+    sweep(
+        authorizations.byLatest,
+        signals.byEarliest,
+        -withinMicros - 1,
+        ifNarrow(signals, s -> ranks[s] = ++seen[signals.groups[s]]),
+        ifNarrow(authorizations, a -> tooEarly[a] = seen[authorizations.groups[a]]));
+    treeStarts = zeroed(treeStarts, groups + 1);
+    for (int group = 0; group < groups; group++) {
+      treeStarts[group + 1] = treeStarts[group] + seen[group];
+    }
+  }
+
+  /** Of the signals that end early enough, counts those that do not start too early. */
+  private void countCertain() {
+    int[] out = counts(Grade.CERTAIN);
+    seen = zeroed(seen, groups);
+    trees = zeroed(trees, treeStarts[groups] + 1);
+    sweep(
+        authorizations.byEarliest,
+        signals.byLatest,
+        withinMicros,
+        ifNarrow(signals, s -> insert(signals.groups[s], ranks[s])),
+        ifNarrow(authorizations, a -> out[a] = insertedAbove(authorizations.groups[a], out[a])));
+  }
+
+  private void insert(int group, int rank) {
+    seen[group]++;
+    int base = treeStarts[group];
+    for (int i = rank, size = treeStarts[group + 1] - base; i <= size; i += i & -i) {
+      trees[base + i]++;
+    }
+  }
+
+  private int insertedAbove(int group, int rank) {
+    int above = seen[group];
+    for (int i = rank, base = treeStarts[group]; i > 0; i -= i & -i) {
+      above -= trees[base + i];
+    }
+    return above;
+  }
+
+  /** Visits a run's events, unless its stamp is too wide for any certain pair. */
+  private IntConsumer ifNarrow(JoinSide side, IntConsumer onEvent) {
+    return run -> {
+      if (side.uncertaintyMicros(run) <= 2 * withinMicros) {
+        for (int i = side.start(run), end = side.end(run); i < end; i++) {
+          onEvent.accept(i);
+        }
+      }
+    };
+  }
+
+  /** Visits every run: each authorization after just the signals up to its time plus the slack. */
+  private static void sweep(
+      RadixSort authorizations,
+      RadixSort signals,
+      long slackMicros,
+      IntConsumer onSignals,
+      IntConsumer onAuthorizations) {
+    int next = 0;
+    for (int i = 0; i < authorizations.size; i++) {
+      long limit = authorizations.keys[i] + slackMicros;
+      while (next < signals.size && signals.keys[next] <= limit) {
+        onSignals.accept(signals.items[next++]);
+      }
+      onAuthorizations.accept(authorizations.items[i]);
+    }
+    while (next < signals.size) {
+      onSignals.accept(signals.items[next++]);
+    }
+  }
+
+  private static int[] zeroed(int[] array, int size) {
+    if (array.length < size) {
+      return new int[size + size / 4];
+    }
+    Arrays.fill(array, 0, size, 0);
+    return array;
+  }
+}

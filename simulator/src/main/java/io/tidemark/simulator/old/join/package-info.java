@@ -1,0 +1,2 @@
+/** Pairs of authorizations and signals: counted by sweeps, listed in pages, never stored. Pure. */
+package io.tidemark.simulator.old.join;

@@ -1,0 +1,256 @@
+package io.tidemark.simulator.old.owner.archive;
+
+import io.tidemark.history.Appender;
+import io.tidemark.history.Range;
+import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Tuning;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Checksums;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Adds a shard's final windows to an archive, in the jobs of one worker. All of it can be computed
+ * again from the lanes, so it is synced only now and then, and a write that fails is simply tried
+ * again.
+ */
+public final class ArchiveWriter {
+  /** Small enough that one sync does not keep the lanes' syncs waiting for long. */
+  private static final long SYNC_BYTES = 512 << 10;
+
+  /** Noting the end takes a sync, so shorter windows share one. */
+  private static final long NOTE_PERIOD_MICROS = Micros.SECOND;
+
+  /** Left for the lanes, which can't wait as an archive can. */
+  private static final long RESERVE_BYTES = 64 << 20;
+
+  /** Pages that were spilled are read into memory, a slice at a time. */
+  private static final long MAX_SLICE_BYTES = 8 << 20;
+
+  private static final int SEGMENT_WINDOWS = 60;
+  private static final long MIN_SEGMENT_MICROS = 10 * Micros.SECOND;
+  private static final long MAX_SEGMENT_MICROS = 60 * Micros.SECOND;
+
+  /** What has come of one call of {@link #store}. */
+  public sealed interface Outcome {
+    /**
+     * The window is stored. Its pages lie at these places, and its finals are now read from these.
+     */
+    record Stored(List<PageLocation> pages, WindowFinals finals, long syncedBeforeMicros)
+        implements Outcome {}
+
+    /** Some of the pages have been written. Another call goes on from there. */
+    record Unfinished() implements Outcome {}
+
+    /** The disk would not take it. Another call starts again. */
+    record Refused() implements Outcome {}
+  }
+
+  private final Disk disk;
+  private final Tuning tuning;
+  private final InfluenceBounds influence;
+  private final SegmentSink sink;
+  private final SpillFiles spill;
+  private final StoredWindow.Author author;
+  private final long segmentMicros;
+
+  /** The pages of the next window that have been written so far. */
+  private final List<PageView> attached = new ArrayList<>();
+
+  /** The same for the parts of its finals, which follow the pages. */
+  private final List<WindowFinals.Part> attachedParts = new ArrayList<>();
+
+  private long syncedBeforeMicros = Micros.BEGINNING;
+  private long notedBeforeMicros = Micros.BEGINNING;
+  private long unsyncedBytes;
+  private boolean hasUnsyncedWindows = true;
+
+  public ArchiveWriter(
+      Disk disk,
+      Tuning tuning,
+      InfluenceBounds influence,
+      SegmentSink sink,
+      SpillFiles spill,
+      StoredWindow.Author author) {
+    this.disk = disk;
+    this.tuning = tuning;
+    this.influence = influence;
+    this.sink = sink;
+    this.spill = spill;
+    this.author = author;
+    this.segmentMicros =
+        Math.max(
+            MIN_SEGMENT_MICROS, Math.min(MAX_SEGMENT_MICROS, SEGMENT_WINDOWS * influence.window()));
+  }
+
+  /**
+   * Stores the windows from {@code fromMicros} up to and including that of {@code finals}. All but
+   * the last must be empty. Those before {@code exactFromMicros} were computed without the two
+   * horizons of ids before them, so they never enter the archive, and leave a gap there.
+   *
+   * @param archive reads the pages that have been spilled
+   * @param slices in how many calls the pages are to be written, if there are many
+   * @throws IOException if a sync fails, or a spilled page is damaged
+   */
+  public Outcome store(
+      Archive archive,
+      long fromMicros,
+      long exactFromMicros,
+      WindowFinals finals,
+      List<PageView> pages,
+      int slices)
+      throws IOException {
+    long end = finals.window() + influence.window();
+    Range exact = new Range(fromMicros, end).within(new Range(exactFromMicros, sink.untilMicros()));
+    boolean isArchived = exact.contains(finals.window());
+    boolean isEmpty = !isArchived || (finals.sizeBytes() == 0 && pages.isEmpty());
+    try {
+      if (end >= exactFromMicros) {
+        sink.skipTo(Math.min(Math.max(fromMicros, exactFromMicros), sink.untilMicros()));
+      }
+      if (!isEmpty && !append(archive, finals, pages, slices)) {
+        return new Outcome.Unfinished();
+      } else if (isEmpty && !exact.isEmpty()) {
+        sink.segment().append(List.of(), exact.until());
+      }
+      List<PageLocation> locations =
+          isArchived && sink.isReadable()
+              ? attached.stream().map(PageView::location).toList()
+              : spill.write(pages);
+      // Nobody asks this shard for the finals of a window that it can't read in the archive.
+      WindowFinals kept = isEmpty ? finals : asAttached(finals);
+      startAgain();
+      hasUnsyncedWindows |= !exact.isEmpty();
+      if (isEmpty || end - syncedBeforeMicros >= influence.storePeriodMicros()) {
+        if (hasUnsyncedWindows) {
+          sync();
+        }
+        syncedBeforeMicros = end;
+        notedBeforeMicros = end;
+      } else if (end - notedBeforeMicros >= NOTE_PERIOD_MICROS) {
+        sink.noteEnd();
+        notedBeforeMicros = end;
+      }
+      if (!exact.isEmpty() && endsSegment(exact)) {
+        sink.closeSegment();
+      }
+      return new Outcome.Stored(locations, kept, syncedBeforeMicros);
+    } catch (DiskUnavailableException full) {
+      startAgain();
+      return new Outcome.Refused();
+    }
+  }
+
+  /** Writes pages that are not stored yet to the spill files, unless the disk refuses. */
+  public Optional<List<PageLocation>> spill(List<PageView> pages) throws IOException {
+    try {
+      return Optional.of(spill.write(pages));
+    } catch (DiskUnavailableException full) {
+      return Optional.empty();
+    }
+  }
+
+  /** Moves the parts of finals that are not stored yet out of memory, unless the disk refuses. */
+  public Optional<WindowFinals> spill(WindowFinals finals) throws IOException {
+    try {
+      return Optional.of(spill.write(finals));
+    } catch (DiskUnavailableException full) {
+      return Optional.empty();
+    }
+  }
+
+  private void startAgain() {
+    attached.clear();
+    attachedParts.clear();
+  }
+
+  /**
+   * Writes one more slice of the pages and parts, and after the last, the window. Returns true
+   * then.
+   */
+  private boolean append(Archive archive, WindowFinals finals, List<PageView> pages, int slices)
+      throws IOException {
+    requireRoom(disk);
+    int first = attached.size() + attachedParts.size();
+    int all = pages.size() + finals.parts().size();
+    int least = (all + slices - 1) / slices;
+    List<ByteBuffer> slice = new ArrayList<>();
+    long bytes = 0;
+    for (int index = first; index < all; index++) {
+      if (bytes >= tuning.get(SizeLimit.ARCHIVE_WRITE_BYTES)
+          && (slice.size() >= least || bytes >= MAX_SLICE_BYTES)) {
+        break;
+      }
+      ByteBuffer content;
+      if (index < pages.size()) {
+        PageView view = pages.get(index);
+        content =
+            view.page() != null
+                ? ByteBuffer.wrap(view.page().bytes(), 0, view.page().size())
+                : ByteBuffer.wrap(archive.read(view));
+        attached.add(view.at(placeOf(index, content)));
+      } else {
+        WindowFinals.Part part = finals.parts().get(index - pages.size());
+        content = ByteBuffer.wrap(archive.load(finals.window(), part));
+        attachedParts.add(part.at(placeOf(index, content)));
+      }
+      slice.add(content);
+      bytes += content.remaining();
+    }
+    boolean isLast = first + slice.size() == all;
+    long end = finals.window() + influence.window();
+    Appender segment = sink.segment();
+    if (!segment.attach(finals.window(), first, slice)
+        || (isLast
+            && !segment.append(
+                new StoredWindow(asAttached(finals), end, author, attached).toRecord(),
+                all,
+                end))) {
+      // The segment was closed meanwhile, because of damage or keep, without the earlier slices.
+      startAgain();
+      return false;
+    }
+    unsyncedBytes += bytes;
+    if (unsyncedBytes >= SYNC_BYTES) {
+      sink.segment().writeBack();
+      unsyncedBytes = 0;
+    }
+    return isLast;
+  }
+
+  private static PageLocation placeOf(int index, ByteBuffer content) {
+    return new PageLocation.Archived(
+        index, Checksums.of(content.array(), content.arrayOffset(), content.remaining()));
+  }
+
+  private WindowFinals asAttached(WindowFinals finals) {
+    return finals.parts().isEmpty() ? finals : finals.withParts(attachedParts);
+  }
+
+  /** An idle stretch closes no segment, so an idle partition makes no files. */
+  private boolean endsSegment(Range stored) {
+    boolean passesBorder =
+        Math.floorDiv(stored.from(), segmentMicros) != Math.floorDiv(stored.until(), segmentMicros);
+    return stored.until() == sink.untilMicros()
+        || (sink.bytes() > 0 && passesBorder)
+        || sink.bytes() >= tuning.get(SizeLimit.ARCHIVE_SEGMENT_BYTES);
+  }
+
+  private void sync() throws IOException {
+    sink.sync();
+    unsyncedBytes = 0;
+    hasUnsyncedWindows = false;
+  }
+
+  static void requireRoom(Disk disk) throws IOException {
+    if (disk.freeBytes() < RESERVE_BYTES) {
+      throw new DiskUnavailableException(
+          new IOException("Less than " + RESERVE_BYTES + " bytes of the disk are free."));
+    }
+  }
+}

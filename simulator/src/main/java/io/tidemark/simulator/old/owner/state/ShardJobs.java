@@ -1,0 +1,153 @@
+package io.tidemark.simulator.old.owner.state;
+
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.Worker;
+import io.tidemark.simulator.old.owner.archive.Archive;
+import io.tidemark.simulator.old.owner.archive.DamagedException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's work away from its loop. Each kind has its own line, so that none waits for another.
+ */
+public final class ShardJobs {
+  public enum Line {
+    /** Counts the pairs of finished windows. */
+    COUNT,
+    /** Writes and syncs the archive. */
+    WRITE,
+    /** Reads the copies that a new one may repeat. */
+    CONFIRM,
+    /** Answers queries. */
+    QUERY,
+    /** Answers the queries that take long or need much memory. */
+    LONG_QUERY,
+    /** Goes through long stretches of the archive, for an id. */
+    SEARCH,
+    /** Reads the events for a snapshot, or for its digest. */
+    SNAPSHOT
+  }
+
+  public interface Reading<T> {
+    @Nullable T from(Archive archive) throws IOException;
+  }
+
+  /** A change to the disk that has no result. */
+  public interface Change {
+    void run() throws IOException;
+  }
+
+  private record Deferred(long afterJob, Runnable task) {}
+
+  private final ShardContext context;
+  private final Consumer<DamagedException> onDamage;
+  private final TreeSet<Long> running = new TreeSet<>();
+  private final ArrayDeque<Deferred> deferred = new ArrayDeque<>();
+  private long started;
+  private boolean closed;
+
+  public ShardJobs(ShardContext context, Consumer<DamagedException> onDamage) {
+    this.context = context;
+    this.onDamage = onDamage;
+  }
+
+  public <T> void run(Line line, Worker.Job<T> job, Consumer<T> done) {
+    run(context.worker(line), job, done);
+  }
+
+  private <T> void run(Worker worker, Worker.Job<T> job, Consumer<T> done) {
+    long number = ++started;
+    running.add(number);
+    worker.submit(
+        job,
+        value -> {
+          running.remove(number);
+          while (!deferred.isEmpty() && running.floor(deferred.peek().afterJob()) == null) {
+            deferred.poll().task().run();
+          }
+          if (!closed) {
+            done.accept(value);
+          }
+        });
+  }
+
+  public void write(Change change) {
+    run(
+        Line.WRITE,
+        () -> {
+          change.run();
+          return change;
+        },
+        done -> {});
+  }
+
+  /**
+   * Work that the shard can't go on without. It is repeated for as long as the disk gives errors.
+   * Damage is reported, and the shard is then rebuilt.
+   */
+  public <T> void read(Line line, Reading<T> reading, Consumer<T> done) {
+    run(line, () -> readOnce(reading, done, onDamage), Runnable::run);
+  }
+
+  /** Work that is given up at the disk's first error, so that it holds up no other. */
+  public <T> void tryToRead(
+      Line line,
+      Reading<T> reading,
+      Consumer<T> done,
+      Consumer<DamagedException> damaged,
+      Consumer<DiskUnavailableException> failed) {
+    tryToRead(line, "", reading, done, damaged, failed);
+  }
+
+  /** The same, for a query of this token. */
+  public <T> void tryToRead(
+      Line line,
+      String token,
+      Reading<T> reading,
+      Consumer<T> done,
+      Consumer<DamagedException> damaged,
+      Consumer<DiskUnavailableException> failed) {
+    this.<Runnable>run(
+        context.worker(line, token),
+        () -> {
+          try {
+            return readOnce(reading, done, damaged);
+          } catch (DiskUnavailableException e) {
+            return () -> failed.accept(e);
+          }
+        },
+        Runnable::run);
+  }
+
+  /** Returns what is to be done on the loop. */
+  private <T> Runnable readOnce(
+      Reading<T> reading, Consumer<T> done, Consumer<DamagedException> damaged) throws IOException {
+    try (Archive archive = context.openArchive()) {
+      T value = reading.from(archive);
+      return () -> done.accept(value);
+    } catch (DamagedException e) {
+      return () -> damaged.accept(e);
+    }
+  }
+
+  /** Runs the task once all jobs that have been started so far are over. */
+  void afterRunning(Runnable task) {
+    if (running.isEmpty()) {
+      task.run();
+    } else {
+      deferred.add(new Deferred(started, task));
+    }
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** From now on no job reports back. */
+  public void close() {
+    closed = true;
+  }
+}

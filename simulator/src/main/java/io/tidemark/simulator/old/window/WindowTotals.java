@@ -1,0 +1,290 @@
+package io.tidemark.simulator.old.window;
+
+import io.tidemark.cluster.KeyHash;
+import io.tidemark.host.TableHash;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultWriter;
+import io.tidemark.result.Totals;
+import io.tidemark.time.Stamp;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * The running totals of one window, a row for each key. Every total is a plain sum over events, so
+ * the order of arrival can't matter, and an event can be taken out again.
+ */
+public final class WindowTotals {
+  private static final int COUNT = 0;
+  private static final int SUM = 1;
+  private static final int SIGNALS = 2;
+  private static final int VERSION = 3;
+
+  /** How far the bounds lie from the sum, and the events that touch but are filed elsewhere. */
+  private static final int LOW = 0;
+
+  private static final int HIGH = 1;
+  private static final int OVERLAPPING = 2;
+  private static final int KEY_HASH = 3;
+  private static final int WIDTH = 4;
+
+  private final TableHash hash;
+  private final KeyDictionary keys = new KeyDictionary();
+
+  /** What every event changes. It is kept narrow, since each cache line is waited for. */
+  private long[] cells = new long[4 * WIDTH];
+
+  /** What only new keys change, and events that straddle an edge. */
+  private long[] edges = new long[4 * WIDTH];
+
+  /**
+   * How many times 2^64 a sum lacks, by its place. Empty but for a key with over 92 million events.
+   */
+  private final Map<Place, Long> carries = new HashMap<>();
+
+  private record Place(int at, boolean inEdges) {}
+
+  private long startMicros;
+  private long endMicros;
+
+  public WindowTotals(long startMicros, long endMicros, TableHash hash) {
+
+    this.hash = hash;
+    this.startMicros = startMicros;
+    this.endMicros = endMicros;
+  }
+
+  /** The key's row, made if need be. {@code keyHash} is the lower half of its {@link TableHash}. */
+  public int row(int keyHash, byte[] key, int offset, int length) {
+    int known = keys.size();
+    int row = keys.intern(keyHash, key, offset, length);
+    if (row == known) {
+      if (row * WIDTH == cells.length) {
+        cells = Arrays.copyOf(cells, (row + row / 2 + 1) * WIDTH);
+        edges = Arrays.copyOf(edges, cells.length);
+      }
+      edges[row * WIDTH + KEY_HASH] = KeyHash.hash(key, offset, length);
+    }
+    return row;
+  }
+
+  /**
+   * Adds an event that touches this window, or with a {@code weight} of -1 takes it out.
+   *
+   * @param signal 1 for a signal, whose amount is 0, and 0 for an authorization
+   * @param version lets {@link #encodeChanges} find the row
+   */
+  public void add(
+      int row, long earliest, long latest, int signal, long amount, int weight, long version) {
+    int at = row * WIDTH;
+    long midpoint = Stamp.midpoint(earliest, latest);
+    long filed = midpoint >= startMicros && midpoint < endMicros ? weight : 0;
+    cells[at + COUNT] += filed * (1 - signal);
+    cells[at + SIGNALS] += filed * signal;
+    addCents(cells, at + SUM, filed * amount);
+    cells[at + VERSION] = version;
+    if (earliest < startMicros || latest >= endMicros) {
+      addCents(edges, at + LOW, weight * Math.min(amount, 0) - filed * amount);
+      addCents(edges, at + HIGH, weight * Math.max(amount, 0) - filed * amount);
+      edges[at + OVERLAPPING] += weight - filed;
+    }
+  }
+
+  private void addCents(long[] table, int at, long cents) {
+    long before = table[at];
+    long after = before + cents;
+    table[at] = after;
+    if (((before ^ after) & (cents ^ after)) < 0) {
+      carries.merge(new Place(at, table == edges), (long) Long.signum(cents), Long::sum);
+    }
+  }
+
+  private BigInteger cents(long[] table, int at) {
+    return BigInteger.valueOf(carries.getOrDefault(new Place(at, table == edges), 0L))
+        .shiftLeft(Long.SIZE)
+        .add(BigInteger.valueOf(table[at]));
+  }
+
+  /** Reads where some keys probably lie, so that their cache misses overlap. Spoils the hashes. */
+  public long touch(int[] hashes, int count) {
+    for (int i = 0; i < count; i++) {
+      hashes[i] = keys.guess(hashes[i]);
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += keys.head(hashes[i]) + cells[hashes[i] * WIDTH] + cells[hashes[i] * WIDTH + VERSION];
+    }
+    return sum;
+  }
+
+  private int find(String key) {
+    byte[] name = key.getBytes(StandardCharsets.UTF_8);
+    return keys.find((int) hash.of(name, 0, name.length), name, 0, name.length);
+  }
+
+  public boolean has(String key) {
+    return find(key) >= 0;
+  }
+
+  public Totals of(String key) {
+    int at = find(key) * WIDTH;
+    return at < 0 ? Totals.ZERO : totalsAt(at);
+  }
+
+  private Totals totalsAt(int at) {
+    BigInteger sum = cents(cells, at + SUM);
+    return Totals.of(
+        cells[at + COUNT],
+        sum,
+        sum.add(cents(edges, at + LOW)),
+        sum.add(cents(edges, at + HIGH)),
+        cells[at + SIGNALS]);
+  }
+
+  /** Writes a row's pairs after its totals. */
+  public interface PairWriter {
+    PairWriter NONE = (row, out) -> {};
+
+    void write(int row, ResultWriter out);
+  }
+
+  /** A block's bytes: the wanted keys that a counted event touches. */
+  public byte[] encode(KeyFilter filter, PairWriter pairs) {
+    return encode(this::isTouched, true, filter, pairs);
+  }
+
+  /** About the size of a block with all keys. */
+  public long encodedBytes() {
+    long bytes = 0;
+    for (int row = 0; row < keys.size(); row++) {
+      bytes += keys.length(row) + 24;
+    }
+    return bytes;
+  }
+
+  /**
+   * The results that {@link #encode} gives for all keys, in the order of the keys, and cut after
+   * each {@code partBytes}. No part is empty.
+   */
+  public List<byte[]> encodeInParts(PairWriter pairs, int partBytes) {
+    int[] rows = IntStream.range(0, keys.size()).filter(this::isTouched).toArray();
+    IntArrays.mergeSort(rows, this::compareKeys);
+    List<byte[]> parts = new ArrayList<>();
+    for (int next = 0; next < rows.length; ) {
+      ResultWriter out = new ResultWriter(256);
+      do {
+        write(rows[next++], pairs, out);
+      } while (next < rows.length && out.size() < partBytes);
+      parts.add(out.toBytes());
+    }
+    return parts;
+  }
+
+  private int compareKeys(int row, int other) {
+    int from = keys.offset(row);
+    int otherFrom = keys.offset(other);
+    return Arrays.compareUnsigned(
+        keys.array(),
+        from,
+        from + keys.length(row),
+        keys.array(),
+        otherFrom,
+        otherFrom + keys.length(other));
+  }
+
+  /** The wanted keys that changed after {@code version}, even if they went back to zero. */
+  public byte[] encodeChanges(long version, KeyFilter filter, PairWriter pairs) {
+    return encode(row -> cells[row * WIDTH + VERSION] > version, version == 0, filter, pairs);
+  }
+
+  /** How many rows encoding reads: it looks up the named keys, unless a scan is shorter. */
+  public int rowsRead(KeyFilter filter) {
+    return filter.shares() == 0 ? Math.min(filter.keys().size(), keys.size()) : keys.size();
+  }
+
+  private boolean isTouched(int row) {
+    int at = row * WIDTH;
+    return cells[at + COUNT] + cells[at + SIGNALS] + edges[at + OVERLAPPING] > 0;
+  }
+
+  private byte[] encode(IntPredicate due, boolean mostAre, KeyFilter filter, PairWriter pairs) {
+    ResultWriter out =
+        new ResultWriter(mostAre && filter.shares() > 0 ? 24 * keys.size() / filter.shares() : 256);
+    if (rowsRead(filter) < keys.size()) {
+      filter.keys().stream()
+          .mapToInt(this::find)
+          .filter(row -> row >= 0 && due.test(row))
+          .distinct()
+          .forEach(row -> write(row, pairs, out));
+      return out.toBytes();
+    }
+    for (int row = 0; row < keys.size(); row++) {
+      if (due.test(row)
+          && filter.accepts(
+              edges[row * WIDTH + KEY_HASH], keys.array(), keys.offset(row), keys.length(row))) {
+        write(row, pairs, out);
+      }
+    }
+    return out.toBytes();
+  }
+
+  private void write(int row, PairWriter pairs, ResultWriter out) {
+    int at = row * WIDTH;
+    if (carries.isEmpty()
+        && isSmall(cells[at + SUM])
+        && isSmall(edges[at + LOW])
+        && isSmall(edges[at + HIGH])) {
+      out.totals(
+          keys.array(),
+          keys.offset(row),
+          keys.length(row),
+          cells[at + COUNT],
+          cells[at + SUM],
+          cells[at + SUM] + edges[at + LOW],
+          cells[at + SUM] + edges[at + HIGH],
+          cells[at + SIGNALS]);
+    } else {
+      out.totals(keys.array(), keys.offset(row), keys.length(row), totalsAt(at));
+    }
+    pairs.write(row, out);
+  }
+
+  private static boolean isSmall(long cents) {
+    return cents > -(1L << 61) && cents < 1L << 61;
+  }
+
+  public long startMicros() {
+    return startMicros;
+  }
+
+  /** The keys, numbered by row, under the lower halves of their hashes. */
+  public KeyDictionary keys() {
+    return keys;
+  }
+
+  public long memoryBytes() {
+    return keys.memoryBytes() + 16L * cells.length;
+  }
+
+  /** Whether most of its room went unused, so that it is not worth using again. */
+  public boolean isOversized() {
+    return cells.length > 4 * WIDTH * (keys.size() + 16);
+  }
+
+  /** Empties the table for another window, keeping its arrays. */
+  public void reuseFor(long startMicros, long endMicros) {
+    Arrays.fill(cells, 0, keys.size() * WIDTH, 0);
+    Arrays.fill(edges, 0, keys.size() * WIDTH, 0);
+    keys.clear();
+    carries.clear();
+    this.startMicros = startMicros;
+    this.endMicros = endMicros;
+  }
+}
