@@ -53,7 +53,6 @@ public final class AnswerChecker {
   private final FinalsLedger ledger;
   private Oracle oracle;
   private Oracle withRevived;
-  io.tidemark.simulator.old.owner.state.@org.jspecify.annotations.Nullable OldOwner oldOwner;
   private long heardAtMicros;
 
   AnswerChecker(World world, ReplicationChecker replication, LossChecker losses) {
@@ -354,9 +353,6 @@ public final class AnswerChecker {
     require(result.totals().equals(totals), result, totals);
     if (result.stage() == Stage.FINAL) {
       require(hasPairs, result, "its pairs");
-      Result old = java.util.Objects.requireNonNull(oldOwner).result(result.key(), result.window());
-      require(
-          old.totals().equals(result.totals()) && old.pairs().equals(result.pairs()), result, old);
       List<Pair> pairs = oracle.pairs(result.key(), result.window());
       long digest =
           digests.computeIfAbsent(

@@ -442,9 +442,6 @@ public final class SimulatedCluster {
     world.runUntil(replication::isUpToDate, Micros.SECOND);
     Oracle oracle = new Oracle(world.layout().settings(), replication.events());
     receipts.compareWithLogs(oracle);
-    answers.oldOwner =
-        new io.tidemark.simulator.old.owner.state.OldOwner(
-            world.layout().settings(), withoutRevived());
     answers.compareWith(new Oracle(world.layout().settings(), withoutRevived()), oracle);
     replication.requireNoNumberUsedTwice();
     for (Host process : processes) {

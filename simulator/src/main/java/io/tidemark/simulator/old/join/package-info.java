@@ -1,2 +1,0 @@
-/** Pairs of authorizations and signals: counted by sweeps, listed in pages, never stored. Pure. */
-package io.tidemark.simulator.old.join;
