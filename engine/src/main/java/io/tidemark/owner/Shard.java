@@ -39,11 +39,9 @@ final class Shard {
   /**
    * How a shard stands.
    *
-   * @param owedBytes work that the shard must get through before it is given more
    * @param exactFromMicros the first window that the shard has the events to compute
    */
   record ShardStatus(
-      long owedBytes,
       long workedBeforeMicros,
       long storedBeforeMicros,
       long syncedBeforeMicros,
@@ -51,7 +49,6 @@ final class Shard {
       long exactFromMicros) {
     static final ShardStatus NONE =
         new ShardStatus(
-            0,
             Micros.BEGINNING,
             Micros.BEGINNING,
             Micros.BEGINNING,
@@ -226,6 +223,8 @@ final class Shard {
     state.settleBefore(Math.min(fedBeforeMicros, open.deduplicator().settledBeforeMicros()));
     open.finalizer().advance();
     open.queries().wake();
+    open.evictor().makeRoom();
+    tellWhatIsOwed(open);
     if (current && state.totalsFinalBeforeMicros() > totalsFinalBefore) {
       context.host.reached(Milestone.COMPUTED, state.totalsFinalBeforeMicros());
     }
@@ -235,6 +234,10 @@ final class Shard {
     }
   }
 
+  private void tellWhatIsOwed(Open open) {
+    handle.owes(open.deduplicator().pendingCheckBytes(), open.evictor().owedBytes());
+  }
+
   private void report() {
     reportDue = false;
     if (!(stage instanceof Open open)) {
@@ -242,10 +245,10 @@ final class Shard {
     }
     PartitionState state = open.state();
     open.evictor().tidy();
+    tellWhatIsOwed(open);
     handle.resume();
     handle.reported(
         new ShardStatus(
-            open.deduplicator().pendingCheckBytes(),
             open.finalizer().workedBeforeMicros(),
             state.storedBeforeMicros(),
             open.finalizer().syncedBeforeMicros(),

@@ -54,6 +54,11 @@ final class ShardHandle {
   /** Set if the last task is a delivery. The shard's loop empties it when it begins that. */
   private @Nullable AtomicReference<@Nullable Progress> lastDelivery;
 
+  /** Work that the shard must get through before it is given more. It sets this itself too. */
+  private volatile long checkBytes;
+
+  private volatile long spillBytes;
+
   private ShardGroup shardGroup;
   private List<SavedBatch> gathered = new ArrayList<>();
   private Shard.ShardStatus report = Shard.ShardStatus.NONE;
@@ -84,7 +89,12 @@ final class ShardHandle {
   }
 
   long backlogBytes() {
-    return untakenBytes.get() + report.owedBytes();
+    return untakenBytes.get() + checkBytes + spillBytes;
+  }
+
+  /** Whether the node is over its budget, and this shard waits for the disk to take a spill. */
+  boolean isBehindWithSpills() {
+    return spillBytes > 0;
   }
 
   long fedBytes() {
@@ -272,6 +282,11 @@ final class ShardHandle {
       paused = false;
       context.loop.execute(this::runQueued);
     }
+  }
+
+  void owes(long forChecks, long forSpills) {
+    checkBytes = forChecks;
+    spillBytes = forSpills;
   }
 
   void took(long bytes) {

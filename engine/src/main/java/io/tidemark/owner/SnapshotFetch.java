@@ -153,7 +153,7 @@ final class SnapshotFetch {
     // All of a node's partitions may be copied at once.
     long shareBytes = shard.context.memory.evenShareOf(Feeds.queueLimitBytes(host));
     return levelAtMicros == Micros.BEGINNING
-        ? shard.backlogBytes() <= shareBytes
+        ? shard.backlogBytes() <= shareBytes && !shard.isBehindWithSpills()
         : state == State.LEVEL && host.loop().nowMicros() - levelAtMicros > announcePeriodMicros();
   }
 

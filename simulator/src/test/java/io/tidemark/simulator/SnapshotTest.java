@@ -2,12 +2,14 @@ package io.tidemark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.batch.ByteColumn;
+import io.tidemark.batch.EventColumns;
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
-import io.tidemark.event.EventCursor;
 import io.tidemark.host.Counter;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.SizeLimit;
@@ -21,8 +23,10 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -409,18 +413,36 @@ class SnapshotTest {
     return world.nowMicros() - start;
   }
 
-  /** Changes the first event's id in a chunk of the partition, and drops no message. */
+  /** Changes an event's id in a chunk of the partition, and drops no message. */
   private static boolean changeAnId(byte[] message) {
     WireReader in = new WireReader(message);
     if (isChunkOfPartition(message)) {
       in.skip(3 + Long.BYTES);
       int length = in.bool() ? in.natural() : 0;
-      EventCursor event = new EventCursor(message, in.position(), length);
-      if (event.next()) {
-        message[event.idOffset()] ^= 1;
+      if (length > 0) {
+        EventColumns events = new SavedBatch(message, in.position(), length).toColumns();
+        ByteColumn ids = events.ids();
+        byte[] before = Arrays.copyOf(ids.bytes(), ids.sizeBytes());
+        // Ids are the last column but for devices, so the first change from the end that shows in
+        // them is in one.
+        for (int at = in.position() + length - 1;
+            !changesIds(message, at, in.position(), length, before); ) {
+          message[at--] ^= 1;
+        }
       }
     }
     return false;
+  }
+
+  /** Flips a bit of a batch, and says whether that has made other ids of it. */
+  private static boolean changesIds(byte[] message, int at, int offset, int length, byte[] before) {
+    message[at] ^= 1;
+    try {
+      ByteColumn ids = new SavedBatch(message, offset, length).toColumns().ids();
+      return !Arrays.equals(before, 0, before.length, ids.bytes(), 0, ids.sizeBytes());
+    } catch (MalformedException e) {
+      return false;
+    }
   }
 
   private static boolean isChunkOfPartition(byte[] message) {

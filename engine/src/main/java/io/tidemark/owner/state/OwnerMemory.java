@@ -96,6 +96,11 @@ public final class OwnerMemory {
       return budget.roomBytes(Use.STATE) <= 0 && account.bytes() > unhinderedBytes();
     }
 
+    /** This shard's part of what all hold beyond the budget. */
+    long overdrawnBytes() {
+      return evenShareOf(Math.max(0, -budget.roomBytes(Use.STATE)));
+    }
+
     /** How far totals that now take so much may grow in one step. */
     long totalsLimitBytes(long totalsBytes) {
       return Math.max(
