@@ -65,3 +65,8 @@ In the last run the most resident memory was 438 MB, and there was one full coll
 
 A relay drops a lane's doubled entries by their numbers, before it looks at any event. An owner can't do the same for two relays of one row: their batches differ, and
 name no entries. Labels on every section would cost more bytes in a large cluster than the rare doubled feed costs. So those events still reach the table of ids.
+
+## Tests
+
+`SmallHeapsTest` runs the workload on real processes, with a stall of 45 s in heaps of 192 MB. The code from before lost three nodes in it. `MemoryBudgetStoriesTest` plays a stall and a hung disk with a budget of 1 MB,
+and finds the plant `credit-beyond-the-budget`. Every seed checks `MEMORY_BOUNDED`, but a seed saves only some hundred events, so that mostly guards the caches.
