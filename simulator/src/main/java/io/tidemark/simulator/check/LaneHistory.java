@@ -36,6 +36,8 @@ final class LaneHistory {
   private long frontier = Micros.BEGINNING;
   private long reachMicros = Micros.BEGINNING;
 
+  private int largestEntryBytes;
+
   LaneHistory(int lane) {
     this.lane = lane;
   }
@@ -174,7 +176,12 @@ final class LaneHistory {
     return entry.events().toEvents();
   }
 
+  int largestEntryBytes() {
+    return largestEntryBytes;
+  }
+
   private void add(LaneEntry entry) {
+    largestEntryBytes = Math.max(largestEntryBytes, entry.sizeBytes());
     entries.add(new LaneEntry(entry.bytes().clone()));
     for (Event event : eventsOf(entry)) {
       long earliest = event.savedStamp().earliest();

@@ -564,4 +564,8 @@ public final class ReplicationChecker {
       }
     }
   }
+
+  int largestEntryBytes() {
+    return histories.stream().mapToInt(LaneHistory::largestEntryBytes).max().orElse(0);
+  }
 }

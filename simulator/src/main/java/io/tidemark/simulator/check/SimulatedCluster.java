@@ -487,7 +487,7 @@ public final class SimulatedCluster {
     nodes.put(self, Node.open(host, segmentBytes));
     opening = false;
     replication.watch(host, nodes.get(self).lanes());
-    MemoryMonitor.watch(host);
+    MemoryMonitor.watch(host, replication::largestEntryBytes);
     if (allowances.isDamaged(self)) {
       whenWhole(self, allowances.repairing(self));
     }
