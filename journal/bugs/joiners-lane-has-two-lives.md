@@ -8,6 +8,7 @@ A holder heard its own earlier incarnation, took itself for replaced, and exited
 **Cause.** A joining node asked only its lane's holders and first stand-ins, though every member has a directory.
 
 **Fix.** It asks every member that is not away, as a founder does. If one knows the lane, that is stranded, and an accepted loss gives it a new generation.
+At first it also waited `away_after` for each other joining node that had not been started, which `AbandonedLaneTest` showed. Those now get one round trip.
 
 **Three false alarms.** If nobody knows the first life, the lane rightly begins again. Seeds 42000944 and 42005080 then failed `LOGS_AGREE`, because the check forgot the first life only entry by entry, and only while the node was joining.
 In `--disasters` seed 52000149 every disk was lost, and only the nodes' own layouts had it joining again.

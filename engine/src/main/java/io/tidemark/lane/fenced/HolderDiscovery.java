@@ -75,11 +75,18 @@ final class HolderDiscovery {
     }
     if (joining
         ? holders.firstStandIns().stream().allMatch(node -> hasAnswered(node) || isAway(node))
-            && unheardFounders()
-                .allMatch(node -> isAway(node) || !shared.available().isAvailable(node))
+            && unheardFounders().noneMatch(this::isAwaitedByJoiner)
         : unheardFounders().findAny().isEmpty() && askToBegin()) {
       holders.adopt(LaneConfiguration.founding(holders.usual()));
     }
+  }
+
+  /** Another joining node may never have been started, so it only gets the time to answer. */
+  private boolean isAwaitedByJoiner(int node) {
+    boolean mayNotRun =
+        host.layout().state(node) == MemberState.JOINING
+            && holders.peer(node).silenceMicros() > Timing.ROUND_TRIP_MICROS + Timing.TICK_MICROS;
+    return !mayNotRun && !isAway(node) && shared.available().isAvailable(node);
   }
 
   private boolean askToBegin() {
