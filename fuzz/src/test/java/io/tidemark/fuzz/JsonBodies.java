@@ -28,14 +28,14 @@ final class JsonBodies implements FuzzTarget {
   public void read(byte[] input) {
     byte[] longer = Arrays.copyOf(input, input.length + BEYOND.length);
     System.arraycopy(BEYOND, 0, longer, input.length, BEYOND.length);
-    String expected =
-        outcome(
-            () -> PostedEvents.parseWithJackson(input.clone(), input.length, Settings.DEFAULTS));
+    String expected = outcome(() -> of(input.clone(), input.length).readWithJackson());
     for (byte[] body : List.of(input.clone(), longer)) {
-      assertThat(
-              outcome(() -> PostedEvents.parse(body, input.length, Settings.DEFAULTS, any -> {})))
-          .isEqualTo(expected);
+      assertThat(outcome(() -> of(body, input.length).read())).isEqualTo(expected);
     }
+  }
+
+  private static PostedEvents of(byte[] body, int length) {
+    return new PostedEvents(body, length, Settings.DEFAULTS, bytes -> {});
   }
 
   private static String outcome(Supplier<PostedEvents> parser) {
@@ -55,6 +55,9 @@ final class JsonBodies implements FuzzTarget {
             "[{'id':'a1','key':'m','kind':'authorization','amount':-1250,'sent':1800000000000000}]",
             "[{'id': '00ff', 'key': 'Caf\\u00e9 \\ud83d\\ude00\\/', 'kind': 'signal', 'device': null,"
                 + " 'sent': 0}, {'kind': 'signal', 'key': 'Caf\u00e9', 'id': 'b', 'device': 'd\\\\\\''}]",
+            "["
+                + "{'id': 'x', 'key': 'm', 'sent': 5, 'kind': 'signal'}, ".repeat(3)
+                + "{'id': 'y', 'key': 'm', 'sent': 5, 'kind': 'authorization', 'amount': 1}]",
             "[\n\t{'id':'s','key':'m','kind':'signal','earliest':999999999999999998,\r\n"
                 + "'latest':999999999999999999}\n]\n",
             "[{'id':'a\\'','key':'m','kind':'signal','note':[{'a':'}'}]},"

@@ -21,7 +21,7 @@ public final class JsonExecutor {
           new LinkedBlockingQueue<>(),
           new DefaultThreadFactory("http-json", true));
 
-  private static final int SMALL_BYTES = 16 << 10;
+  private static final int SMALL_BYTES = 8 << 10;
 
   private JsonExecutor() {}
 

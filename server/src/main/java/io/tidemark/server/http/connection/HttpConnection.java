@@ -210,7 +210,7 @@ public final class HttpConnection extends ChannelDuplexHandler {
     request = head;
     rejection = null;
     try {
-      admitted = router.admit(head, client);
+      admitted = router.admit(head, client, context.executor());
     } catch (LimitException full) {
       hangUp(Problem.of(full));
       return;

@@ -12,6 +12,7 @@ import io.tidemark.server.runtime.Caller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 
 /**
  * Decides from a request's head alone who serves it, so that an anonymous client's body is never
@@ -28,7 +29,7 @@ public final class HttpRouter {
     this.guard = guard;
   }
 
-  Admitted admit(HttpRequest request, ClientConnection client) {
+  Admitted admit(HttpRequest request, ClientConnection client, Executor thread) {
     guard.refuseOtherSites(request);
     Caller caller = guard.callerOf(request.headers());
     client.identify(caller);
@@ -45,7 +46,7 @@ public final class HttpRouter {
             new RequestBody(route.maxBodyBytes(), HttpUtil.getContentLength(request, 0L), lease);
         return new Admitted(
             route.endpoint(),
-            new HttpCall(caller, named, target.query(), request.headers(), body, lease));
+            new HttpCall(caller, named, target.query(), request.headers(), body, lease, thread));
       } else if (named != null) {
         allowed.add(route.method());
       }

@@ -12,7 +12,6 @@ import io.tidemark.server.http.call.Json;
 import io.tidemark.server.http.call.JsonExecutor;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.RequestBody;
-import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.Resource;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -22,6 +21,12 @@ import java.util.concurrent.Executor;
 
 /** What producers call: events and holds. */
 public final class IngestCalls {
+  /**
+   * Plain events of up to this size are read and answered where they arrive: that takes under a
+   * millisecond, and spares two wake-ups.
+   */
+  private static final int PLAIN_AT_ONCE_BYTES = 256 << 10;
+
   private final EngineGateway engine;
   private final RefusalBudget refusals = new RefusalBudget(() -> System.nanoTime() / 1_000);
 
@@ -32,11 +37,22 @@ public final class IngestCalls {
   public CompletableFuture<HttpReply> events(HttpCall call) {
     RequestBody body = call.body();
     Executor worker = JsonExecutor.forBody(call);
-    return CompletableFuture.supplyAsync(() -> parse(body, call.lease()), worker)
-        .thenCompose(batch -> submit(batch, call).thenApplyAsync(batch::reply, worker));
+    if (body.length() > PLAIN_AT_ONCE_BYTES) {
+      return CompletableFuture.supplyAsync(() -> admit(call).read(), worker)
+          .thenCompose(batch -> save(batch, call, worker));
+    }
+    PostedEvents batch = admit(call);
+    return batch.readIfAllPlain()
+        ? save(batch, call, call.connectionThread())
+        : CompletableFuture.supplyAsync(batch::read, worker)
+            .thenCompose(read -> save(read, call, worker));
   }
 
-  private PostedEvents parse(RequestBody body, Lease lease) {
+  private CompletableFuture<HttpReply> save(PostedEvents batch, HttpCall call, Executor replier) {
+    return submit(batch, call).thenApplyAsync(batch::reply, replier);
+  }
+
+  private PostedEvents admit(HttpCall call) {
     if (refusals.isSpent()) {
       engine.counters().add(Refusal.OVERLOADED, 1);
       throw Problem.refused(
@@ -44,11 +60,11 @@ public final class IngestCalls {
           "This node is being sent far more than the cluster can take. Nothing was read or saved."
               + " Slow down, and send it again.");
     }
-    return PostedEvents.parse(
-        body.array(),
-        body.length(),
+    return new PostedEvents(
+        call.body().array(),
+        call.body().length(),
         engine.settings(),
-        bytes -> lease.take(Resource.REQUEST_BYTES, bytes));
+        bytes -> call.lease().take(Resource.REQUEST_BYTES, bytes));
   }
 
   private CompletableFuture<List<Receipts>> submit(PostedEvents batch, HttpCall call) {

@@ -10,6 +10,7 @@ import io.tidemark.wire.LittleEndian;
 import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.stream.LongStream;
 
 /**
  * Reads well-formed events straight from the bytes of a JSON body, several times faster than
@@ -26,6 +27,7 @@ final class PlainEventReader {
   private static final int SENT = Event.MEMBERS.indexOf("sent");
   private static final int EARLIEST = Event.MEMBERS.indexOf("earliest");
   private static final int LATEST = Event.MEMBERS.indexOf("latest");
+  private static final int START = Event.MEMBERS.size();
   private static final int NEEDED = 1 << ID | 1 << KEY | 1 << KIND;
 
   /** Each member's name in quotes, its first eight bytes, and a mask of those that it has. */
@@ -41,6 +43,9 @@ final class PlainEventReader {
   private static final long EACH_BYTE = 0x0101010101010101L;
   private static final long TOP_BITS = EACH_BYTE << 7;
 
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(9).toArray();
+
   /** Any number with no more fits in a long. */
   private static final int MAX_DIGITS = 18;
 
@@ -52,6 +57,16 @@ final class PlainEventReader {
   private final RowParts.Text kind = new RowParts.Text();
   private final long[] numbers = new long[NAMES.length];
   private int at;
+
+  /**
+   * A producer writes all its events alike. So after each member, and at the start, this remembers
+   * the bytes that last led to the next value, such as {@code , "key": }, and whose value that was.
+   */
+  private final Lead[] leads = new Lead[START + 1];
+
+  /** Up to 16 bytes, as two words and their masks. */
+  private record Lead(
+      long first, long firstMask, long second, long secondMask, int length, int member) {}
 
   PlainEventReader(byte[] body, int length, Settings settings) {
     this.body = body;
@@ -103,7 +118,7 @@ final class PlainEventReader {
   /** Reads the next element if it is a plain event. If not, it stays where it was. */
   boolean readEvent() {
     int start = at;
-    if (take('{') && readMembers()) {
+    if (readMembers()) {
       return true;
     }
     at = start;
@@ -113,21 +128,59 @@ final class PlainEventReader {
   private boolean readMembers() {
     int seen = 0;
     int given = 0;
-    do {
-      int member = readName();
-      if (member < 0 || (seen & 1 << member) != 0 || !take(':')) {
+    int member = START;
+    while ((member = readLead(member)) >= 0) {
+      if ((seen & 1 << member) != 0) {
         return false;
       }
       seen |= 1 << member;
-      skipSpace();
       if (peek() == 'n' && take(NULL)) {
         continue;
       } else if (!readValue(member)) {
         return false;
       }
       given |= 1 << member;
-    } while (take(','));
+    }
     return take('}') && (given & NEEDED) == NEEDED && finish(given);
+  }
+
+  /** Goes to the next value, and returns its member. If none follows, it gives -1 and stays. */
+  private int readLead(int previous) {
+    long first = LittleEndian.getLongOrLess(body, at);
+    long second = LittleEndian.getLongOrLess(body, at + Long.BYTES);
+    Lead last = leads[previous];
+    if (last != null
+        && (first & last.firstMask) == last.first
+        && (second & last.secondMask) == last.second) {
+      at += last.length;
+      if (peek() <= ' ') {
+        skipSpace();
+      }
+      return last.member;
+    }
+    return peek() == '}' ? -1 : readNewLead(previous, first, second);
+  }
+
+  private int readNewLead(int previous, long first, long second) {
+    int start = at;
+    int member = take(previous == START ? '{' : ',') ? readName() : -1;
+    if (member < 0 || !take(':')) {
+      at = start;
+      return -1;
+    }
+    skipSpace();
+    if (at - start <= 2 * Long.BYTES) {
+      long firstMask = maskOf(at - start);
+      long secondMask = maskOf(at - start - Long.BYTES);
+      leads[previous] =
+          new Lead(
+              first & firstMask, firstMask, second & secondMask, secondMask, at - start, member);
+    }
+    return member;
+  }
+
+  private static long maskOf(int bytes) {
+    return bytes >= Long.BYTES ? -1 : (1L << (Byte.SIZE * Math.max(0, bytes))) - 1;
   }
 
   private boolean finish(int given) {
@@ -197,15 +250,13 @@ final class PlainEventReader {
 
   /** Goes to the next quote or backslash, eight bytes at a time. */
   private void skipUnescaped() {
-    for (; at < end; at += Long.BYTES) {
-      long word = LittleEndian.getLongOrLess(body, at);
+    int next = at;
+    for (int plain = Long.BYTES; plain == Long.BYTES && next < end; next += plain) {
+      long word = LittleEndian.getLongOrLess(body, next);
       long found = firstZero(word ^ '"' * EACH_BYTE) | firstZero(word ^ '\\' * EACH_BYTE);
-      if (found != 0) {
-        at += Long.numberOfTrailingZeros(found) / Byte.SIZE;
-        break;
-      }
+      plain = Long.numberOfTrailingZeros(found) / Byte.SIZE;
     }
-    at = Math.min(at, end);
+    at = Math.min(next, end);
   }
 
   /** Its lowest bit lies in the first byte that is zero. */
@@ -243,21 +294,25 @@ final class PlainEventReader {
     boolean negative = peek() == '-';
     int start = negative ? at + 1 : at;
     long value = 0;
-    for (at = start; at + Long.BYTES <= end; at += Long.BYTES) {
-      long digits = LittleEndian.getLong(body, at) ^ '0' * EACH_BYTE;
-      if ((((digits + 0x76 * EACH_BYTE) | digits) & TOP_BITS) != 0) {
-        break;
+    int next = start;
+    for (int count = Long.BYTES; count == Long.BYTES && next < end; next += count) {
+      long digits = LittleEndian.getLongOrLess(body, next) ^ '0' * EACH_BYTE;
+      count =
+          Long.numberOfTrailingZeros(((digits + 0x76 * EACH_BYTE) | digits) & TOP_BITS) / Byte.SIZE;
+      if (count > 0) {
+        value = value * POWERS_OF_TEN[count] + valueOf(digits << (Long.SIZE - Byte.SIZE * count));
       }
-      digits = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
-      digits = (digits * 100 + (digits >>> 16)) & 0x0000FFFF0000FFFFL;
-      value = value * 100_000_000 + ((digits * 10_000 + (digits >>> 32)) & 0xFFFFFFFFL);
     }
-    for (int next = peek(); next >= '0' && next <= '9'; next = peek()) {
-      value = value * 10 + (next - '0');
-      at++;
-    }
+    at = Math.min(next, end);
     numbers[member] = negative ? -value : value;
     return at > start && at - start <= MAX_DIGITS && (body[start] != '0' || at - start == 1);
+  }
+
+  /** Of eight digits, one in each byte, with the highest in the lowest byte. */
+  private static long valueOf(long digits) {
+    long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+    long fours = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (fours * 10_000 + (fours >>> 32)) & 0xFFFFFFFFL;
   }
 
   /**

@@ -62,31 +62,30 @@ public final class PostedEvents {
   private long neededBytes;
   private long chargedBytes;
 
-  private PostedEvents(byte[] body, int length, Settings settings, LongConsumer charge) {
+  /**
+   * Reads nothing yet. Reading may change the body.
+   *
+   * @param charge is told of the memory that the events and their receipts take, and may throw
+   */
+  public PostedEvents(byte[] body, int length, Settings settings, LongConsumer charge) {
     this.body = body;
     this.length = length;
     this.settings = settings;
     this.charge = charge;
   }
 
-  /**
-   * Reads a body, which it may change.
-   *
-   * @param charge is told of the memory that the events and their receipts take, and may throw
-   */
-  public static PostedEvents parse(
-      byte[] body, int length, Settings settings, LongConsumer charge) {
-    PostedEvents batch = new PostedEvents(body, length, settings, charge);
-    return batch.readPlainly() ? batch : batch.readWithJackson();
+  /** Takes a short time whatever the body is. If it returns false, {@link #read} is needed. */
+  boolean readIfAllPlain() {
+    return readPlainly(false);
   }
 
-  /** The same by the general parser alone, to check the quick one against. */
-  public static PostedEvents parseWithJackson(byte[] body, int length, Settings settings) {
-    return new PostedEvents(body, length, settings, bytes -> {}).readWithJackson();
+  public PostedEvents read() {
+    return readPlainly(true) ? this : readWithJackson();
   }
 
-  /** False if the body is not an array of mostly plain events, or is not valid JSON. */
-  private boolean readPlainly() {
+  /** False if the body is not valid JSON, or not an array of plain events, or mostly such. */
+  private boolean readPlainly(boolean takesUnusual) {
+    startOver();
     PlainEventReader in = new PlainEventReader(body, length, settings);
     if (!in.take('[')) {
       return false;
@@ -99,7 +98,9 @@ public final class PostedEvents {
         run().add(event);
         ids.add(body, event.id.offset - 1, event.id.length + 2);
         charge(EVENT_BYTES);
-      } else if (++unusual > FEW_UNUSUAL + ids.count() / UNUSUAL_ONE_IN || !readUnusual(in)) {
+      } else if (!takesUnusual
+          || ++unusual > FEW_UNUSUAL + ids.count() / UNUSUAL_ONE_IN
+          || !readUnusual(in)) {
         return false;
       }
     } while (in.take(','));
@@ -121,7 +122,8 @@ public final class PostedEvents {
     }
   }
 
-  private PostedEvents readWithJackson() {
+  /** By the general parser alone, which the quick one must agree with. */
+  public PostedEvents readWithJackson() {
     try {
       try {
         readAll();
@@ -157,11 +159,15 @@ public final class PostedEvents {
     }
   }
 
-  private void readAll() throws IOException {
+  private void startOver() {
     ids.truncate(0);
     malformed.clear();
     runs.clear();
     neededBytes = 0;
+  }
+
+  private void readAll() throws IOException {
+    startOver();
     try (JsonParser in = Json.FACTORY.createParser(body, 0, length)) {
       if (in.nextToken() != JsonToken.START_ARRAY) {
         throw Problem.malformed(

@@ -69,6 +69,7 @@ class IngestMemoryTest {
     Lease lease = ClientConnection.of(channel).newLease();
     var body = new RequestBody(RequestBody.MAX_BYTES, bytes, lease);
     body.append(Unpooled.wrappedBuffer(new byte[bytes]));
-    return new HttpCall(Caller.ANYONE, Map.of(), Map.of(), EmptyHttpHeaders.INSTANCE, body, lease);
+    return new HttpCall(
+        Caller.ANYONE, Map.of(), Map.of(), EmptyHttpHeaders.INSTANCE, body, lease, Runnable::run);
   }
 }

@@ -215,7 +215,7 @@ class ResultQueueTest {
       Lease lease = ClientConnection.of(channel).newLease();
       RequestBody body = new RequestBody(0, 0, lease);
       return new HttpCall(
-          Caller.ANYONE, Map.of(), Map.of(), EmptyHttpHeaders.INSTANCE, body, lease);
+          Caller.ANYONE, Map.of(), Map.of(), EmptyHttpHeaders.INSTANCE, body, lease, Runnable::run);
     }
 
     @Override
