@@ -46,7 +46,6 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
     return losses.epoch();
   }
 
-  /** An archive in the store is like one on a disk that took no part in the record. */
   @Override
   public Epoch epochOf(SeriesId series) {
     List<Epoch.Cut> cuts = new ArrayList<>();
@@ -56,10 +55,25 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
             .filter(ending -> ending.lane() == series.number())
             .forEach(ending -> cuts.add(new Epoch.Cut(ending.sinceMicros(), ending.kept())));
       } else if (!record.endings().isEmpty()) {
-        cuts.add(new Epoch.Cut(timeOf(record), record.unknownFromMicros()));
+        cuts.add(new Epoch.Cut(timeOf(record), archivesUntilMicros(record)));
       }
     }
     return new Epoch(cuts);
+  }
+
+  /**
+   * A stored window had all its events when it became final, so it is better than one that is
+   * computed from what is left. It must go only if the ended lanes can take events for it again.
+   */
+  private long archivesUntilMicros(LossRecord record) {
+    long resumedAtMicros =
+        record.endings().stream()
+            .mapToLong(ending -> ending.start().boundary().frontierMicros())
+            .min()
+            .orElseThrow();
+    return Math.min(
+        Micros.NEVER,
+        Math.max(record.unknownFromMicros(), layout.settings().windowOf(resumedAtMicros)));
   }
 
   private static long timeOf(LossRecord record) {

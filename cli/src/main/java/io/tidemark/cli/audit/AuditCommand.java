@@ -100,8 +100,8 @@ public final class AuditCommand implements Callable<Integer> {
       names = "--part",
       paramLabel = "I/N",
       description =
-          "Only share I of N, counted from 1: a slice of the time if --from and --to are given, and else some of the partitions.")
-  private String part = "1/1";
+          "Only share I of N, counted from 0: a slice of the time if --from and --to are given, and else some of the partitions.")
+  private String part = "0/1";
 
   @Option(
       names = "--records",

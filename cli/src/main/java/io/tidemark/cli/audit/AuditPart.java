@@ -12,28 +12,28 @@ import java.util.regex.Pattern;
  * slice of the lanes. Otherwise they could not agree on the slices while the history grows, so each
  * has some of the partitions.
  *
- * @param number from 1 to {@code count}
+ * @param number from 0, as the parts of a benchmark
  */
 public record AuditPart(int number, int count) {
-  public static final AuditPart WHOLE = new AuditPart(1, 1);
+  public static final AuditPart WHOLE = new AuditPart(0, 1);
 
   /** Reads {@code I/N}. */
   static AuditPart parse(String text) {
     Matcher match = Pattern.compile("(\\d{1,6})/(\\d{1,6})").matcher(text);
-    int number = match.matches() ? Integer.parseInt(match.group(1)) : 0;
-    if (number < 1 || number > Integer.parseInt(match.group(2))) {
+    int number = match.matches() ? Integer.parseInt(match.group(1)) : -1;
+    if (number < 0 || number >= Integer.parseInt(match.group(2))) {
       throw new SetupException(
-          "--part must be I/N with I from 1 to N, such as 3/8, and not " + text + ".");
+          "--part must be I/N with I from 0 to N - 1, such as 3/8, and not " + text + ".");
     }
     return new AuditPart(number, Integer.parseInt(match.group(2)));
   }
 
   boolean has(int partition, WindowSpan whole) {
-    return isByTime(whole) || partition % count == number - 1;
+    return isByTime(whole) || partition % count == number;
   }
 
   WindowSpan of(WindowSpan whole) {
-    return isByTime(whole) ? new WindowSpan(edge(whole, number - 1), edge(whole, number)) : whole;
+    return isByTime(whole) ? new WindowSpan(edge(whole, number), edge(whole, number + 1)) : whole;
   }
 
   private static boolean isByTime(WindowSpan whole) {

@@ -120,7 +120,7 @@ class ColdAuditTest {
     for (WindowSpan span :
         List.of(WindowSpan.ALL, new WindowSpan(START - SECOND, START + 110 * SECOND + 1))) {
       List<AuditReport> parts = new ArrayList<>();
-      for (int part = 1; part <= 7; part++) {
+      for (int part = 0; part < 7; part++) {
         parts.add(audit(span, new AuditPart(part, 7)));
       }
       assertThat(parts).allMatch(AuditReport::ok);
@@ -164,8 +164,8 @@ class ColdAuditTest {
 
   @Test
   void theCommandTellsMisuseFromDamage() {
-    assertThat(execute("--cold", "file:" + store, "--part", "2/2")).isZero();
-    assertThat(execute("--cold", "file:" + store, "--part", "0/2")).isEqualTo(2);
+    assertThat(execute("--cold", "file:" + store, "--part", "1/2")).isZero();
+    assertThat(execute("--cold", "file:" + store, "--part", "2/2")).isEqualTo(2);
     assertThat(execute("--cold", "file:" + store, "--identity", "00000002")).isEqualTo(2);
     assertThat(execute("--cold", "file:" + store + "-absent")).isEqualTo(2);
     assertThat(execute("--cold", store.toString())).isEqualTo(2);

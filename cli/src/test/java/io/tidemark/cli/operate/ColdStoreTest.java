@@ -51,7 +51,9 @@ class ColdStoreTest {
       String old = calls.save(first, "old", 1_200);
       calls.awaitFinalSum(first, old, 1_200);
       List<Path> files = new ArrayList<>();
-      until(() -> files.addAll(segments(cluster.dataFolder(0))));
+      for (int node : cluster.nodes()) {
+        until(() -> files.addAll(segments(cluster.dataFolder(node))));
+      }
       until(() -> files.stream().noneMatch(Files::exists));
       for (String node : cluster.addresses()) {
         assertOwnFinalSum(node + old, 1_200);
