@@ -70,6 +70,11 @@ final class ColdReader {
     if (manifest.series().kind().positionsAreTimes()) {
       return Boundary.ofTime(position);
     }
+    for (Span span : manifest.spans()) {
+      if (span.end().position() == position) {
+        return span.end();
+      }
+    }
     ColdRef ref = index.pieceAt(position - 1).orElseGet(() -> pieceAt(position));
     return Stream.of(ref.span().start(), ref.span().end())
         .filter(edge -> edge.position() == position)

@@ -116,8 +116,20 @@ final class ColdSync {
   }
 
   /** What the store is known to have. */
-  Ranges stored() {
+  private Ranges stored() {
     return manifest.map(Manifest::ranges).orElse(Ranges.NONE);
+  }
+
+  /**
+   * What the store has, or may have. An incomplete window that is computed again has fewer events
+   * than a stored one, so that waits for the manifest.
+   */
+  Ranges worthWaitingFor() {
+    return manifest.isPresent()
+        ? stored()
+        : rules
+            .needsNoWitness(catalog.id().number())
+            .within(Micros.BEGINNING, series.epoch().lastCut());
   }
 
   Optional<String> problem() {

@@ -51,6 +51,11 @@ public record Epoch(List<Cut> cuts) {
     return cuts.isEmpty() ? Micros.BEGINNING : cuts.get(cuts.size() - 1).atMicros;
   }
 
+  /** The store has nothing from before the last loss beyond this, or {@code BEGINNING}. */
+  long lastCut() {
+    return cuts.isEmpty() ? Micros.BEGINNING : cuts.get(cuts.size() - 1).position;
+  }
+
   private int sharedCuts(Epoch other) {
     int shared = 0;
     while (shared < Math.min(cuts.size(), other.cuts.size())

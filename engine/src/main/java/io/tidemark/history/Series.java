@@ -145,7 +145,7 @@ final class Series {
   }
 
   private Ranges inColdStore() {
-    return sources.cold().with(cold.map(ColdSync::stored).orElse(Ranges.NONE));
+    return sources.cold().with(cold.map(ColdSync::worthWaitingFor).orElse(Ranges.NONE));
   }
 
   /** As {@link History#prospect}. */

@@ -88,6 +88,23 @@ record Testimony(Ranges covered, List<Computed> records) {
     return covered.within(other.covered).without(new Ranges(open));
   }
 
+  /**
+   * Leaves out each stretch without a record that lies between two which are not agreed. Sparse
+   * windows would otherwise make a piece and a hole each.
+   */
+  Ranges withoutIdleIslands(Ranges agreed) {
+    Ranges open = covered.without(agreed);
+    Ranges busy = new Ranges(records.stream().map(Computed::range).toList());
+    return new Ranges(
+        agreed.list().stream()
+            .filter(
+                range ->
+                    !open.contains(range.from() - 1)
+                        || !open.contains(range.until())
+                        || !busy.within(range).isEmpty())
+            .toList());
+  }
+
   /** The positions of the records that another node than this one computed. */
   Ranges notBy(int author) {
     return new Ranges(

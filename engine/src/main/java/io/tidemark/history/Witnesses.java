@@ -73,6 +73,7 @@ final class Witnesses {
     for (Testimony other : Stream.concat(others.stream(), recomputed.stream()).toList()) {
       agreed = agreed.with(own.confirmedBy(other));
     }
+    agreed = own.withoutIdleIslands(agreed);
     Ranges copied = own.notBy(context.host().self()).without(agreed);
     for (Testimony done : recomputed) {
       copied = copied.without(done.covered());

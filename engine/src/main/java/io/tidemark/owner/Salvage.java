@@ -40,7 +40,7 @@ final class Salvage {
   Optional<NavigableMap<Integer, Ranges>> survey() {
     NavigableMap<Integer, Ranges> found = new TreeMap<>();
     for (Catalog catalog : archives.catalogs()) {
-      Ranges times = catalog.coverage().local();
+      Ranges times = catalog.coverage().present();
       Optional<ShardHandle> shard = frozenShardOf.apply(catalog.id().number());
       if (shard.isPresent()) {
         if (shard.get().unstoredTimes().isEmpty()) {
@@ -65,22 +65,29 @@ final class Salvage {
     int maxBytes = host.tuning().get(SizeLimit.SNAPSHOT_CHUNK_BYTES);
     Snapshot.Reading<SnapshotChunk> reading =
         (snapshot, archive) -> snapshot.salvage(archive, cursor, untilMicros, maxBytes);
+    ShardContext context = archives.context(partition);
+    boolean needsColdStore =
+        cursor.completeBeforeMicros() < context.catalog.coverage().cold().end();
+    ShardJobs.Line line = needsColdStore ? ShardJobs.Line.COLD : ShardJobs.Line.SNAPSHOT;
     frozenShardOf
         .apply(partition)
         .ifPresentOrElse(
-            shard -> shard.readSnapshot(cursor.completeBeforeMicros(), reading, done),
-            () -> readArchive(archives.context(partition), reading, done));
+            shard -> shard.readSnapshot(line, cursor.completeBeforeMicros(), reading, done),
+            () -> readArchive(context, line, reading, done));
   }
 
   private <T> void readArchive(
-      ShardContext context, Snapshot.Reading<T> reading, Consumer<Optional<T>> done) {
+      ShardContext context,
+      ShardJobs.Line line,
+      Snapshot.Reading<T> reading,
+      Consumer<Optional<T>> done) {
     Consumer<Optional<T>> reply = outcome -> host.loop().execute(() -> done.accept(outcome));
     Runnable fail = () -> reply.accept(Optional.empty());
     context.loop.execute(
         () ->
             new ShardJobs(context, damage -> fail.run())
                 .tryToRead(
-                    ShardJobs.Line.SNAPSHOT,
+                    line,
                     archive -> reading.from(Snapshot.ofArchive(context), archive),
                     reply,
                     damage -> fail.run(),

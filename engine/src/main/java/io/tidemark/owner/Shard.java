@@ -291,11 +291,15 @@ final class Shard {
    * Reads a snapshot of the windows from {@code fromMicros} on, in a job. Gaps and damage make the
    * outcome empty.
    */
-  <T> void readSnapshot(long fromMicros, Snapshot.Reading<T> reading, Consumer<Optional<T>> done) {
+  <T> void readSnapshot(
+      ShardJobs.Line line,
+      long fromMicros,
+      Snapshot.Reading<T> reading,
+      Consumer<Optional<T>> done) {
     if (stage instanceof Open open) {
       Snapshot snapshot = new Snapshot(open.state(), incarnation, fromMicros, fedBeforeMicros);
       jobs.tryToRead(
-          ShardJobs.Line.SNAPSHOT,
+          line,
           archive -> reading.from(snapshot, archive),
           done,
           damage -> {

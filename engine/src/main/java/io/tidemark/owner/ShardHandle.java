@@ -9,6 +9,7 @@ import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.ShardContext;
+import io.tidemark.owner.state.ShardJobs;
 import io.tidemark.owner.state.Snapshot;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -209,10 +210,15 @@ final class ShardHandle {
   }
 
   /** The shard must be open. {@code done} is not called if it is closed first. */
-  <T> void readSnapshot(long fromMicros, Snapshot.Reading<T> reading, Consumer<Optional<T>> done) {
+  <T> void readSnapshot(
+      ShardJobs.Line line,
+      long fromMicros,
+      Snapshot.Reading<T> reading,
+      Consumer<Optional<T>> done) {
     tell(
         shard ->
-            shard.readSnapshot(fromMicros, reading, value -> onNodeLoop(() -> done.accept(value))));
+            shard.readSnapshot(
+                line, fromMicros, reading, value -> onNodeLoop(() -> done.accept(value))));
   }
 
   /** Has the shard say what it has. It must be open, and be given no more events. */

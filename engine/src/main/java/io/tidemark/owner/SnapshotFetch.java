@@ -9,6 +9,7 @@ import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
+import io.tidemark.owner.state.ShardJobs;
 import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
@@ -252,6 +253,7 @@ final class SnapshotFetch {
       checkerFailures.remove(checker);
       comparing = true;
       shard.readSnapshot(
+          ShardJobs.Line.SNAPSHOT,
           from,
           (own, archive) -> own.digestOfAll(archive, from, theirs.untilMicros(), reply.id()),
           own -> compare(checker, theirs, own));

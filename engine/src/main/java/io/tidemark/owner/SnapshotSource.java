@@ -6,6 +6,7 @@ import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
+import io.tidemark.owner.state.ShardJobs;
 import io.tidemark.owner.state.Snapshot;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.wire.WireWriter;
@@ -48,6 +49,7 @@ final class SnapshotSource {
     long fedBytes = shard.fedBytes();
 
     shard.readSnapshot(
+        ShardJobs.Line.SNAPSHOT,
         request.cursor().completeBeforeMicros(),
         (snapshot, archive) ->
             snapshot
@@ -70,7 +72,10 @@ final class SnapshotSource {
     fedGroupOf
         .apply(partition)
         .ifPresentOrElse(
-            group -> group.flush(partition).readSnapshot(request.fromMicros(), reading, reply),
+            group ->
+                group
+                    .flush(partition)
+                    .readSnapshot(ShardJobs.Line.SNAPSHOT, request.fromMicros(), reading, reply),
             () -> reply.accept(Optional.empty()));
   }
 }

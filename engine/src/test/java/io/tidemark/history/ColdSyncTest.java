@@ -25,9 +25,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ColdSyncTest {
   private static final int PAGE_BYTES = 100;
 
-  private final HistoryCluster cluster =
-      new HistoryCluster(Map.of("cold", "file:/any", "horizon", "1s", "replicas", "3"));
-  private final SimulatedStore store = cluster.world.store();
+  private HistoryCluster cluster = withHorizon("1s");
+  private SimulatedStore store = cluster.world.store();
+
+  private static HistoryCluster withHorizon(String horizon) {
+    return new HistoryCluster(Map.of("cold", "file:/any", "horizon", horizon, "replicas", "3"));
+  }
 
   private List<TestNode> holders() {
     return IntStream.of(cluster.proper).mapToObj(cluster::node).toList();
@@ -115,6 +118,40 @@ class ColdSyncTest {
     assertThat(holders())
         .extracting(ColdSyncTest::status)
         .containsOnly(new ColdStatus(199 * SECOND, 0, List.of()));
+  }
+
+  /**
+   * With a round every three minutes, 800 series may take 22 each before they make 100 a second.
+   */
+  @Test
+  void aRoundOfFiveHoldersTakesAboutFifteenRequestsBesideItsObjects() throws IOException {
+    // A turn must be longer than the time between two entries, as it is in a real lane.
+    cluster = withHorizon("2400ms");
+    store = cluster.world.store();
+    cluster.proper = cluster.current = new int[] {0, 1, 2, 3, 4};
+    long before = 0;
+    long firstRound = 0;
+    for (int second = 1; second <= 320; second++) {
+      before = second == 30 ? requestsBesideObjects() : before;
+      firstRound = second == 30 ? rounds() : firstRound;
+      appendEverywhere(second);
+      cluster.runSeconds(1);
+    }
+
+    assertThat(rounds() - firstRound).isBetween(19L, 25L);
+    assertThat((requestsBesideObjects() - before) / (double) (rounds() - firstRound))
+        .isBetween(13.0, 17.0);
+  }
+
+  /** Objects and pages are tiny here. Each is written and read back. */
+  private long requestsBesideObjects() {
+    return store.requests()
+        - 2 * store.objects().keySet().stream().filter(name -> name.contains("/data/")).count();
+  }
+
+  private long rounds() {
+    String newest = store.objects().ceilingKey("00000007/lane-0/manifests/");
+    return Long.MAX_VALUE - Long.parseLong(newest.substring(newest.lastIndexOf('/') + 1), 16);
   }
 
   @Test

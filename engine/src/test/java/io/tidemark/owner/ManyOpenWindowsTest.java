@@ -10,6 +10,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.owner.state.PartitionState;
+import io.tidemark.owner.state.ShardJobs;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.query.Answer;
@@ -166,6 +167,7 @@ class ManyOpenWindowsTest {
     List<Optional<SnapshotChunk>> chunks = new ArrayList<>();
     shard(fixture)
         .readSnapshot(
+            ShardJobs.Line.SNAPSHOT,
             ms(0),
             (snapshot, archive) -> snapshot.chunk(archive, SnapshotCursor.at(ms(0)), 1 << 20),
             chunks::add);
@@ -180,6 +182,7 @@ class ManyOpenWindowsTest {
     List<Optional<?>> digests = new ArrayList<>();
     shard(fixture)
         .readSnapshot(
+            ShardJobs.Line.SNAPSHOT,
             ms(0),
             (snapshot, archive) -> snapshot.digestOfAll(archive, ms(0), ms(3_000), 7),
             digests::add);

@@ -80,7 +80,7 @@ public final class Snapshot {
 
     this.frontierMicros = frontierMicros;
     this.archivedBeforeMicros = state.marks.expiredBeforeMicros();
-    this.archived = state.archive.map(one -> one.coverage().local()).orElse(Ranges.NONE);
+    this.archived = state.archive.map(one -> one.coverage().present()).orElse(Ranges.NONE);
     this.fedFromMicros = state.fedFromMicros();
     this.incarnation = incarnation;
     this.recent =

@@ -3,7 +3,9 @@ package io.tidemark.simulator.check;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
+import io.tidemark.history.Catalog;
 import io.tidemark.history.Ranges;
+import io.tidemark.history.SeriesId;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
@@ -13,6 +15,8 @@ import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -80,11 +84,30 @@ public final class ReplicationChecker {
   void watch(Host host, Lane lane) {
     // A log that was written anew may differ from any that has been read.
     long known = allowances.mayHaveLostEntries() ? 0 : histories.get(lane.id()).size();
-    HolderReader follower = new HolderReader(host, lane, Math.min(lane.committed(), known));
+    HolderReader follower =
+        new HolderReader(
+            host, lane, Math.min(lane.committed(), Math.max(known, coldUpTo(host, lane))));
     histories.get(lane.id()).watch(host.self(), lane);
     lane.onCommit(follower::follow);
     follower.follow();
     host.loop().every(READ_AGAIN_MICROS, follower::noteHolders);
+  }
+
+  /**
+   * A reader that waited for a failing cold store would see new entries late, and take them to lie
+   * behind their frontier. {@link #inspect} reads the cold ones.
+   */
+  private long coldUpTo(Host host, Lane lane) {
+    if (host.coldStore().isEmpty()) {
+      return 0;
+    }
+    try {
+      SimulatedDisk disk =
+          world.machine(host.self()).disk().snapshot(SyncedJournal.filesOf(lane.id()));
+      return Catalog.open(disk, SeriesId.lane(lane.id())).coverage().cold().end();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The holders that the lane's latest leader has named. */
