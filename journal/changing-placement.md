@@ -32,12 +32,20 @@ It names the version that it saw, so the end of one move can't end a later one. 
 
 The old layout has a second use. When owners go to hubs, all three of a partition may be new. They would have asked only each other for a snapshot, found none,
 and replayed two horizons of every lane. They now ask the former owners too (`Layout.formerOwners`).
+When twelve simulated nodes move to three other hubs, all 24 new owners start from a snapshot, and without this none does.
 
 ## Four holders are worse than three
 
 A lane took each new holder as soon as that had caught up. On the way from three holders to five, the second one at home is ready first, being 2 ms away.
 The lane then has four holders, needs three, and has two in one region: it outlives less than before the change, and less than after it.
 A leader now takes no step that outlives less than both ends do, unless a holder has failed (`HolderPlacement.weakens`).
+
+## No node was ready
+
+The first run on twelve real processes printed `0 of 12 nodes are whole`, for a reason that also made each one unready: a copy of a lane that is catching up.
+That had been harmless while a change gave new lanes to a few nodes. Now nearly every node gets some at the same moment, and a load balancer that asks `/readyz` would have dropped the whole cluster.
+The simulation had seen nothing, since it asks for readiness only at the end. During a move, a lane no longer counts against a node that is not one of its voters,
+and `ChangingPlacementTest` asks every node every 20 ms.
 
 ## The cluster file
 

@@ -243,7 +243,7 @@ final class NodeHealth {
         reasons.add(
             name(lane.id())
                 + "'s lane has lost most of its disks. See 'tidemark members remove --help'.");
-      } else if (!lane.stranded() && !lane.caughtUp()) {
+      } else if (!lane.stranded() && !lane.caughtUp() && !isMoving(lane)) {
         reasons.add(
             "Its copy of "
                 + name(lane.id())
@@ -288,6 +288,16 @@ final class NodeHealth {
     reasons.addAll(owner.missingHistory());
     reasons.addAll(history.doubts());
     return reasons;
+  }
+
+  /**
+   * Whether the lane is on its way to or from this node, and does not count on it. Most nodes have
+   * such a lane at the same moment, and load balancers would drop them all.
+   */
+  private boolean isMoving(Lane lane) {
+    return host.layout().movingFrom().isPresent()
+        && lane.id() != host.self()
+        && IntStream.of(lane.holders()).noneMatch(holder -> holder == host.self());
   }
 
   private List<Lane> begunLanes() {

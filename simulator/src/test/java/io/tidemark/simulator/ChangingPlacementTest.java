@@ -11,6 +11,7 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Settings;
 import io.tidemark.cluster.Survival;
 import io.tidemark.cluster.Survive;
+import io.tidemark.host.Counter;
 import io.tidemark.query.Interest;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
@@ -56,11 +57,14 @@ class ChangingPlacementTest {
     "two-nodes, auto, one, all",
     "two-nodes, auto, two-regions, 'virginia,frankfurt,tokyo'"
   })
-  void noWindowIsLateAndStatusNeverPromisesTooMuch(
+  void noWindowIsLateAllStayReadyAndStatusNeverPromisesTooMuch(
       String survive, String owners, String nextSurvive, String nextOwners) {
     boot(Map.of("survive", survive, "owner_regions", owners));
+    Layout old = world.layout();
+    long snapshots = snapshotsInstalled();
     Survival before = nodes.status(0).survival();
     world.loop().every(20 * MILLI, this::assertLanesSurviveWhatIsSaid);
+    world.loop().every(20 * MILLI, this::assertAllAreReady);
 
     configure(Map.of("survive", nextSurvive, "owner_regions", nextOwners));
     assertThat(world.layout().movingFrom()).isPresent();
@@ -70,6 +74,9 @@ class ChangingPlacementTest {
 
     assertThat(nodes.status(0).survival().level().map(Survive::text)).contains(nextSurvive);
     assertNoWindowLaterThan(700 * MILLI);
+    assertThat(snapshotsInstalled() - snapshots)
+        .as("new owners that did not replay the lanes")
+        .isEqualTo(newOwnersSince(old));
     checkResults();
   }
 
@@ -153,6 +160,26 @@ class ChangingPlacementTest {
             .as("lane %d on %s", lane, Arrays.toString(holders))
             .isEqualTo(said);
       }
+    }
+  }
+
+  private long snapshotsInstalled() {
+    return nodes.count(counters -> counters.get(Counter.SNAPSHOTS_INSTALLED));
+  }
+
+  private long newOwnersSince(Layout old) {
+    return IntStream.range(0, old.partitions())
+        .flatMap(
+            partition ->
+                IntStream.of(world.layout().owners(partition))
+                    .filter(
+                        node -> IntStream.of(old.owners(partition)).noneMatch(was -> was == node)))
+        .count();
+  }
+
+  private void assertAllAreReady() {
+    for (int node : world.layout().members()) {
+      assertThat(nodes.notReady(node)).as("node %d", node).isEmpty();
     }
   }
 
