@@ -34,6 +34,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [relay-backlog.md](relay-backlog.md) | How does an owner that is some seconds behind catch up without the lanes being read again? |
 | [changing-members.md](changing-members.md) | How do all nodes agree on who is a member, without a vote? |
 | [changing-placement.md](changing-placement.md) | How do `survive`, the hubs and the regions change on a running cluster? |
+| [splitting-partitions.md](splitting-partitions.md) | How could a cluster that has grown compute on all its nodes, and why does it not yet? |
 | [finding-the-members.md](finding-the-members.md) | How does a process, a command or a client find its place in a cluster that changes? |
 | [slow-start.md](slow-start.md) | How do nodes that return or join get their work back without delaying finals? |
 | [planned-restarts.md](planned-restarts.md) | What does SIGTERM cost, and why? |

@@ -425,6 +425,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [page-says-false-things](bugs/page-says-false-things.md): The web page said three false things
 - [pairs-of-empty-authorization-lists-all](bugs/pairs-of-empty-authorization-lists-all.md): `pairs --authorization ""` listed every authorization's pairs
 - [parking-takes-finals-back](bugs/parking-takes-finals-back.md): An owner that parked windows called provisional what it had called final
+- [partitions-never-split](bugs/partitions-never-split.md): A cluster that has grown computes on few of its nodes
 - [passing-read-error-ruins-files](bugs/passing-read-error-ruins-files.md): A read error that passed left garbage in the place of sound files
 - [pause-loses-hold](bugs/pause-loses-hold.md): A live node lost its hold in a short pause
 - [peer-port-lockout](bugs/peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting

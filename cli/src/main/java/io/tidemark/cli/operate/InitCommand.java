@@ -127,6 +127,11 @@ public final class InitCommand implements Callable<Integer> {
     System.err.printf(
         "It survives %s. Keys are computed in %s.%n",
         Survival.of(layout, node -> true).describe(), String.join(", ", layout.ownerRegions()));
+    if (cluster.size() > 1 && !settings.containsKey("partitions")) {
+      System.err.printf(
+          "It has %d partitions, for life, so at most %d nodes will ever compute keys. If it may grow beyond that, make it again with --set partitions=N, for a third of the nodes that it may reach.%n",
+          layout.partitions(), layout.partitions() * cluster.replicas());
+    }
     ClusterSize.warnings(cluster).forEach(warning -> System.err.println("Warning: " + warning));
     if (!insecure) {
       System.err.println(
