@@ -185,7 +185,12 @@ public final class ReplicationChecker {
       searches.add(disk -> disk.hasSynced(known.get().bytes()));
     }
     searches.add(
-        disk -> journal(disk).hasEntry(lane, entry -> LaneHistory.eventsOf(entry).contains(copy)));
+        disk ->
+            journal(disk)
+                .hasEntry(
+                    lane,
+                    copy.savedStamp().earliest(),
+                    entry -> LaneHistory.eventsOf(entry).contains(copy)));
     requireSynced(
         lane,
         everHolders(lane),

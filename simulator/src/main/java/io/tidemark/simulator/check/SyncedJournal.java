@@ -68,14 +68,17 @@ final class SyncedJournal {
     }
   }
 
-  /** Whether any entry of the lane passes the test. The newest are tried first. */
-  boolean hasEntry(int lane, Predicate<LaneEntry> test) {
+  /** Whether an entry that reaches that time passes the test. The newest are tried first. */
+  boolean hasEntry(int lane, long fromMicros, Predicate<LaneEntry> test) {
     try {
       Optional<SavedLane> saved = read(lane);
       for (Range range : saved.map(one -> one.ranges().newestFirst()).orElse(List.of())) {
         for (long number = range.until(); number > range.from(); number--) {
-          if (saved.get().entry(number).map(StoredEntry::entry).filter(test).isPresent()) {
+          Optional<LaneEntry> entry = saved.get().entry(number).map(StoredEntry::entry);
+          if (entry.filter(test).isPresent()) {
             return true;
+          } else if (entry.filter(one -> one.reachMicros() < fromMicros).isPresent()) {
+            break;
           }
         }
       }

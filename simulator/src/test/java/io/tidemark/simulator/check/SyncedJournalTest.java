@@ -74,7 +74,9 @@ class SyncedJournalTest {
   private void assertFound(int lane, long number, LaneEntry entry, boolean expected) {
     assertThat(synced.has(lane, number, entry)).isEqualTo(expected);
     if (expected || number != RECENT) {
-      assertThat(synced.hasEntry(lane, found -> Arrays.equals(found.bytes(), entry.bytes())))
+      assertThat(
+              synced.hasEntry(
+                  lane, entry.reachMicros(), found -> Arrays.equals(found.bytes(), entry.bytes())))
           .as("by its bytes")
           .isEqualTo(expected);
     }
