@@ -35,6 +35,8 @@ If all have one author, an owner computes the windows again into a draft, which 
 |---|---|
 | Six nodes, 2 million/s, archives still in rows (three runs) | 57.5 to 58.9, of which lanes 21.6 |
 | Six nodes, 400,000/s, archives in columns (one run, not sustained) | 41.2: lanes 22.5, archives 18.7 |
+| Six nodes, 2 million/s, archives in columns (one run of 20 s) | 39.3: lanes 21.5, archives 17.8 |
+| 48 nodes, 240,000/s, archives in columns (one run of 20 s) | 43.6 |
 
 `gzip -1` takes 18% off the lanes, and 4% off the archives in columns. Nothing is compressed yet: a block can be recoded for the store, since the chain covers records and not blocks.
 
