@@ -47,6 +47,14 @@ That had been harmless while a change gave new lanes to a few nodes. Now nearly 
 The simulation had seen nothing, since it asks for readiness only at the end. During a move, a lane no longer counts against a node that is not one of its voters,
 and `ChangingPlacementTest` asks every node every 20 ms.
 
+## What a move costs
+
+| | |
+|---|---|
+| Twelve real nodes of 926ea8bf with distances and 500 events, upgraded, and given `survive=auto owner_regions=auto` | 12 of 24 copies of partitions and 30 copies of lanes moved. Status said `two-nodes` after about 3 s |
+| The same change in the middle of `bench workloads/everyday.json --nodes 12 --per-process 4 --rate 20000 --seconds 50 --wan --set replicas=3`, on four cores of a busy machine, once | Every answer was right, and nothing was shed. The slowest window's totals took 673 ms, and the median 248 |
+| Planning it on a node's loop, for 400 nodes | 10 to 116 ms with 6 to 20 regions, and 176 ms with 64 |
+
 ## The cluster file
 
 Nodes know their cluster by what it was founded with: the greeting, a folder's own record and a client's fingerprint all compare that. So the file keeps the founding values for ever,

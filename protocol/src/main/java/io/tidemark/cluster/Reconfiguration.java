@@ -15,8 +15,11 @@ import java.util.stream.IntStream;
  *     auto} is decided again only when it is given again
  */
 record Reconfiguration(Cluster cluster, Placement placement) {
-  static final String SURVIVE = "survive";
-  static final String OWNER_REGIONS = "owner_regions";
+  private static final String SURVIVE = "survive";
+  private static final String OWNER_REGIONS = "owner_regions";
+
+  /** Room for the round trips to the most regions, with the longest names. */
+  private static final int MAX_CHARACTERS = 8_192;
 
   private static final String ZONE_PREFIX = "zone.";
   private static final Set<String> SETTINGS = Set.of(SURVIVE, OWNER_REGIONS);
@@ -28,7 +31,7 @@ record Reconfiguration(Cluster cluster, Placement placement) {
       throw new IllegalArgumentException(
           "A cluster of one node is for development, and has no copies to place.");
     }
-    values.keySet().forEach(Reconfiguration::requireChangeable);
+    values.forEach(Reconfiguration::requireChangeable);
     int[][] oldNodesByRegion = LayoutTables.activeByRegion(old, before.members());
     Regions regions =
         RegionChanges.apply(old.regions(), values, region -> oldNodesByRegion[region].length > 0);
@@ -55,12 +58,22 @@ record Reconfiguration(Cluster cluster, Placement placement) {
             : new Placement(survive, before.placement().hubs()).after(cluster, nodesByRegion));
   }
 
+  /** The settings that are each node's own must play no part in a verdict. */
   boolean changesNothingIn(LayoutTables tables) {
-    return cluster.equals(tables.cluster()) && placement.equals(tables.placement());
+    Cluster old = tables.cluster();
+    return cluster.members().equals(old.members())
+        && cluster.regions().equals(old.regions())
+        && cluster.settings().binding().equals(old.settings().binding())
+        && placement.equals(tables.placement());
   }
 
-  private static void requireChangeable(String name) {
-    if (SETTINGS.contains(name) || RegionChanges.isOne(name) || name.startsWith(ZONE_PREFIX)) {
+  private static void requireChangeable(String name, String value) {
+    if (name.length() + value.length() > MAX_CHARACTERS) {
+      throw new IllegalArgumentException(
+          "A name and its value have at most " + MAX_CHARACTERS + " characters together.");
+    } else if (SETTINGS.contains(name)
+        || RegionChanges.isOne(name)
+        || name.startsWith(ZONE_PREFIX)) {
       return;
     }
     String why;

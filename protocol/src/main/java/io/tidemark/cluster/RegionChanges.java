@@ -27,7 +27,7 @@ public final class RegionChanges {
   private static final int MAX_ROUND_TRIP_MS = 2_000;
 
   private static final int UNKNOWN = -1;
-  private static final Pattern ROUND_TRIP = Pattern.compile(" *(.+): *(\\d{1,9})(?:ms)? *");
+  private static final Pattern ROUND_TRIP = Pattern.compile(" *+(.+): *+(\\d{1,9})(?:ms)? *");
 
   private final List<String> names;
   private final int[][] roundTripsMs;

@@ -181,6 +181,21 @@ class ReconfigurationTest {
   }
 
   @Test
+  void aValueOfAnyLengthIsNotSaved() {
+    assertThat(old.objection(change("region.tokyo=" + "london:1,".repeat(1_000) + "london:1")))
+        .hasValueSatisfying(why -> assertThat(why).contains("at most 8192 characters"));
+  }
+
+  @Test
+  void aNodeKeepsItsOwnSettings() {
+    String own = "keep=30d memory_mb=77 pace=2 cold=file:/cold keep_local=2h replicas=3";
+
+    Settings settings = configure(Layouts.standard(12, own), "survive=two-nodes").settings();
+
+    assertThat(settings).isEqualTo(Layouts.settings(own + " survive=two-nodes owner_regions=all"));
+  }
+
+  @Test
   void nodesThatAreLeavingDoNotCount() {
     Layout leaving = Layouts.after(Layouts.standard(6, ""), new MemberChange.Leave(List.of(4, 5)));
 

@@ -58,18 +58,18 @@ public final class ConfigureCluster {
       return Optional.empty();
     }
     return Optional.of(
-        "%s It survives: %s. %d of %d nodes are whole.%s"
+        "%s It survives: %s. %d of %d nodes are whole. %s"
             .formatted(
                 moving ? "Holders and owners are moving." : "History is moving.",
                 members.json().get("survives").asText(),
                 answering.size() - pending.size(),
                 answering.size(),
                 pending.isEmpty()
-                    ? ""
-                    : " %s: %s"
-                        .formatted(
-                            pending.get(0).get("name").asText(),
-                            pending.get(0).path("work").path(0).asText())));
+                    ? members.json().path("missing_copies").path(0).asText()
+                    : pending.get(0).get("name").asText()
+                        + ": "
+                        + pending.get(0).path("work").path(0).asText())
+            .strip());
   }
 
   private ObjectNode propose(boolean dryRun) {
