@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The script {@code tidemark}, with a build that is there and a Java that only says its flags. */
@@ -36,6 +38,17 @@ class LauncherTest {
 
     Files.writeString(root.resolve("jdk/release"), "JAVA_VERSION=\"11\"");
     assertThat(launch("status", home)).startsWith("1 ").contains("jdk is not Java 17 or newer");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void javaReadsItsArgumentsAsUtf8WithoutALocale() throws Exception {
+    startNode("");
+    Path java = root.resolve("jdk/bin/java");
+    script(java, "echo $LC_ALL");
+
+    assertThat(launch("get", Map.of("TIDEMARK_JAVA", java.toString(), "LC_ALL", "C")))
+        .isEqualTo("0 C.UTF-8\n");
   }
 
   private String startNode(String flagsProgram) throws IOException, InterruptedException {
