@@ -358,6 +358,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [keep-late-by-two-horizons](bugs/keep-late-by-two-horizons.md): `keep` is late by two horizons
 - [keep-not-noted-on-a-full-disk](bugs/keep-not-noted-on-a-full-disk.md): A `keep` that was set on full disks failed the audit
 - [keep-starves-a-slow-salvage](bugs/keep-starves-a-slow-salvage.md): With `keep`, a slow salvage was never recorded, and all nodes stayed frozen
+- [keys-garbled-without-a-locale](bugs/keys-garbled-without-a-locale.md): `get Café` failed without a locale
+- [lanes-used-up-each-others-reserves](bugs/lanes-used-up-each-others-reserves.md): Lanes used up the room that another lane's majority needed
 - [large-finals-end-subscriptions](bugs/large-finals-end-subscriptions.md): A window with very many keys ended every stream that came to it
 - [large-finals-never-copied](bugs/large-finals-never-copied.md): A window with over 64 MB of finals could not be copied
 - [large-new-cluster-crashes-at-start](bugs/large-new-cluster-crashes-at-start.md): Nodes of a large new cluster crashed as it first started

@@ -38,7 +38,7 @@ A node is in trouble if a third of its last 3 s was spent at 100 ms or more. One
 | A new JVM is late | For its first 10 s only a full disk counts |
 | The verdict is wrong | It only chooses among changes that a leader may make at any time. An impaired node votes, leads, feeds and answers until another has taken over |
 
-A node refuses events for another's full disk only if its lane has no quorum without it. Never refusing would use up the reserves of a majority, and stop all finals.
+A node refuses events for others' full disks only if its lane has no quorum without them, or [they are too many to be replaced](bugs/lanes-used-up-each-others-reserves.md). Never refusing would use up the reserves of a majority, and stop all finals.
 
 ## Figures
 
@@ -69,6 +69,19 @@ The three slow disks of the second row include both nodes of a hub, so their sta
 The floor is about 3 s until the verdict, a round of gossip, and then two joint changes in a row where both the leader and a follower are slow. Each of those waits for several syncs of the slow disks.
 A quicker verdict would have to come before the others' news does.
 
+### Under uneven overload
+
+Hub nodes work far harder than the others, so load alone might pass for a fault, and be chased round the cluster. We pinned each of twelve processes to one core, with `--wan`, folders in memory and
+`horizon=10s`, and raised the rate over 40 s. One run each, on a machine that had other work, with the owner that kept rows. No answer was wrong.
+
+| Workload | Offered; saved | In trouble | Verdicts |
+|---|---|---|---|
+| `everyday.json` | up to 1 million/s; all | one hub node, for a moment | none |
+| `everyday.json` | up to 3.5 million/s; 0.8 | up to five of the six hub nodes, for a minute | one, as the backlog drained |
+| `one-key.json` | up to 3.5 million/s; 0.5 | the key's three owners | all three, and no other node. Their lanes and relays moved, and the frontier's lag fell from 4 s to about 1 s |
+
+So we saw no cascade. Nor did the simulator give a verdict on twelve nodes with `--load` 100,000 or 200,000 and a kill.
+
 ## What we got wrong
 
 1. **We gave an impaired owner no stand-in,** to spare the copy, and only had readers ask it last. Readers beside it then went to another region, and totals stayed at 369 ms instead of 298.
@@ -82,3 +95,5 @@ A quicker verdict would have to come before the others' news does.
 - A slow link impairs nobody. Nor does a process whose loop is on time while its other threads starve, or a disk that is slow only for history.
 - A disk that is slow only under load looks well once it is idle. It comes back, relapses, and stays out for longer each time.
 - If over a third of the nodes are in trouble, none is replaced, even where that would help.
+- A starved process may call its disk slow, since the thread that writes is starved too. A huge key's owner then gets a stand-in, and so does the first of its owners to step aside.
+- Half of the nodes may be outside the hubs, and nearly idle. So a hub node that is still late without its lanes stays out, even if all hub nodes are as late.

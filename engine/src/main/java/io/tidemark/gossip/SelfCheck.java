@@ -93,6 +93,18 @@ public final class SelfCheck {
     return impairment != Trouble.NONE;
   }
 
+  /**
+   * Whether more disks are full than the cluster can do without. They then keep their lanes, and an
+   * event in any of those would use up the room that the frontiers of all of them need.
+   */
+  public boolean tooManyDisksAreFull() {
+    int[] nodes = host.layout().nodes(MemberState.ACTIVE);
+    IntPredicate isFull = node -> detector.condition(node).diskFull();
+    return IntStream.of(nodes).filter(isFull).count() > 1
+        && IntStream.of(nodes).filter(isFull.or(detector::isAway).or(detector::isImpaired)).count()
+            > mostOut();
+  }
+
   private void probe() {
     long now = host.loop().nowMicros();
     loop.add(now, (now - probedAtMicros - Timing.TICK_MICROS) / host.layout().settings().pace());
@@ -185,14 +197,15 @@ public final class SelfCheck {
         > others().count();
   }
 
-  /**
-   * Whether the cluster can do without this node and those others. At most a third of the nodes may
-   * be out. In a large cluster it is about a sixth, which is a region's worth.
-   */
+  /** Whether the cluster can do without this node and those others. */
   private boolean hasRoomWithout(IntPredicate isOut) {
+    return others().filter(isOut).count() < mostOut();
+  }
+
+  /** A third of the nodes. In a large cluster it is about a sixth, which is a region's worth. */
+  private long mostOut() {
     long nodes = others().count() + 1;
-    long away = others().filter(detector::isAway).count();
-    return others().filter(isOut).count() < Math.min(nodes / 3, away + 2 + nodes / 6);
+    return Math.min(nodes / 3, others().filter(detector::isAway).count() + 2 + nodes / 6);
   }
 
   private IntStream others() {

@@ -38,7 +38,7 @@ public final class Ingest {
   private static final Receipt.Refused DISK_FULL =
       new Receipt.Refused(
           Refusal.DISK_FULL,
-          "This node's disk is full, or those of too many of its replicas are. Send to another node; free some space, or set 'keep'.");
+          "This node's disk is full, or those of too many others are. Send to another node; free some space, or set 'keep'.");
   private static final Receipt.Refused FRONTIER_AHEAD =
       new Receipt.Refused(
           Refusal.UNAVAILABLE,

@@ -29,6 +29,9 @@ import org.junit.jupiter.api.Test;
 class ImpairedNodesTest {
   private static final long NEARLY_FULL_BYTES = 200 << 20;
 
+  /** Enough for frontiers, but not for events. */
+  private static final long LAST_BYTES = 1 << 20;
+
   private BareCluster cluster;
   private World world;
   private int sent;
@@ -87,6 +90,27 @@ class ImpairedNodesTest {
     world.runFor(8 * SECOND);
     assertThat(refusing()).containsExactly(0, 1, 2);
     assertThat(cluster.finalsFlow()).isTrue();
+  }
+
+  /** Two of five are too many to be replaced. One lane needs either, and two others neither. */
+  @Test
+  void noLaneUsesUpTheReservesThatAnotherNeeds() {
+    boot(5);
+    List<Integer> full = List.of(1, 3);
+    full.forEach(node -> disk(node).fill(LAST_BYTES));
+    world.runFor(3 * SECOND);
+    for (int step = 0; step < 150; step++) {
+      cluster.running().forEach(this::sendMany);
+      world.runFor(100 * MILLI);
+    }
+
+    assertThat(full).allMatch(node -> disk(node).freeBytes() > LAST_BYTES / 2);
+    assertThat(cluster.finalsFlow()).isTrue();
+    assertThat(refusing()).hasSize(5);
+
+    disk(1).fill(10 * NEARLY_FULL_BYTES);
+    world.runFor(10 * SECOND);
+    assertThat(refusing()).containsExactly(3);
   }
 
   @Test
@@ -198,6 +222,14 @@ class ImpairedNodesTest {
     return cluster.running().stream()
         .filter(node -> !(send(node) instanceof Receipt.Saved))
         .toList();
+  }
+
+  private void sendMany(int node) {
+    EventWriter events = new EventWriter(64);
+    for (int i = 0; i < 50; i++) {
+      events.add(Event.signal("event-" + sent++, i + "m".repeat(200)).withSent(world.nowMicros()));
+    }
+    cluster.on(node, to -> to.submit(events.batch(), receipts -> {}));
   }
 
   private Receipt send(int node) {

@@ -55,6 +55,7 @@ public final class FencedLanes {
   private int lastToldLane = -1;
   private IntPredicate stillGone = declaredGone::contains;
   private BooleanSupplier askToBegin = () -> true;
+  private BooleanSupplier tooManyDisksAreFull = () -> false;
 
   private LongSupplier archivedBeforeMicros = () -> Micros.BEGINNING;
 
@@ -252,10 +253,15 @@ public final class FencedLanes {
     byNumber.values().forEach(lane -> lane.connectionLost(peer));
   }
 
+  /** It is asked at every tick, for {@link #diskFull}. */
+  public void countAsFullWhile(BooleanSupplier tooManyDisksAreFull) {
+    this.tooManyDisksAreFull = tooManyDisksAreFull;
+  }
+
   /**
-   * True while there is too little room to take in events. Frontiers go on in what is left. Another
-   * holder's disk counts only if the lane has no quorum without it: this node's events would use up
-   * its reserve, and then stop all finals.
+   * True while there is too little room to take in events. Frontiers go on in what is left. Other
+   * nodes' disks count only if this lane or the cluster can't do without them: this node's events
+   * would use up their reserves, and then stop all finals.
    */
   public boolean diskFull() {
     return store.diskFull() || replicaDiskFull;
@@ -426,6 +432,6 @@ public final class FencedLanes {
         lane.tick();
       }
     }
-    replicaDiskFull = home.needsFullDisk();
+    replicaDiskFull = home.needsFullDisk() || tooManyDisksAreFull.getAsBoolean();
   }
 }
