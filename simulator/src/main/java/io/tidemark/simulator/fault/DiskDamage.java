@@ -140,9 +140,9 @@ final class DiskDamage {
         disk.corrupt(path, position);
       }
     }
-    // Few seeds spill ids, and those files are soon written anew, so each gets its own damage.
+    // Few seeds spill, and those files are soon written anew, so each gets its own damage.
     for (String path : disk.paths()) {
-      if (path.endsWith("-ids") && disk.size(path) > 0) {
+      if (path.startsWith("spill/") && disk.size(path) > 0) {
         disk.corrupt(path, draws.between(0, disk.size(path) - 1));
       }
     }
