@@ -1,5 +1,7 @@
 # Counting once
 
+**Superseded in part** by [owner-on-columns.md](owner-on-columns.md), which has today's table of ids, pages and ways out of memory.
+
 **Problem.** Ids must be remembered exactly for two horizons: 15 million for each partition of a six-node
 cluster at full load. Copies come in any order, and one that comes later may be the one that counts.
 

@@ -1,5 +1,7 @@
 # What an owner stores, and what it does when memory is short
 
+**Superseded in part** by [owner-on-columns.md](owner-on-columns.md), which has today's table of ids, pages and ways out of memory.
+
 **Superseded in part.** The files described here have become series of history: [segments.md](segments.md).
 
 **Problem.** Any past window, pair or event can be asked for, a repeat must be checked against real bytes,

@@ -1,5 +1,7 @@
 # A read interface over a partition, and one type for its marks
 
+**Superseded in part** by [owner-on-columns.md](owner-on-columns.md), which has today's table of ids, pages and ways out of memory.
+
 ## The problem
 
 `PartitionState` had 14 mutable times. A comment gave the order of seven, nothing checked it, and four other classes assigned them. Six classes in `owner.answers` named the state, and read its map of windows,

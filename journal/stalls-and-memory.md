@@ -1,5 +1,7 @@
 # Long stalls, long runs and memory
 
+**Superseded in part** by [owner-on-columns.md](owner-on-columns.md), which has today's table of ids, pages and ways out of memory.
+
 All on real processes, one run each unless it says otherwise, on 3 to 16 cores of a machine whose load
 average was 30 to 110.
 

@@ -1,6 +1,6 @@
 # The look-up of a saved event that an owner has left in the lanes gives 503
 
-**Open.** No answer is wrong, and the event is found once the frontier has come near.
+**Fixed.** No answer was wrong, and the event was found once the frontier had come near.
 
 **How it showed.** Three nodes with `memory_mb=16` took 15,000 events a second under a hold of 35 to 55 s. About three in ten look-ups of saved events gave 503.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The exact shard has not been fed the event, and the preview has given up its window and kept only a hash of its id. A stall does the same.
 
-**Fix.** None has been tried. The owner would have to search all lanes for each such look-up, or keep the preview's pages on its disk for the whole stall.
+**Fix.** There are no previews any more. The one shard is fed up to the present, and [spills what does not fit](../owner-on-columns.md).
 
-**Test.** `PreviewLookUpsTest.anEventThatWasLeftInTheLanesIsFound`, which is expected to fail.
+**Test.** `StallTest.everySavedEventIsFoundAndEveryWindowCanBeRead`.

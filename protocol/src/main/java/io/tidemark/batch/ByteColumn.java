@@ -76,6 +76,18 @@ public final class ByteColumn {
         other.start(otherRow + 1));
   }
 
+  /** Quicker than {@link #compare} for the short values that most are. */
+  boolean isEqual(int row, ByteColumn other, int otherRow) {
+    int length = length(row);
+    long difference = length ^ other.length(otherRow);
+    for (int at = 0; at < length && difference == 0; at += Long.BYTES) {
+      difference =
+          LittleEndian.getFirst(bytes, start(row) + at, length - at)
+              ^ LittleEndian.getFirst(other.bytes, other.start(otherRow) + at, length - at);
+    }
+    return difference == 0;
+  }
+
   public void add(byte[] source, int offset, int length) {
     if ((length | rowMask) == 0) {
       count++;

@@ -290,15 +290,15 @@ public final class EventColumns {
   /** Whether two rows are copies of one event. */
   public boolean sameIdentity(int row, EventColumns other, int otherRow) {
     return signal(row) == other.signal(otherRow)
-        && ids.compare(row, other.ids, otherRow) == 0
-        && keys.compare(row, other.keys, otherRow) == 0;
+        && ids.isEqual(row, other.ids, otherRow)
+        && keys.isEqual(row, other.keys, otherRow);
   }
 
   /** Whether two copies of one event differ in nothing but their stamps. */
   public boolean sameContent(int row, EventColumns other, int otherRow) {
     return amounts[row] == other.amounts[otherRow]
-        && devices.compare(row, other.devices, otherRow) == 0
-        && fields.compare(row, other.fields, otherRow) == 0;
+        && devices.isEqual(row, other.devices, otherRow)
+        && fields.isEqual(row, other.fields, otherRow);
   }
 
   /** The contract's order among the copies of one event. The first counts. */

@@ -156,7 +156,7 @@ public final class ArchiveWriter {
     int all = pages.size() + finals.parts().size();
     int least = (all + slices - 1) / slices;
     List<ByteBuffer> slice = new ArrayList<>();
-    PageCodec codec = new PageCodec();
+    PageCodec codec = new PageCodec(pages);
     long bytes = 0;
     for (int index = first; index < all; index++) {
       if (bytes >= tuning.get(SizeLimit.ARCHIVE_WRITE_BYTES)

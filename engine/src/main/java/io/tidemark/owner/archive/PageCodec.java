@@ -10,6 +10,7 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,17 +34,28 @@ final class PageCodec {
   private static final int HAS_FIELDS = 2;
   private static final int STAMP_SLOT_BITS = 9;
 
-  private final int[] all = IntStream.range(0, EventPage.MAX_EVENTS).toArray();
-  private final int[] spelledOut = new int[EventPage.MAX_EVENTS];
-  private final long[] earliest = new long[EventPage.MAX_EVENTS];
-  private final long[] widths = new long[EventPage.MAX_EVENTS];
-  private final long[] kinds = new long[EventPage.MAX_EVENTS];
-  private final long[] values = new long[EventPage.MAX_EVENTS];
+  private final int[] all;
+  private final int[] spelledOut;
+  private final long[] earliest;
+  private final long[] widths;
+  private final long[] kinds;
+  private final long[] values;
 
   /** By a stamp's hash, where it was last listed. A stamp that is not found is listed again. */
   private final int[] stampSlots = new int[1 << STAMP_SLOT_BITS];
 
   private int stamps;
+
+  /** It can write any of these pages. */
+  PageCodec(List<PageView> pages) {
+    int most = pages.stream().mapToInt(PageView::count).max().orElse(0);
+    all = IntStream.range(0, most).toArray();
+    spelledOut = new int[most];
+    earliest = new long[most];
+    widths = new long[most];
+    kinds = new long[most];
+    values = new long[most];
+  }
 
   /** {@code places} has the place of each of the page's rows, or is empty. */
   void write(EventPage page, int[] places, WireWriter out) {

@@ -57,7 +57,7 @@ public record PageSpill(Run listing, List<Held> pieces) {
   private static List<PageLocation.Spilled> writePages(
       List<PageView> pages, ScratchFile.Writing file, List<Held> pieces) throws IOException {
     List<PageLocation.Spilled> places = new ArrayList<>();
-    PageCodec codec = new PageCodec();
+    PageCodec codec = new PageCodec(pages);
     WireWriter bytes = new WireWriter();
     IntArrayList ends = new IntArrayList();
     for (PageView view : pages) {

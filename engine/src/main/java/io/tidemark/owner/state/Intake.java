@@ -67,6 +67,17 @@ public final class Intake {
   /** How many of the present events have been found to be repeats here. */
   private int repeats;
 
+  /**
+   * What the present events' stamps span: their {@code earliest}, and then their {@code latest}.
+   */
+  private long firstEarliest;
+
+  private long lastEarliest;
+  private long lastLatest;
+
+  /** Whether all of them count, so far. The steps that sort out the others are then left out. */
+  private boolean allCount;
+
   /** Kept only so that the compiler keeps the reads that fill the cache. */
   long touched;
 
@@ -131,12 +142,18 @@ public final class Intake {
     long first = Micros.NEVER;
     long last = Micros.BEGINNING;
     long widest = 0;
+    long end = Micros.BEGINNING;
     for (int i = 0; i < count; i++) {
       verdicts[i] = earliest[i] < fromMicros ? UNWANTED : COUNTS;
       first = Math.min(first, earliest[i]);
       last = Math.max(last, earliest[i]);
       widest = Math.max(widest, latest[i] - earliest[i]);
+      end = Math.max(end, latest[i]);
     }
+    firstEarliest = first;
+    lastEarliest = last;
+    lastLatest = end;
+    allCount = first >= fromMicros;
     if (widest > state.settings.maxUncertaintyMicros()) {
       throw new IllegalStateException(
           "A saved stamp is wider than max_uncertainty, which no node allows. Run the audit.");
@@ -158,6 +175,7 @@ public final class Intake {
     if (count == 0) {
       return;
     }
+    allCount = false;
     findMatches(count);
     for (int n = 0, from = 0; n < count; from = matchEnds.getInt(n++)) {
       byte verdict = judge(events, chosen[n], from, matchEnds.getInt(n));
@@ -222,17 +240,11 @@ public final class Intake {
   private int takeFirstWindow(EventColumns events, int leftCount) {
     long[] earliest = events.earliest();
     WindowState window = state.windows.open(state.settings.windowOf(earliest[left[0]]));
-    int count = 0;
-    int others = 0;
-    for (int n = 0; n < leftCount; n++) {
-      int i = left[n];
-      int isOutside =
-          (int)
-              (((earliest[i] - window.startMicros) | (window.endMicros - 1 - earliest[i])) >>> 63);
-      chosen[count] = i;
-      left[others] = i;
-      count += 1 - isOutside;
-      others += isOutside;
+    int count = leftCount;
+    if (firstEarliest >= window.startMicros && lastEarliest < window.endMicros) {
+      System.arraycopy(left, 0, chosen, 0, count);
+    } else {
+      count = choose(window, earliest, leftCount);
     }
     if (window.totals != null) {
       window.totals.rows(events, keyHashes, chosen, count, keyRows);
@@ -240,6 +252,29 @@ public final class Intake {
     for (int from = 0; from < count; ) {
       from = append(window, events, from, count);
     }
+    int counted = allCount ? count : keepCounted(count);
+    state.windows.add(window, events, chosen, keyRows, counted, 1);
+    if (lastLatest >= window.endMicros) {
+      state.windows.tally(window.endMicros, events, keyHashes, chosen, counted, 1);
+    }
+    return leftCount - count;
+  }
+
+  /** Moves those that start in the window from the ones that are left to the chosen. */
+  private int choose(WindowState window, long[] earliest, int leftCount) {
+    int count = 0;
+    for (int n = 0; n < leftCount; n++) {
+      int i = left[n];
+      chosen[count] = i;
+      left[n - count] = i;
+      count +=
+          (int)
+              (~((earliest[i] - window.startMicros) | (window.endMicros - 1 - earliest[i])) >>> 63);
+    }
+    return count;
+  }
+
+  private int keepCounted(int count) {
     int counted = 0;
     for (int n = 0; n < count; n++) {
       int i = chosen[n];
@@ -247,9 +282,7 @@ public final class Intake {
       keyRows[counted] = keyRows[n];
       counted += (verdicts[i] - REPEAT) >>> 31;
     }
-    state.windows.add(window, events, chosen, keyRows, counted, 1);
-    state.windows.tally(window.endMicros, events, keyHashes, chosen, counted, 1);
-    return others;
+    return counted;
   }
 
   /**
@@ -276,6 +309,7 @@ public final class Intake {
       if (verdicts[i] == SUSPECT
           || !table.addProbed(identities[i], firstLocator + index, firstEmpty[i])) {
         repeats -= verdicts[i] == REPEAT ? 1 : 0;
+        allCount = false;
         verdicts[i] = SUSPECT;
         suspects.add(new Suspect(CopyPlace.in(slot, index), identities[i], keyHashes[i]));
       }

@@ -5,7 +5,6 @@ import io.tidemark.history.Ranges;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.owner.archive.StoredWindow;
@@ -15,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -46,11 +44,6 @@ public final class ShardRecovery {
   private final ScratchFile scratch;
   private final OwnerMemory.Share share;
   private final IntArrayList matches = new IntArrayList();
-  private final long[] identities = new long[EventPage.MAX_EVENTS];
-  private final int[] keyHashes = new int[EventPage.MAX_EVENTS];
-  private final int[] firstEmpty = new int[EventPage.MAX_EVENTS];
-  private final int[] chosen = new int[EventPage.MAX_EVENTS];
-  private final boolean[] isSeen = new boolean[EventPage.MAX_EVENTS];
 
   /** For each id with many copies, those of its further ones that are remembered. */
   private final Long2ObjectMap<List<SavedCopy>> crowds = new Long2ObjectOpenHashMap<>();
@@ -132,6 +125,9 @@ public final class ShardRecovery {
 
   /** Takes in the ids, and adds to the totals of the unfinished windows that the stamps reach. */
   private void remember(PartitionState state, PageView view, EventColumns events) {
+    long[] identities = new long[view.count()];
+    int[] keyHashes = new int[view.count()];
+    int[] chosen = new int[view.count()];
     int counted = 0;
     for (int i = 0; i < view.count(); i++) {
       long keyHash = state.hash.of(events.keys(), i);
@@ -144,7 +140,8 @@ public final class ShardRecovery {
 
     PageSlot slot = new PageSlot(view);
     IdTable table = state.ids.table();
-    Arrays.fill(isSeen, false);
+    int[] firstEmpty = new int[view.count()];
+    boolean[] isSeen = new boolean[view.count()];
     table.probe(identities, view.count(), firstEmpty, isSeen);
     int firstLocator = table.locatorOf(slot);
     for (int i = 0; i < view.count(); i++) {
