@@ -294,7 +294,9 @@ class AuditTest {
 
   @Test
   void catchesAFlippedByteInTheNewestFinals() throws Exception {
-    flipByteOf(TARGET.key(), targetsArchive());
+    int partition = DataFolders.find(List.of(copy)).layout().partitionOf(TARGET.key());
+    byte[] finals = FileTamperer.newestFinals(folders.get(2), partition);
+    flipByteOf(new String(finals, StandardCharsets.ISO_8859_1), targetsArchive());
     assertOnlyDamage("london-0", "stored finals are damaged");
   }
 
@@ -452,6 +454,7 @@ class AuditTest {
   }
 
   private static void flipByteOf(String text, Path folder) throws IOException {
+    int flipped = 0;
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         byte[] bytes = Files.readAllBytes(file);
@@ -459,8 +462,10 @@ class AuditTest {
         if (at >= 0) {
           bytes[at] ^= 1;
           Files.write(file, bytes);
+          flipped++;
         }
       }
     }
+    assertThat(flipped).as("files that hold the text").isPositive();
   }
 }

@@ -137,13 +137,34 @@ final class FileTamperer {
     if (results.isEmpty() || results.get(results.size() - 1).pairs().possible() == 0) {
       return false;
     }
+    WireReader in = atFinals(record);
+    in.bytes();
+    record.body()[in.position() - 1] ^= 1;
+    return true;
+  }
+
+  /** The packed finals of the partition's last window that has any. */
+  static byte[] newestFinals(Path folder, int partition) throws IOException {
+    Catalog catalog = Catalog.open(new FolderDisk(folder), SeriesId.archive(partition));
+    List<HistoryRecord> records = new ArrayList<>();
+    try (HistoryReader reader = catalog.reader()) {
+      for (Range range : catalog.coverage().present().list()) {
+        for (long next = range.from(); next < range.until(); ) {
+          Block block = reader.block(next);
+          next = block.span().range().until();
+          records.addAll(block.records());
+        }
+      }
+    }
+    return atFinals(records.get(records.size() - 1)).bytes();
+  }
+
+  private static WireReader atFinals(HistoryRecord record) {
     WireReader in = new WireReader(record.body());
     in.skip(2);
     in.varint();
     in.int64();
-    in.bytes();
-    record.body()[in.position() - 1] ^= 1;
-    return true;
+    return in;
   }
 
   static void export(SimulatedDisk disk, Path folder) throws IOException {
