@@ -67,7 +67,10 @@ public final class Deduplicator {
   void judge(CopyPlace place, long identity, int keyHash) {
     SavedCopy copy = SavedCopy.at(place);
     long repeats = state.influence.repeatsMicros();
-    List<CopyPlace> matches = state.placesOf(identity, copy.earliest(), copy.earliest());
+    long undecidedFrom = undecidedFromMicros(copy, identity);
+    // One that is dropped for sure matters only to the later copies that nothing else drops.
+    long nearFrom = undecidedFrom == copy.earliest() ? undecidedFrom : undecidedFrom + repeats;
+    List<CopyPlace> matches = state.placesOf(identity, nearFrom, copy.earliest());
     state.ids.table().add(identity, requireNonNull(place.slot()), place.index());
     state.withheld.add(place.locator());
     List<SavedCopy> others = new ArrayList<>();
@@ -90,7 +93,7 @@ public final class Deduplicator {
             && thinning.add(identity);
     int checksBefore = waiting.size();
     for (CopyPlace other : onDisk) {
-      if (thins || mayCount(copy) || other.lastEarliest() >= copy.earliest()) {
+      if (thins || mayCount(copy) || other.lastEarliest() >= undecidedFrom) {
         waiting.add(new PendingCheck(copy, keyHash, other, identity, thins));
         waitingFromMicros = Math.min(waitingFromMicros, copy.earliest());
         requireNonNull(place.slot()).pendingChecks++;
@@ -101,6 +104,23 @@ public final class Deduplicator {
     }
     others.add(copy);
     forgetMiddles(state, others, identity);
+  }
+
+  /**
+   * Where the copies begin that only this one might drop. If one in memory drops it, that one has
+   * seen to its own two horizons. Runs forget no copy, so without this an id that keeps coming
+   * would cost more with each spill.
+   */
+  private long undecidedFromMicros(SavedCopy copy, long identity) {
+    long from = copy.earliest();
+    // No run is near an empty range, so this reads no disk.
+    for (CopyPlace place : state.placesOf(identity, Micros.NEVER, Micros.BEGINNING)) {
+      SavedCopy other = place.isInMemory() ? SavedCopy.at(place) : null;
+      if (other != null && other.isSameEvent(copy) && SavedCopy.ORDER.compare(other, copy) <= 0) {
+        from = Math.max(from, other.earliest() + state.influence.repeatsMicros() + 1);
+      }
+    }
+    return from;
   }
 
   /**

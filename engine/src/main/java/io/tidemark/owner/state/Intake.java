@@ -10,6 +10,7 @@ import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -106,6 +107,8 @@ public final class Intake {
       counters.add(Counter.REPEATED_COPIES, repeats);
       repeats = 0;
     }
+    // The first copy of an id then spares the others their checks.
+    suspects.sort(Comparator.comparing(one -> SavedCopy.at(one.place()), SavedCopy.ORDER));
     suspects.forEach(one -> deduplicator.judge(one.place(), one.identity(), one.keyHash()));
     suspects.clear();
     deduplicator.readPendingChecks();

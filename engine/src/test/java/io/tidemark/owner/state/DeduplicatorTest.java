@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.host.TableHash;
+import io.tidemark.result.Totals;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
@@ -12,7 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,14 +56,50 @@ class DeduplicatorTest {
     assertThat(partition.totals(0).of("m").count()).isOne();
   }
 
+  /** No copy in a run is ever forgotten, so each round leaves two more. */
+  @Test
+  void onlyTheFirstCopyAfterASpillOfIdsIsHeldAgainstThoseOnTheDisk() throws IOException {
+    TestPartition partition = new TestPartition(LONG_WINDOWS, new TableHash(1));
+    for (int round = 0; round < 20; round++) {
+      long first = 100L * round;
+      partition.take(
+          LongStream.range(0, 50).mapToObj(n -> copy(0, first + 49 - n).get(0)).toList());
+      for (int n = 50; n < 100; n++) {
+        partition.take(copy(0, first + n));
+      }
+      assertThat(partition.deduplicator.pendingCheckBytes())
+          .isLessThanOrEqualTo(384L * 2 * 2 * round);
+      partition.readAll();
+      partition.spillPages();
+      partition.spillIds();
+    }
+    assertThat(partition.totals(0).of("m")).isEqualTo(new Totals(1, 0, 0, 0, 0));
+  }
+
+  /** If each walked past all earlier ones, they would take hours. */
+  @Test
+  @Tag("slow")
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aMillionCopiesOfOneIdUseUpNoRoomAmongTheIds() {
+    TestPartition partition = new TestPartition(LONG_WINDOWS, new TableHash(1));
+    for (int round = 0; round < 1_000; round++) {
+      partition.take(
+          LongStream.range(1_000L * round, 1_000L * round + 1_000)
+              .mapToObj(time -> copy(time, 1).get(0))
+              .toList());
+    }
+    assertThat(partition.totals(0).of("m").count()).isOne();
+    assertThat(partition.state.ids.heapBytes()).isLessThan(200 << 10);
+  }
+
   /** Some stretches of time are crowded, and gaps of about two horizons lie between them. */
   @Test
   void inAnyOrderJustTheCopiesCountThatFollowNoOtherWithinTwoHorizons() throws IOException {
-    for (int seed = 0; seed < 40; seed++) {
+    for (int seed = 0; seed < 60; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       List<Event> copies = new ArrayList<>();
       long expected = 0;
-      for (long i = 0, time = 0; i < 80; i++) {
+      for (long i = 0, time = 0; i < 150; i++) {
         long gap =
             random.nextInt(12) == 0
                 ? 2 * Micros.SECOND + random.nextInt(-1, 2)
