@@ -382,6 +382,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [long-audit-fails-under-keep](bugs/long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
 - [long-away-after-keeps-node-out](bugs/long-away-after-keeps-node-out.md): With a long `away_after`, a restarted node never took events again
 - [long-horizon-halts-partition](bugs/long-horizon-halts-partition.md): A partition halted when two horizons needed over 2,097,152 pages
+- [long-keys-refused-without-totals](bugs/long-keys-refused-without-totals.md): Long keys could not be followed in a window that had lost its totals
 - [long-reach-exhausts-heap](bugs/long-reach-exhausts-heap.md): A `within` or `max_uncertainty` of thousands of windows kept them on the heap
 - [long-walk-back-never-ends](bugs/long-walk-back-never-ends.md): The look-up of an id that was repeated for hours gave 503 every time
 - [long-within-looks-like-overload](bugs/long-within-looks-like-overload.md): A long `within` looked like overload
@@ -552,6 +553,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [skip-file-is-not-written-again](bugs/skip-file-is-not-written-again.md): A skip's terms were never saved if the disk refused them once
 - [slow-audit-fails-on-running-cluster](bugs/slow-audit-fails-on-running-cluster.md): A slow audit failed on a sound, running cluster
 - [slow-clocks-end-a-loss-too-early](bugs/slow-clocks-end-a-loss-too-early.md): With slow clocks on the new machines, a final of 1200 became a final 0
+- [slow-path-never-ends](bugs/slow-path-never-ends.md): After one shortage of memory, short windows never got running totals again
 - [slow-query-pins-evicted-pages](bugs/slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
 - [snapshot-computes-lost-windows](bugs/snapshot-computes-lost-windows.md): An owner that started from a snapshot stored lost windows as final zeros
 - [snapshot-repeats-an-adoption](bugs/snapshot-repeats-an-adoption.md): A snapshot of a folder that had just been adopted passed for current, despite `mark_dir`
@@ -562,6 +564,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [source-stops-after-quiet-time](bugs/source-stops-after-quiet-time.md): After a quiet time longer than `keep`, a restarted Kafka source stopped
 - [sparse-pairs-never-listed](bugs/sparse-pairs-never-listed.md): A page of sparse pairs could take longer than any read is given
 - [spilled-id-tables-use-up-mappings](bugs/spilled-id-tables-use-up-mappings.md): A node with 134 partitions used up its memory mappings
+- [spilled-ids-multiply-checks](bugs/spilled-ids-multiply-checks.md): Each spill of ids made an id that keeps coming cost more
 - [spilled-ids-unchecked](bugs/spilled-ids-unchecked.md): One damaged scratch file made a node count resends twice
 - [stale-certificate](bugs/stale-certificate.md): A new node kept the certificate of a mistyped host
 - [stale-zero-beside-a-final](bugs/stale-zero-beside-a-final.md): A read gave a provisional 0 though an owner that it could reach had the final

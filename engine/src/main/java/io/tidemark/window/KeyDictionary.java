@@ -141,7 +141,7 @@ public final class KeyDictionary {
   }
 
   /** Of all names together. */
-  int sizeBytes() {
+  public int sizeBytes() {
     return offsets[size];
   }
 

@@ -15,10 +15,13 @@ import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -220,6 +223,46 @@ class ManyOpenWindowsTest {
       fixture.settle(ms(time), ms(time + 500));
     }
     assertThat(lacksTotals(fixture, 10_000, 12_000)).isFalse();
+  }
+
+  /** Each stamp reaches from windows that lack totals into one that no event has touched yet. */
+  @Test
+  void theyAlsoDoIfStampsAreSeveralWindowsWide() {
+    Settings settings = Settings.of(Map.of("window", "10ms", "partitions", "1"));
+    List<Event> events =
+        LongStream.range(0, 300)
+            .mapToObj(n -> EventFixtures.authorization("a" + n, 1, 10 * n, 10 * n + 50))
+            .toList();
+    OwnerFixture fixture = withRoomFor(1, 1, settings, events);
+    fixture.settle(ms(0), ms(1_000));
+    assertThat(lacksTotals(fixture, 1_000, 1_050)).isTrue();
+
+    fixture.machine.setMemoryBudget(64 << 20);
+    for (long time = 1_000; time <= 2_000; time += 10) {
+      fixture.feed().deliver(ms(time - 100), ms(time), 1);
+      fixture.world.runFor(10 * Micros.MILLI);
+    }
+    assertThat(lacksTotals(fixture, 2_000, 3_000)).isFalse();
+    fixture.settle(ms(END));
+    assertAgrees(new Oracle(settings, events), fixture.finals(ms(END)));
+  }
+
+  @Test
+  void theLongestKeysAreListedAndFollowedWithoutTotals() {
+    String key = "k".repeat(Event.MAX_KEY_BYTES);
+    Event event = Event.authorization("a", key, 1).withStamp(new Stamp(ms(0), ms(0)));
+    OwnerFixture fixture = new OwnerFixture(1, SETTINGS, 64 << 20, List.of(event));
+    fixture.settle(ms(0), ms(1));
+    fixture.machine.setMemoryBudget(1);
+    fixture.settle(ms(0));
+    fixture.machine.setMemoryBudget(64 << 20);
+    assertThat(lacksTotals(fixture, 0, 10)).isTrue();
+
+    Query changes = new Query.Changes(0, 0, KeyFilter.only(List.of(key)), true);
+    assertThat(fixture.ask(changes, Answer.Changes.class).blocks())
+        .flatExtracting(ResultBlock::toList)
+        .extracting(Result::key)
+        .containsExactly(key);
   }
 
   private static boolean lacksTotals(OwnerFixture fixture, long fromMillis, long untilMillis) {

@@ -1,5 +1,6 @@
 package io.tidemark.owner.answers;
 
+import io.tidemark.event.Event;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.pairs.CountFromPages;
 import io.tidemark.owner.state.PartitionView;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
 
 /** Lists the results of open windows that {@linkplain PartitionView#lacksTotals lack totals}. */
 final class ListsFromPages {
-  private static final long MOST_ROW_BYTES = 192;
+  private static final long MOST_ROW_BYTES = Event.MAX_KEY_BYTES + 128;
 
   /** However small the budget, an answer may have this much. */
   private static final long MIN_ANSWER_BYTES = 4 << 20;

@@ -46,7 +46,7 @@ final class JoinGroups {
 
   /** About what the groups so far take. */
   long memoryBytes() {
-    return 200L * groups.size();
+    return 64L * groups.size() + 2L * groups.sizeBytes();
   }
 
   int groups(int keys) {

@@ -186,6 +186,10 @@ final class OpenWindows {
     }
     long end =
         Math.min(untilMicros, Objects.requireNonNullElse(all.ceilingKey(startMicros), untilMicros));
+    if (uncached().contains(startMicros)) {
+      // The windows beyond may get totals, or wide stamps would carry the range on for ever.
+      return Math.min(end, uncached.until());
+    }
     uncache(startMicros, end);
     return end;
   }
