@@ -47,9 +47,20 @@ were equal in 240 seeds. The simulator draws budgets that force the slow path.
 
 ## What it did not bring
 
-- **Little speed that we could show.** Alone, on a busy machine, an owner took 190 to 290 ns to take an event in, 45 to 75 for
-  the join and 35 to 55 for the archive. The prototype's 152 ns in all was not reached. The profile is flat: its
-  largest item is the probe of the table of ids. In runs of two, the join's sorts cost 250 to 310 ns.
+- **Speed.** The new owner costs about what the old did, and the prototype's 152 ns was not reached. Below are both, run at the same time on
+  the same events, in CPU ns for each. The machine was busy, and runs differ by more than the two sides do. The archive is left out: it now takes 25 to 65 more.
+  The profile is flat, and its largest item is the probe of the table of ids. In short runs the join's sorts cost four times as much.
+
+  | Events | Old | New |
+  |---|---|---|
+  | As in the benchmark, four times | 244, 435, 302, 361 | 302, 391, 299, 359 |
+  | 30% resends | 455 | 398 |
+  | Runs of two, and of one | 528, 620 | 497, 531 |
+  | UUIDs, three times | 280, 284, 352 | 323, 242, 340 |
+  | Keys longer by 40 bytes | 441 | 385 |
+  | `match_device` | 517 | 459 |
+  | One key | 242 | 221 |
+
 - **A smaller engine.** The owner, windows and join gained 5,246 lines and lost 5,363.
 - The slow path counts in rounds when a window's keys don't fit, and so is quadratic in them.
 - An owner that restarts in a stall is not current until it has read the whole backlog.
