@@ -3,7 +3,9 @@ package io.tidemark.history;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Worker;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -11,6 +13,8 @@ import java.util.function.Supplier;
  *
  * @param reviews runs the jobs that read manifests
  * @param uploads runs those that write to the store, which may take long
+ * @param uncheckedLanes those of this node that have not been seen to fit the store. It belongs to
+ *     the loop
  * @param periodMicros how long history waits so that more can be stored with it
  */
 record ColdContext(
@@ -18,19 +22,23 @@ record ColdContext(
     Supplier<ColdStore.Description> cluster,
     Worker reviews,
     Worker uploads,
+    ColdUsers users,
+    Set<SeriesId> uncheckedLanes,
     long periodMicros) {
 
   static Optional<ColdContext> of(Host host, Supplier<ColdStore.Description> cluster) {
-
     int cacheBytes = host.tuning().get(SizeLimit.COLD_CACHE_BYTES);
     return host.coldStore()
+        .map(objects -> new ColdStore(objects, host.counters(), cacheBytes))
         .map(
-            objects ->
+            store ->
                 new ColdContext(
-                    new ColdStore(objects, host.counters(), cacheBytes),
+                    store,
                     cluster,
                     host.worker("cold-reviews", host.loop()),
                     host.worker("cold-uploads", host.loop()),
+                    new ColdUsers(store, host.self()),
+                    new HashSet<>(),
                     ColdStore.periodMicros(host.layout().settings())));
   }
 

@@ -46,6 +46,17 @@ record ColdRef(int level, Span span, String name, int offset, int lengthBytes, H
     return new ColdRef(level, new Span(span.start(), end), name, offset, lengthBytes, hash);
   }
 
+  /** How many objects a piece has. They are numbered from 0, and it is named after the last. */
+  int parts() {
+    int from = name.indexOf(PART) + PART.length();
+    return Integer.parseInt(name, from, name.indexOf('.', from), 10) + 1;
+  }
+
+  /** The prefix that its objects share with those of the manifests with nearly the same number. */
+  String neighbours() {
+    return name.substring(0, name.indexOf('-') - 1);
+  }
+
   /** The prefix of its own objects' names, and of no others. */
   Optional<String> objects() {
     return isIdle()

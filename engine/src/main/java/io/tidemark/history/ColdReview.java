@@ -7,9 +7,9 @@ import java.io.IOException;
 import java.util.Optional;
 
 /**
- * Holds one series' files against its newest manifest, and leaves to the cold store what this disk
- * need not have. It runs as one job, and throws {@link MalformedException} if the two do not fit.
- * Nothing is deleted then.
+ * Holds one series' files against its newest manifest, and leaves to the cold store the gaps that
+ * this disk need not fill. It runs as one job, and throws {@link MalformedException} if the two do
+ * not fit. Nothing is deleted then.
  *
  * @param localFromMicros the disk keeps all from this time on
  * @param keptFromMicros this node's {@code keep} has passed all before this time
@@ -45,11 +45,6 @@ record ColdReview(
       Ranges old = Ranges.of(Micros.BEGINNING, index.lastEdgeBefore(localFromMicros).position());
       for (Range range : lacking.within(old.with(unoffered)).list()) {
         leaveToStore(manifest, range);
-      }
-    }
-    for (Range range : stored.list()) {
-      while (catalog.leaveFilesToColdStore(range, localFromMicros)) {
-        // Each call takes a few files, since appends wait for it.
       }
     }
     return head;

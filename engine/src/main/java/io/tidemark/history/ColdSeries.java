@@ -100,6 +100,11 @@ final class ColdSeries {
   Coverage coverage() throws MissingHistoryException {
     try {
       Manifest manifest = refresh().usable;
+      // An upload may have come between the two listings.
+      if (hasObjectsOfLaterManifests(manifest.sequence())
+          && refresh().stored.sequence() == manifest.sequence()) {
+        throw store.damage(manifestName(manifest.sequence() + 1), "is missing");
+      }
       Coverage coverage = Coverage.empty(id.kind()).removedBefore(manifest.removed());
       for (Span span : manifest.spans()) {
         coverage = coverage.withCold(span);
@@ -108,6 +113,18 @@ final class ColdSeries {
     } catch (MalformedException e) {
       throw new MissingHistoryException(Range.ALL, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** The next manifest's objects are written before it. Any later ones show that it was written. */
+  private boolean hasObjectsOfLaterManifests(long newest) {
+    String folder = id + "/";
+    if (newest > 0) {
+      return !store.list(folder + ColdUpload.prefixOf(newest + 2), 1).isEmpty();
+    }
+    String first = folder + ColdUpload.prefixOf(1);
+    return store.list(folder + "data/", 2).stream()
+        .flatMap(thousand -> store.list(thousand, Integer.MAX_VALUE).stream())
+        .anyMatch(name -> !name.startsWith(first));
   }
 
   private Manifest newestReadable() {

@@ -28,6 +28,7 @@ import java.util.function.Supplier;
  *
  * <pre>
  * IDENTITY/cluster/RANK.EPOCH.HASH                                   a {@link Description}
+ * IDENTITY/nodes/NUMBER                                              one of the {@link ColdUsers}
  * IDENTITY/lane-3/manifests/COUNTDOWN                                a {@link Manifest}
  * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.part0.EPOCH.HASH    some of a {@link ColdPiece}
  * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.page0.EPOCH.HASH    a page of the {@link ColdIndex}

@@ -31,10 +31,10 @@ import org.slf4j.LoggerFactory;
  * review --> ask the series' other nodes --> upload a piece --> write the manifest
  * </pre>
  *
- * Every node of the series reviews ({@link ColdReview}). It goes on only if the manifest is still
- * the one that it saw last, so that no other node is at work. The first of the nodes has its round
- * when the oldest history that is not stored has waited for a period, and each other a turn later.
- * All that only saves work: any number may upload at once.
+ * Every node of the series reviews ({@link ColdReview}, {@link ColdHandover}). It goes on only if
+ * the manifest is still the one that it saw last, so that no other node is at work. The first of
+ * the nodes has its round when the oldest history that is not stored has waited for a period, and
+ * each other a turn later. All that only saves work: any number may upload at once.
  */
 final class ColdSync {
   private static final Logger LOG = LoggerFactory.getLogger(ColdSync.class);
@@ -52,6 +52,8 @@ final class ColdSync {
   /** {@code own} covers what this round may store of all that is {@code due}. */
   private record Round(Head base, Ranges due, Testimony own) {}
 
+  private record Reviewed(Head head, Optional<String> whyFilesStay) {}
+
   private final Context context;
   private final ColdContext cold;
   private final Host host;
@@ -60,6 +62,7 @@ final class ColdSync {
   private final SeriesRules rules;
   private final SeriesPolicy policy;
   private final Witnesses witnesses;
+  private final ColdHandover handover;
   private final Runnable onChange;
   private State state = new Idle();
 
@@ -67,6 +70,7 @@ final class ColdSync {
   private Optional<Manifest> manifest = Optional.empty();
 
   private Optional<String> problem = Optional.empty();
+  private Optional<String> whyFilesStay = Optional.empty();
   private long sequenceAtLastRound = -1;
   private long roundAtMicros;
   private long restUntilMicros = Micros.BEGINNING;
@@ -106,6 +110,8 @@ final class ColdSync {
     host = context.host();
     series = catalog.coldSeries().orElseThrow();
     witnesses = new Witnesses(context, catalog, rules, () -> isHurried = true);
+    handover = new ColdHandover(catalog, series.store(), cold.users());
+    noteFit(false);
     unstoredSinceMicros = context.nowMicros();
     roundAtMicros = context.nowMicros() + host.random().nextLong(cold.turnMicros());
     waitMicros = cold.periodMicros();
@@ -155,7 +161,7 @@ final class ColdSync {
     return new ColdStatus(
         hasNothingToDo ? Micros.NEVER : edge.frontierMicros(),
         unstored.isEmpty() ? 0 : context.nowMicros() - unstoredSinceMicros,
-        problem.stream().toList());
+        problem.or(() -> whyFilesStay).stream().toList());
   }
 
   /** {@code unoffered} is what this node lacks, and has found on no other. */
@@ -170,6 +176,7 @@ final class ColdSync {
     if (policy.duty() == SeriesPolicy.Duty.FORMER) {
       unstoredSinceMicros = now;
       witnesses.keepOnly(Ranges.NONE);
+      noteFit(true);
       return;
     }
     boolean isDue = now >= roundAtMicros && now >= roundAtMicros + rank() * cold.turnMicros();
@@ -216,10 +223,27 @@ final class ColdSync {
     reviewedGaps = catalog.coverage().gaps();
     isHurried = false;
     isFlushed &= !isDue;
+    // An archive has no hashes. Only the lanes show that the store is that of a copy of the
+    // cluster.
+    boolean mayHandOver = catalog.id().kind() == SeriesKind.LANE || cold.uncheckedLanes().isEmpty();
+    int[] nodes = rules.properNodes(catalog.id().number());
     run(
         cold.reviews(),
-        review::run,
-        head -> {
+        () -> {
+          Head head = review.run();
+          return new Reviewed(
+              head,
+              mayHandOver
+                  ? handover.run(head.usable(), review.localFromMicros(), nodes)
+                  : Optional.empty());
+        },
+        reviewed -> {
+          Head head = reviewed.head;
+          if (whyFilesStay.isEmpty()) {
+            reviewed.whyFilesStay.ifPresent(why -> LOG.warn("{}: {}", catalog.id(), why));
+          }
+          whyFilesStay = reviewed.whyFilesStay;
+          noteFit(true);
           take(head.usable());
           onChange.run();
           boolean isFirst = sequenceAtLastRound < 0;
@@ -240,7 +264,16 @@ final class ColdSync {
         failure -> {
           manifest = failure instanceof DiskUnavailableException ? manifest : Optional.empty();
           lastReview = Optional.empty();
+          noteFit(false);
         });
+  }
+
+  private void noteFit(boolean fitsStore) {
+    if (fitsStore) {
+      cold.uncheckedLanes().remove(catalog.id());
+    } else if (catalog.id().kind() == SeriesKind.LANE) {
+      cold.uncheckedLanes().add(catalog.id());
+    }
   }
 
   private void prepare(Head base) {

@@ -170,7 +170,8 @@ final class ColdUpload {
     }
   }
 
-  private static String prefixOf(long sequence) {
+  /** That of the objects of all attempts to write the manifest with that number. */
+  static String prefixOf(long sequence) {
     return "data/" + sequence / 1000 + "/" + sequence + "-";
   }
 

@@ -211,6 +211,75 @@ class ColdSyncTest {
   }
 
   @Test
+  void aStoreThatOnlyOneNodeReachesIsLeftNoFiles() throws IOException {
+    cluster.world.machine(1).kill();
+    cluster.world.machine(2).kill();
+    TestNode alone = cluster.node(0);
+    appendEntries(alone.lane(), 200);
+    alone.history.keepLocalFrom(SeriesKind.LANE, 150 * SECOND);
+    cluster.runSeconds(25);
+
+    assertThat(stored(LANE).coverage().present()).isEqualTo(Ranges.of(0, 200));
+    assertThat(alone.lane().coverage().cold()).isEqualTo(Ranges.NONE);
+    assertThat(status(alone).problems()).singleElement().asString().contains("is mounted");
+
+    appendEntries(cluster.restart(1).lane(), 200);
+    cluster.runSeconds(15);
+    assertThat(alone.lane().coverage().cold()).isEqualTo(Ranges.of(0, 140));
+    assertThat(status(alone).problems()).isEmpty();
+  }
+
+  @Test
+  void theFilesOfAnObjectThatIsLostAfterItsUploadStay() throws IOException {
+    appendEverywhere(200);
+    cluster.runSeconds(25);
+    Map.Entry<String, byte[]> lost = store.objects().ceilingEntry("00000007/lane-0/data/0/2-");
+    store.objects().remove(lost.getKey());
+    keepLocalFrom(150);
+    cluster.runSeconds(15);
+
+    for (TestNode node : holders()) {
+      assertThat(node.lane().coverage().cold().size()).isBetween(1L, 139L);
+      assertReadable(node.lane(), 0, 200);
+      assertThat(status(node).problems()).singleElement().asString().contains("has lost objects");
+    }
+    store.objects().put(lost.getKey(), lost.getValue());
+    cluster.runSeconds(15);
+    assertThat(cluster.node(2).lane().coverage().cold()).isEqualTo(Ranges.of(0, 140));
+    assertThat(status(cluster.node(2)).problems()).isEmpty();
+  }
+
+  @Test
+  void noArchiveIsLeftToAStoreThatHasAnotherLane() throws IOException {
+    appendEverywhere(100);
+    for (int node : cluster.proper) {
+      appendWindows(cluster.node(node).archive(), node, 0, 40, PAGE_BYTES);
+    }
+    cluster.runSeconds(25);
+    assertThat(stored(ARCHIVE).coverage().end().position()).isEqualTo(40 * SECOND);
+    for (int node : cluster.proper) {
+      goOnWithOtherEntries(node, 57, 120);
+      cluster.restart(node);
+    }
+    keepLocalFrom(2_000);
+    cluster.runSeconds(25);
+
+    assertThat(holders()).allMatch(node -> node.archive().coverage().cold().isEmpty());
+  }
+
+  @Test
+  void aReaderNoticesThatManifestsAreGone() throws IOException {
+    leaveOldEntries();
+    Map<String, byte[]> manifests =
+        store.objects().subMap("00000007/lane-0/manifests/", "00000007/lane-0/n");
+    manifests.keySet().removeAll(manifests.keySet().stream().limit(2).toList());
+    assertThatThrownBy(() -> stored(LANE)).hasMessageContaining("is missing");
+
+    manifests.clear();
+    assertThatThrownBy(() -> stored(LANE)).hasMessageContaining("is missing");
+  }
+
+  @Test
   void aNodeThatRemembersADamagedManifestWritesTheNext() throws IOException {
     leaveOldEntries();
     store.objects().ceilingEntry("00000007/lane-0/manifests/").getValue()[9] ^= 1;

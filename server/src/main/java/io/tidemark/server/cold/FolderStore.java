@@ -26,9 +26,14 @@ import java.util.stream.Stream;
  * Keeps each object as a file, on a file system that all nodes share. A file is written and synced
  * under another name, and then linked: unlike a rename, that fails if the name is taken, on NFS
  * too.
+ *
+ * <p>A mount that comes or goes puts another folder at the same path. So the store has an empty
+ * folder with a random name in {@link #IDS}, and every call fails while the one that this process
+ * first saw is not there.
  */
 final class FolderStore implements ObjectStore {
   private static final String INCOMING = ".incoming";
+  private static final String IDS = ".ids";
 
   /** An older file in {@link #INCOMING} is what a crash has left. */
   private static final Duration ABANDONED = Duration.ofDays(1);
@@ -42,6 +47,7 @@ final class FolderStore implements ObjectStore {
 
   private final Path root;
   private volatile boolean isTidy;
+  private Optional<Path> id = Optional.empty();
 
   FolderStore(Path root) {
     this.root = root;
@@ -97,6 +103,11 @@ final class FolderStore implements ObjectStore {
           root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       sync(parent);
     }
+    if (id().isEmpty()) {
+      Files.createDirectories(root.resolve(IDS).resolve(UUID.randomUUID().toString()));
+      sync(root.resolve(IDS));
+      requireSameFolder();
+    }
     Path folder = Files.createDirectories(root.resolve(INCOMING));
     if (!isTidy) {
       Instant before = Instant.now().minus(ABANDONED);
@@ -139,7 +150,7 @@ final class FolderStore implements ObjectStore {
         () ->
             children(root.resolve(folder)).stream()
                 .map(child -> folder + child.getFileName())
-                .filter(name -> name.startsWith(prefix) && !name.equals(INCOMING))
+                .filter(name -> name.startsWith(prefix) && !name.startsWith("."))
                 .map(name -> Files.isDirectory(root.resolve(name)) ? name + "/" : name)
                 .sorted()
                 .limit(limit)
@@ -165,8 +176,24 @@ final class FolderStore implements ObjectStore {
     }
   }
 
+  private synchronized Optional<Path> id() throws IOException {
+    if (id.isEmpty()) {
+      id = children(root.resolve(IDS)).stream().findFirst();
+    }
+    return id;
+  }
+
+  private void requireSameFolder() throws IOException {
+    if (id().filter(Files::notExists).isPresent()) {
+      throw new ColdStoreException(
+          "%s is no longer the folder that was the cold store. Mount that again, or restart this node if the present one is right."
+              .formatted(root));
+    }
+  }
+
   private <T> T call(Call<T> call) {
     try {
+      requireSameFolder();
       return call.make();
     } catch (IOException | UncheckedIOException | UnsupportedOperationException e) {
       throw new ColdStoreException("The cold store in %s fails: %s.".formatted(root, e));

@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -151,6 +152,10 @@ final class S3Store implements ObjectStore {
           for (ListObjectsV2Response page : s3.listObjectsV2Paginator(request)) {
             page.contents().stream().map(S3Object::key).forEach(keys::add);
             page.commonPrefixes().stream().map(CommonPrefix::prefix).forEach(keys::add);
+            if (!keys.stream().allMatch(key -> key.startsWith(request.prefix()))) {
+              // Callers delete what is listed.
+              throw new UncheckedIOException(new IOException("It lists keys of another prefix"));
+            }
             // Consoles and some servers make an empty object for each folder.
             keys.removeIf(key -> key.endsWith("/") && key.equals(request.prefix()));
             if (keys.size() >= limit) {

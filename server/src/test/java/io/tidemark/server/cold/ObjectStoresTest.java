@@ -7,6 +7,7 @@ import io.tidemark.cluster.ColdUrl;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.ColdStoreException;
 import io.tidemark.host.ObjectStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,23 @@ class ObjectStoresTest {
   @Test
   void aFolderKeepsTheContract(@TempDir Path dir) throws Exception {
     assertContract("file:" + dir.resolve("not/yet/there"));
+  }
+
+  @Test
+  void aFolderIsNotUsedWhileAnotherLiesAtItsPath(@TempDir Path dir) throws Exception {
+    Path root = dir.resolve("cold");
+    ObjectStore store = at("file:" + root);
+    store.create("a", new byte[1], 1);
+    Files.move(root, dir.resolve("unmounted"));
+
+    assertThatThrownBy(() -> store.create("b", new byte[1], 1)).hasMessageContaining("Mount");
+    assertThat(root).doesNotExist();
+    at("file:" + root).create("other", new byte[1], 1);
+    assertThatThrownBy(() -> store.list("", 9)).hasMessageContaining("Mount");
+
+    Files.move(root, dir.resolve("other"));
+    Files.move(dir.resolve("unmounted"), root);
+    assertThat(store.list("", 9)).containsExactly("a");
   }
 
   @Test

@@ -89,6 +89,13 @@ class S3AnswersTest {
   }
 
   @Test
+  void aListingOfAnotherPrefixIsRefused() {
+    answer(200, "<ListBucketResult><Contents><Key>other</Key></Contents></ListBucketResult>");
+
+    assertThatThrownBy(() -> store.list("m/", 2)).hasMessageContaining("another prefix");
+  }
+
+  @Test
   void aWriteIsRepeatedAfterAConflictOrARequestToSlowDown() {
     refuse(409, "ConditionalRequestConflict");
     refuse(503, "SlowDown");
