@@ -44,6 +44,9 @@ final class FeedBudget {
     private long promisedBytes;
     private long queuedBytes;
     private long fedAtMicros = Micros.BEGINNING;
+    private int rows = 1;
+
+    /** How many of its streams bring events. */
     private int streams;
 
     /** Where its frontier stands while it is reading the past, and otherwise {@code NEVER}. */
@@ -55,9 +58,10 @@ final class FeedBudget {
       queuedBytes = Feeds.queueLimitBytes(host);
     }
 
-    /** {@code streams} is how many of its streams bring events. */
-    void describe(int streams, long catchingUpAtMicros) {
-      this.streams = streams;
+    /** It has a stream from each row. Those that bring no events get credit too. */
+    void describe(int rows, boolean bringEvents, long catchingUpAtMicros) {
+      this.rows = rows;
+      this.streams = bringEvents ? rows : 0;
       this.catchingUpAtMicros = catchingUpAtMicros;
     }
 
@@ -82,7 +86,7 @@ final class FeedBudget {
       if (backlog >= Feeds.queueLimitBytes(host) || (roomBytes <= 0 && backlog > assuredBytes)) {
         return 0;
       }
-      long least = Math.max(1, Math.min(LEAST_WINDOW_BYTES, assuredBytes / Math.max(1, streams)));
+      long least = Math.max(1, Math.min(LEAST_WINDOW_BYTES, assuredBytes / rows));
       int allStreams = 0;
       for (Share other : shares) {
         if (other.goesBefore(this)) {

@@ -196,8 +196,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   @Override
   public long windowBytes(long onTheWayBytes) {
     share.describe(
-        partitions.size() == 0 ? 0 : followed.rows(),
-        readsThePast() ? neededFromMicros() : Micros.NEVER);
+        followed.rows(), partitions.size() > 0, readsThePast() ? neededFromMicros() : Micros.NEVER);
     return share.windowBytes(onTheWayBytes);
   }
 

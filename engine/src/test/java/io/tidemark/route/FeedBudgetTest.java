@@ -62,12 +62,21 @@ class FeedBudgetTest {
     assertThat(far.drainedRoundTrip()).isGreaterThan(STREAMS * TRICKLE_BYTES);
   }
 
+  @Test
+  void aSinkWithoutPartitionsStaysWithinTheReserve() {
+    int rows = 400;
+    FeedBudget.Share share = budget.open(() -> 0);
+    share.describe(rows, false, Micros.NEVER);
+
+    assertThat(rows * share.windowBytes(0)).isBetween(1L, host.memory().reserveBytes(Use.FEEDS));
+  }
+
   private final class Sink {
     long queuedBytes;
     final FeedBudget.Share share = budget.open(() -> queuedBytes);
 
     Sink(long catchingUpAtMicros) {
-      share.describe(STREAMS, catchingUpAtMicros);
+      share.describe(STREAMS, true, catchingUpAtMicros);
     }
 
     /** Each stream is given its window, and brings all of it. */
