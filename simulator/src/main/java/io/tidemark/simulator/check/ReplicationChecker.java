@@ -4,14 +4,19 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
 import io.tidemark.history.Catalog;
+import io.tidemark.history.Catalogs;
+import io.tidemark.history.ColdStore;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
+import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.node.ClusterDescription;
 import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -287,12 +292,11 @@ public final class ReplicationChecker {
 
   /**
    * Requires every committed entry of the lanes that this node has held to be still synced on a
-   * majority. A disk that has lost data counts as having it. Runs in which entries are rightly
-   * removed or destroyed are left out.
+   * majority, or else in the cold store. A disk that has lost data counts as having it. Runs in
+   * which entries are rightly removed or destroyed are left out.
    */
   public void requireStillSynced(int node) {
     if (world.layout().settings().keepMicros() != 0
-        || world.layout().settings().cold().url().isPresent()
         || allowances.membersMayChange()
         || allowances.mayHaveLostEntries()) {
       return;
@@ -312,15 +316,35 @@ public final class ReplicationChecker {
             .mapToObj(holder -> journal(world.machine(holder).disk()).entriesOf(lane, history))
             .toList();
     int needed = world.layout().holdersPerLane() / 2 + 1 - (holders.length - intact.size());
+    Ranges stored = inColdStore(lane);
     for (int number = 1; number <= history.size(); number++) {
       int entry = number;
       Promise.SAVED_IS_SYNCED.require(
-          intact.stream().filter(has -> has.get(entry)).count() >= needed,
+          stored.contains(entry - 1)
+              || intact.stream().filter(has -> has.get(entry)).count() >= needed,
           "entry %d of lane %d is no longer synced on a majority of %s",
           number,
           lane,
           IntList.of(holders));
     }
+  }
+
+  /** It reads a copy of the store, which has none of its troubles. */
+  private Ranges inColdStore(int lane) {
+    SimulatedStore copy = new SimulatedStore(0);
+    copy.objects().putAll(world.store().objects());
+    for (int identity : ColdStore.identitiesIn(copy)) {
+      ColdStore store = new ColdStore(copy, new Counters(), 0).enter(identity);
+      Optional<ClusterDescription> cluster = store.description(ClusterDescription::read);
+      if (cluster.isPresent()) {
+        try {
+          return Catalogs.in(store, cluster.get()).open(SeriesId.lane(lane)).coverage().present();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+    return Ranges.NONE;
   }
 
   /**

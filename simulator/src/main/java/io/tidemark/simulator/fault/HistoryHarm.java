@@ -159,6 +159,13 @@ final class HistoryHarm {
     if (harm.kind() != Kind.DELETED) {
       return disk.syncedVersions(harm.name().group()::equals).equals(harm.file());
     }
+    return !inNoOtherFile(harm, disk).isEmpty();
+  }
+
+  private static Ranges inNoOtherFile(Harm harm, SimulatedDisk disk) {
+    if (harm.kind() != Kind.DELETED) {
+      return Ranges.of(rangeOf(harm.name()));
+    }
     List<Range> files =
         disk.paths().stream()
             .filter(path -> path.startsWith(harm.name().group("folder")))
@@ -166,19 +173,16 @@ final class HistoryHarm {
             .filter(Matcher::matches)
             .map(HistoryHarm::rangeOf)
             .toList();
-    return !Ranges.of(rangeOf(harm.name())).without(new Ranges(files)).isEmpty();
+    return Ranges.of(rangeOf(harm.name())).without(new Ranges(files));
   }
 
-  /** Whether the node has left the file's range to the cold store. */
+  /** Whether the node has left all that the harm took to the cold store. */
   private static boolean isCold(Harm harm, SimulatedDisk disk) {
     int number = Integer.parseInt(harm.name().group("number"));
     SeriesId id = harm.isToLane() ? SeriesId.lane(number) : SeriesId.archive(number);
     try {
-      return !Catalog.open(disk.snapshot(), id)
-          .coverage()
-          .cold()
-          .within(rangeOf(harm.name()))
-          .isEmpty();
+      Ranges cold = Catalog.open(disk.snapshot(), id).coverage().cold();
+      return inNoOtherFile(harm, disk).without(cold).isEmpty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
