@@ -58,7 +58,7 @@ final class DiskDamage {
     return damage(node, hasFive ? 1 : 0, SimulatedDisk::wipe);
   }
 
-  /** Puts a block snapshot back. The machine must have no mark_dir, which would show that. */
+  /** Puts a block snapshot back. Only a mark_dir is sure to show that. */
   Runnable revert(int node, SimulatedDisk snapshot) {
     return damage(node, disk -> disk.rollBackTo(snapshot));
   }

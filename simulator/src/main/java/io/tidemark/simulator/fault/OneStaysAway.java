@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
 final class OneStaysAway {
   private static final Logger LOG = LoggerFactory.getLogger(OneStaysAway.class);
 
+  /** Longer than a start waits for a fifth holder. */
+  private static final long LATE_MICROS = 5 * Micros.SECOND;
+
   private final World world;
   private final PowerFaults power;
   private final DiskDamage damage;
@@ -37,13 +40,20 @@ final class OneStaysAway {
     LOG.info("The power fails, and node {} stays away", missing);
     Runnable restart = power.stop(SimulatedMachine::crash, world.layout().members());
     Runnable bringBack = power.stop(SimulatedMachine::crash, missing);
-    // A node that notices counts as empty, and a lane that has lost two disks waits for all others.
-    if (snapshot.markFolder().isEmpty() && draws.oneIn(2)) {
+    boolean isReverted = draws.oneIn(2);
+    if (isReverted) {
       LOG.info("Node {} has an old disk", old);
       damage.revert(old, snapshot).run();
     }
     world.runFor(draws.roughly(Micros.MILLI, 2 * Micros.SECOND));
     restart.run();
+    // A node that notices counts as empty, and its lanes then need all their other holders.
+    if (isReverted && world.machine(old).disk().markFolder().isPresent()) {
+      world.runFor(LATE_MICROS);
+      LOG.info("Node {} comes back, since a mark_dir shows the old disk", missing);
+      bringBack.run();
+      return () -> {};
+    }
     return bringBack;
   }
 }
