@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -29,8 +30,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * With owners in all regions: {@link HubFeedsTest} has hubs. Lags are in simulated time, so they do
- * not depend on the machine.
+ * With owners in all regions: {@link HubFeedRoutingTest} repeats it with hubs. Lags are in
+ * simulated time, so they do not depend on the machine.
  */
 @Tag("slow")
 class FeedRoutingTest {
@@ -39,8 +40,12 @@ class FeedRoutingTest {
 
   private RouteFixture fixture;
 
+  Settings settings(int nodes) {
+    return Settings.of(Map.of("replicas", "3"));
+  }
+
   private void start(long seed, int nodes) {
-    fixture = new RouteFixture(seed, nodes, Settings.of(Map.of("replicas", "3")));
+    fixture = new RouteFixture(seed, nodes, settings(nodes));
     fixture.world.runFor(8 * SECOND);
   }
 
@@ -75,8 +80,7 @@ class FeedRoutingTest {
   void aStandInIsAskedSoonAfterAPunctualRelayFallsSilent() {
     start(2, 6);
     fixture.world.runFor(20 * SECOND);
-    int relay =
-        fixture.world.layout().relays(0, 0, PartitionSet.of(fixture.world.layout().column(0)))[0];
+    int relay = relayOf(fixture.world.layout().owners(0)[0], 0);
     long before = detours();
     fixture.world.machine(relay).pause();
     assertThat(fixture.world.runUntil(() -> detours() > before, 260 * MILLI)).isTrue();
@@ -85,12 +89,8 @@ class FeedRoutingTest {
   @Test
   void aRelayThatReachesItsOwnersButNotItsLanesIsSoonStoodInFor() {
     start(2, 24);
-    int relay =
-        fixture.world.layout().relays(0, 1, PartitionSet.of(fixture.world.layout().column(0)))[0];
-    int[] owners =
-        Arrays.stream(fixture.allBut(relay))
-            .filter(node -> fixture.world.layout().columnOf(node) == 0)
-            .toArray();
+    int relay = relayOf(fixture.world.layout().owners(0)[0], 1);
+    int[] owners = readersOf(relay, 1);
     long calm = fixture.worstLag(3 * SECOND, owners);
 
     fixture.world.network().drop((from, to, message) -> to == relay && isRoute(message, FEED));
@@ -101,12 +101,8 @@ class FeedRoutingTest {
   @Test
   void aRelayThatAnnouncesItsShutdownIsStoodInForBeforeItFallsSilent() {
     start(2, 24);
-    int relay =
-        fixture.world.layout().relays(0, 1, PartitionSet.of(fixture.world.layout().column(0)))[0];
-    int[] followers =
-        Arrays.stream(fixture.allBut(relay))
-            .filter(node -> fixture.world.layout().columnOf(node) == 0)
-            .toArray();
+    int relay = relayOf(fixture.world.layout().owners(0)[0], 1);
+    int[] followers = readersOf(relay, 1);
     long calm = fixture.worstLag(3 * SECOND, followers);
 
     fixture
@@ -140,19 +136,18 @@ class FeedRoutingTest {
   void aLaneWithoutAQuorumIsNamedAndNeverSkipped() {
     start(4, 24);
     int[] holders = fixture.world.layout().holders(4);
-    fixture.world.machine(holders[0]).pause();
-    fixture.world.machine(holders[1]).pause();
+    int[] most = Arrays.copyOf(holders, holders.length / 2 + 1);
+    IntStream.of(most).forEach(node -> fixture.world.machine(node).pause());
     fixture.world.runFor(4 * SECOND);
-    RouteFixture.Sink sink = fixture.sinks[0];
+    RouteFixture.Sink sink = fixture.sinks[holders.length == 3 ? 0 : 1];
     long frontier = sink.frontier;
     int received = sink.received();
     fixture.world.runFor(4 * SECOND);
     assertThat(sink.frontier).isEqualTo(frontier);
     assertThat(sink.received()).isGreaterThan(received);
-    assertThat(sink.feeds.heldBackBy()).containsExactly(4, 5);
+    assertThat(sink.feeds.heldBackBy()).containsExactly(4, most[1]);
 
-    fixture.world.machine(holders[0]).resume();
-    fixture.world.machine(holders[1]).resume();
+    IntStream.of(most).forEach(node -> fixture.world.machine(node).resume());
     fixture.world.runFor(6 * SECOND);
     assertThat(fixture.worstLag(SECOND, fixture.allBut())).isLessThan(800 * MILLI);
   }
@@ -171,13 +166,7 @@ class FeedRoutingTest {
   void aFeedThatIsOnlyQueuedIsNotAskedForAgain() {
     start(6, 24);
     int owner = 9;
-    int relay =
-        fixture.world.layout()
-            .relays(
-                0,
-                1,
-                PartitionSet.of(
-                    fixture.world.layout().column(fixture.world.layout().columnOf(owner))))[0];
+    int relay = relayOf(owner, 1);
     int[] requests = new int[24];
     fixture
         .world
@@ -198,7 +187,8 @@ class FeedRoutingTest {
   void aNearestFollowerThatFallsBehindIsPassedOver() {
     start(7, 24);
     int[] holders = fixture.world.layout().holders(4);
-    fixture.world.network().cutOneWay(holders[0], holders[1]);
+    int follower = holders[holders.length == 3 ? 1 : holders.length - 1];
+    fixture.world.network().cutOneWay(holders[0], follower);
     assertThat(fixture.worstLag(5 * SECOND, fixture.allBut())).isLessThan(1_200 * MILLI);
     assertThat(fixture.worstLag(2 * SECOND, fixture.allBut())).isLessThan(800 * MILLI);
   }
@@ -281,7 +271,7 @@ class FeedRoutingTest {
   void theHolderThatARelayWouldAskNextIsKeptConnected() {
     start(10, 48);
     Layout layout = fixture.world.layout();
-    int relay = layout.relays(0, 0, PartitionSet.of(layout.column(0)))[0];
+    int relay = relayOf(layout.owners(0)[0], 0);
     Set<Integer> written = new HashSet<>();
     fixture
         .world
@@ -296,7 +286,12 @@ class FeedRoutingTest {
     long before = detours();
     fixture.world.runFor(4 * SECOND);
     assertThat(detours()).isEqualTo(before);
-    assertThat(written).containsAll(Arrays.stream(layout.row(0)).boxed().toList());
+    IntUnaryOperator next =
+        lane ->
+            layout.placement().hasHubs()
+                ? layout.feedersOf(relay, lane, layout.holders(lane))[1]
+                : lane;
+    assertThat(written).containsAll(Arrays.stream(layout.row(0)).map(next).boxed().toList());
   }
 
   @Test
@@ -435,31 +430,34 @@ class FeedRoutingTest {
     fixture.world.runFor(8 * SECOND);
     assertThat(feedMessagesIn(SECOND, to -> to == node)).hasSizeLessThanOrEqualTo(calm);
 
-    int relay =
-        fixture.world.layout()
-            .relays(
-                0,
-                0,
-                PartitionSet.of(
-                    fixture.world.layout().column(fixture.world.layout().columnOf(node))))[0];
+    int relay = relayOf(node, 0);
     fixture.world.machine(relay).pause();
     assertThat(fixture.worstLag(10 * SECOND, node)).isLessThan(6 * SECOND);
+  }
+
+  private int relayOf(int reader, int row) {
+    Layout layout = fixture.world.layout();
+    return layout
+        .relays(reader, row, PartitionSet.of(IntStream.of(layout.partitionsOf(reader))))[0];
+  }
+
+  /** With hubs, only the owners: the others lag more, and would hide what these do. */
+  private int[] readersOf(int relay, int row) {
+    Layout layout = fixture.world.layout();
+    int[] readers =
+        Arrays.stream(fixture.allBut(relay))
+            .filter(node -> relayOf(node, row) == relay)
+            .filter(node -> !layout.placement().hasHubs() || layout.partitionsOf(node).length > 0)
+            .toArray();
+    assertThat(readers).isNotEmpty();
+    return readers;
   }
 
   private int nodeThatIsNoRelay() {
     Layout layout = fixture.world.layout();
     return Arrays.stream(fixture.allBut())
         .filter(
-            node ->
-                IntStream.range(0, layout.rows())
-                    .noneMatch(
-                        row ->
-                            layout
-                                    .relays(
-                                        0,
-                                        row,
-                                        PartitionSet.of(layout.column(layout.columnOf(node))))[0]
-                                == node))
+            node -> IntStream.range(0, layout.rows()).noneMatch(row -> relayOf(node, row) == node))
         .findFirst()
         .orElseThrow();
   }
