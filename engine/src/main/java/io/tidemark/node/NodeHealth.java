@@ -106,6 +106,7 @@ final class NodeHealth {
 
   NodeStatus status() {
     Optional<Feeds> feeds = owner.feeds();
+    int[] heldBackBy = feeds.map(Feeds::heldBackBy).orElse(new int[0]);
     Clock.Reading now = clock.read();
     return new NodeStatus(
         name(host.self()),
@@ -113,10 +114,7 @@ final class NodeHealth {
         lanes.folder().state(),
         lanes.folder().code().orElse(null),
         feeds.map(Feeds::frontier).orElse(Frontier.UNKNOWN).micros(),
-        feeds.stream()
-            .flatMapToInt(open -> IntStream.of(open.heldBackBy()))
-            .mapToObj(this::name)
-            .toList(),
+        IntStream.of(heldBackBy).mapToObj(this::name).toList(),
         now == null ? host.clock().read() : now.own(),
         now == null ? null : now.narrowed(),
         checkedClock.jumpMicros(),
@@ -129,7 +127,7 @@ final class NodeHealth {
         history.coldStatus(),
         ingest.holds().byName(ingest.promisedMicros()),
         owner.incomplete().anywhere().spans(),
-        survival(),
+        survival(heldBackBy),
         selfCheck.trouble(),
         impaired());
   }
@@ -142,8 +140,24 @@ final class NodeHealth {
     return impaired;
   }
 
+  /** A lane takes in stand-ins only while it has a majority, so one that is stuck may have none. */
+  private Survival survival(int[] stuckLanes) {
+    Layout layout = host.layout();
+    long awayAfterMicros = layout.settings().paced(layout.settings().awayAfterMicros());
+    Survival least = survivalWithStandIns();
+    for (int lane : stuckLanes) {
+      int[] heard =
+          IntStream.of(layout.holders(lane))
+              .filter(failureDetector::isAvailable)
+              .filter(node -> failureDetector.silenceMicros(node) < awayAfterMicros)
+              .toArray();
+      least = least.min(Survival.of(layout.cluster(), heard, layout.holdersPerLane() / 2 + 1));
+    }
+    return least;
+  }
+
   /** It looks at every lane, and status is asked for often. */
-  private Survival survival() {
+  private Survival survivalWithStandIns() {
     List<Integer> versions = List.of(host.layout().version(), failureDetector.version());
     if (!versions.equals(survivalVersions)) {
       survivalVersions = versions;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param foundCode what {@link NodeService#found} needs; null unless the node waits for that
  * @param unavailableEntries what replays wait for in the lanes that this node holds
  * @param incomplete the windows that accepted losses have left incomplete in some partition
- * @param survival what may fail now, if stand-ins have replaced the nodes that are away
+ * @param survival what may fail now, if each lane that goes on has replaced its absent holders
  * @param trouble what is wrong with this node, even if all others have it too
  * @param impaired the nodes that have asked to be replaced, by name, as far as is known here
  */

@@ -110,6 +110,26 @@ class ChangingPlacementTest {
     checkResults();
   }
 
+  /** There are spares, but a lane without a majority can't take them in. */
+  @Test
+  void statusPromisesNothingWhileALaneHasNoMajority() {
+    boot(NEW);
+    int[] most = IntStream.of(world.layout().holders(0)).limit(3).toArray();
+    IntStream.of(most).forEach(node -> world.machine(node).crash());
+    world.runFor(8 * SECOND);
+    assertThat(IntStream.of(world.layout().members()).filter(node -> world.machine(node).isUp()))
+        .allSatisfy(
+            node -> assertThat(nodes.status(node).survival()).isEqualTo(new Survival(0, 0)));
+
+    world.machine(most[2]).start();
+    world.machine(most[1]).start();
+    assertThat(
+            world.runUntil(() -> nodes.status(5).survival().meets(Survive.TWO_NODES), 30 * SECOND))
+        .isTrue();
+    world.machine(most[0]).start();
+    checkResults();
+  }
+
   @Test
   void aMoveThatIsTakenBackAndThenLosesPowerStillEnds() {
     boot(OLD);
