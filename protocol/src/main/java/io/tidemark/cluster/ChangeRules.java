@@ -24,7 +24,8 @@ final class ChangeRules {
       return unlessIn(layout, activate.nodes(), EnumSet.of(MemberState.JOINING));
     } else if (change instanceof MemberChange.Leave leave) {
       return unlessIn(layout, leave.nodes(), EnumSet.of(MemberState.JOINING, MemberState.ACTIVE))
-          .or(() -> tooFewLeft(layout, leave.nodes()));
+          .or(() -> tooFewLeft(layout, leave.nodes()))
+          .or(() -> survivesLess(layout, leave));
     } else if (change instanceof MemberChange.Configure configure) {
       return toConfigure(layout.tables(), configure.values());
     } else if (change instanceof MemberChange.Settle settle) {
@@ -108,6 +109,23 @@ final class ChangeRules {
               .formatted(regions(cluster, left), leastRegions));
     }
     return Optional.empty();
+  }
+
+  /**
+   * Enough regions may be left, and yet too few nodes in them for five holders, or too few of the
+   * regions that {@code owner_regions} names.
+   */
+  private static Optional<String> survivesLess(Layout layout, MemberChange.Leave leave) {
+    if (LayoutTables.keepsEarlierRules(layout.cluster())) {
+      return Optional.empty();
+    }
+    int promised = layout.placement().promised(layout.cluster()).regions();
+    Survival then = Survival.onceMoved(layout.with(new Proposal(0, 0, leave)), node -> true);
+    return then.regions() >= Math.min(promised, Survival.onceMoved(layout, node -> true).regions())
+        ? Optional.empty()
+        : Optional.of(
+            "The cluster would then survive only %s. Add nodes first, or change survive or owner_regions with `tidemark configure`."
+                .formatted(then.describe()));
   }
 
   /** With copies in fewer regions than this, a lane could not survive what it should. */

@@ -90,6 +90,11 @@ public final class Layout {
     if (objection.isPresent()) {
       throw new IllegalArgumentException(objection.get());
     }
+    return with(proposal);
+  }
+
+  /** The same, for a rule that judges a change by what it leads to. */
+  Layout with(Proposal proposal) {
     List<Proposal> longer = new ArrayList<>(history);
     longer.add(proposal);
     if (proposal.change() instanceof MemberChange.Settle) {

@@ -71,7 +71,8 @@ record LayoutTables(
     }
     int count = Math.max(1, Math.min(groups, size / rows.length));
     Columns columns = new Columns(owners.length, groups, count);
-    return new LayoutTables(cluster, placement, members, holders, owners, rows, columns);
+    return Rebalancer.withOwnersApart(
+        new LayoutTables(cluster, placement, members, holders, owners, rows, columns));
   }
 
   /** A new cluster's partitions: the same number for each group of owners. */
@@ -88,6 +89,22 @@ record LayoutTables(
         || (!placement.hasHubs()
             && placement.survive().holdersPerRegion() == 1
             && cluster.members().stream().noneMatch(Member::hasZone));
+  }
+
+  /**
+   * Whether the settings are those of a cluster from before {@code survive}. Its folders hold
+   * changes that were accepted then, so no new rule may reject one or place its copies otherwise.
+   */
+  static boolean keepsEarlierRules(Cluster cluster) {
+    Settings settings = cluster.settings();
+    return settings.ownerRegions().equals(OwnerRegions.ALL)
+        && settings
+                .survive()
+                .filter(level -> level != Survive.TWO_NODES)
+                .map(Survive::holders)
+                .orElse(0)
+            == settings.replicas()
+        && cluster.members().stream().noneMatch(Member::hasZone);
   }
 
   static int holdersPerLane(Cluster cluster, Placement placement) {

@@ -77,13 +77,24 @@ final class Rebalancer {
     } else {
       ((MemberChange.Retire) change).lanes().forEach(next::retire);
     }
+    return next.tables();
+  }
+
+  /** For a new cluster. {@link OwnerGroups} gives each node one group, whatever that survives. */
+  static LayoutTables withOwnersApart(LayoutTables founded) {
+    Rebalancer next = new Rebalancer(founded);
+    next.separateRegions();
+    return next.tables();
+  }
+
+  private LayoutTables tables() {
     return new LayoutTables(
-        next.cluster,
-        next.placement,
-        List.copyOf(next.members),
-        next.holders.toArray(int[][]::new),
-        next.owners,
-        next.rows.toArray(int[][]::new),
+        cluster,
+        placement,
+        List.copyOf(members),
+        holders.toArray(int[][]::new),
+        owners,
+        rows.toArray(int[][]::new),
         before.foundingColumns());
   }
 
@@ -171,6 +182,29 @@ final class Rebalancer {
       moved = false;
       for (int node : newcomers) {
         moved |= takePartition(node);
+      }
+    }
+    separateRegions();
+  }
+
+  /** Gives each partition an owner in one more region than may fail, as far as there are any. */
+  private void separateRegions() {
+    if (placement.hasHubs() || LayoutTables.keepsEarlierRules(cluster)) {
+      return;
+    }
+    int needed = Math.min(activeRegions.length, placement.survive().regions() + 1);
+    for (int partition = 0; partition < owners.length; partition++) {
+      for (int place = owners[partition].length - 1; place >= 0; place--) {
+        int[] old = owners[partition];
+        if (regionsOf(old) < needed && sharingRegion(old, old[place]) > 1) {
+          int best =
+              IntStream.of(active)
+                  .filter(node -> sharingRegion(old, node) == 0)
+                  .boxed()
+                  .min(Comparator.comparingInt(node -> partitionsOwned[node]))
+                  .orElseThrow();
+          setOwners(partition, replaced(old, place, best));
+        }
       }
     }
   }

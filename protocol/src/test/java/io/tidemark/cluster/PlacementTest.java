@@ -124,6 +124,45 @@ class PlacementTest {
         .hasValueSatisfying(why -> assertThat(why).contains("copies must be in 5"));
   }
 
+  @Test
+  void aRemovalThatWouldCrowdMostHoldersIntoOneRegionIsRefusedUntilThreeWillDo() {
+    Layout layout = Layouts.of(Settings.DEFAULTS, 0, 4, 4, 4);
+    var leave = new MemberChange.Leave(List.of(5, 6, 7, 9, 10, 11));
+    assertThat(layout.objection(new MemberChange.Leave(List.of(6, 7, 9, 10, 11)))).isEmpty();
+    assertThat(layout.objection(leave))
+        .hasValueSatisfying(why -> assertThat(why).contains("but not of a region", "configure"));
+
+    layout = Layouts.after(layout, new MemberChange.Configure(Map.of("survive", "one")));
+    assertThat(Survival.onceMoved(Layouts.after(layout, leave), node -> true).level())
+        .contains(Survive.ONE);
+  }
+
+  @Test
+  void aNamedRegionMayBeGivenUpOnlyWhileEnoughOthersComputeKeys() {
+    var london = new MemberChange.Leave(List.of(2, 8));
+    String named = "owner_regions=us-west,london,tokyo survive=";
+    assertThat(standard(12, named + "two-nodes").objection(london)).isEmpty();
+    assertThat(standard(12, named + "two-regions").objection(london)).isPresent();
+    assertThat(
+            standard(18, "owner_regions=london,tokyo")
+                .objection(new MemberChange.Leave(List.of(2, 8, 14))))
+        .isPresent();
+  }
+
+  @Test
+  void ownersInAllRegionsSurviveWhatTheHoldersDoHoweverUnevenThoseAre() {
+    Settings twoRegions = settings("survive=two-regions owner_regions=all");
+    Layout old = Layouts.of(settings("replicas=3"), 0, 12, 2, 7, 2, 3);
+    assertThat(
+            List.of(
+                Layouts.of(twoRegions, 0, 12, 2, 7, 2, 3),
+                Layouts.of(settings("survive=two-regions"), 0, 4, 1, 1, 2, 1),
+                Layouts.after(old, new MemberChange.Configure(Map.of("survive", "two-regions")))))
+        .allMatch(layout -> Survival.onceMoved(layout, node -> true).meets(Survive.TWO_REGIONS));
+    assertThat(Survival.of(Layouts.of(Settings.DEFAULTS, 0, 10, 1, 1), node -> true).level())
+        .contains(Survive.ONE);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "'400', 2, 0, 5",
