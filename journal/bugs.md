@@ -425,6 +425,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [other-format-is-mended](bugs/other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed
 - [output-errors-go-unnoticed](bugs/output-errors-go-unnoticed.md): The commands never noticed that their output was lost
 - [owner-begins-before-the-salvage](bugs/owner-begins-before-the-salvage.md): An emptied owner computed an incomplete window without events that an archive had
+- [owners-crowd-into-a-large-region](bugs/owners-crowd-into-a-large-region.md): Owners in all regions survived less than `survive` asked for
 - [page-says-false-things](bugs/page-says-false-things.md): The web page said three false things
 - [pairs-of-empty-authorization-lists-all](bugs/pairs-of-empty-authorization-lists-all.md): `pairs --authorization ""` listed every authorization's pairs
 - [parking-takes-finals-back](bugs/parking-takes-finals-back.md): An owner that parked windows called provisional what it had called final
@@ -449,6 +450,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [refusal-omits-withheld-times](bugs/refusal-omits-withheld-times.md): `--gone` did not name the earlier times that an accepted loss withholds
 - [relay-spins-at-contradicting-holder](bugs/relay-spins-at-contradicting-holder.md): A relay asked a holder again and again, as fast as the network allowed
 - [relay-spins-at-holders-gap](bugs/relay-spins-at-holders-gap.md): A relay asked one holder for ever for what it lacked
+- [removal-ends-survival-of-a-region](bugs/removal-ends-survival-of-a-region.md): A removal could end the survival of a region, without a word
 - [removal-stops-stream-watchdog](bugs/removal-stops-stream-watchdog.md): Once a row had closed, a stream on a node that had fallen behind never ended
 - [remove-blames-absent-node](bugs/remove-blames-absent-node.md): `members remove` named an absent node, and hid what it waited for
 - [removed-holder-stalls-joiner](bugs/removed-holder-stalls-joiner.md): A node stayed joining for good if a holder of its new lane was removed
@@ -575,6 +577,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [start-drops-synced-entries](bugs/start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
 - [state-files-never-scrubbed](bugs/state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
 - [status-blames-absent-region](bugs/status-blames-absent-region.md): In a rolling restart, status said that a region was away
+- [status-promises-survival-in-a-stall](bugs/status-promises-survival-in-a-stall.md): Status said `survives: two-nodes` while a lane had no majority
 - [stored-pairs-listed-without-lost-signal](bugs/stored-pairs-listed-without-lost-signal.md): After an accepted loss, a stored window's pairs were listed without their lost signal
 - [stranger-writes-log-lines](bugs/stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
 - [stream-behind-with-long-within](bugs/stream-behind-with-long-within.md): With a long `within`, healthy nodes ended their streams with `behind`
