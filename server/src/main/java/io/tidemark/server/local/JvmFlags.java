@@ -130,9 +130,12 @@ public final class JvmFlags {
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=10",
                 "-XX:MetaspaceSize=128m",
-                // A fifth less compiling, which every node process pays for in its first minute.
+                // Less compiling, which every node process pays for in its first minutes. The code
+                // is no slower: see journal/after-the-columns.md.
                 "-XX:MaxInlineLevel=8",
                 "-XX:InlineSmallCode=1000",
+                "-XX:FreqInlineSize=100",
+                "-XX:LoopOptsCount=5",
                 "-XX:ParallelGCThreads=" + Math.min(8, cores + 1),
                 "-XX:ConcGCThreads=" + (cores + 7) / 8,
                 "-XX:CICompilerCount=" + Math.min(4, cores + 1)));
