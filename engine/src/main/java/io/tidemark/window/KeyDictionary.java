@@ -19,6 +19,9 @@ public final class KeyDictionary {
   private byte[] bytes = new byte[64];
   private int size;
 
+  /** Kept only so that the compiler keeps the reads that fill the cache. */
+  long touched;
+
   /** The name's number, or -1. */
   public int find(int hash, byte[] name, int offset, int length) {
     return (int) slots[slotOf(hash, name, offset, length)] - 1;
@@ -64,6 +67,12 @@ public final class KeyDictionary {
       long isOther = -((first >>> 32) ^ Integer.toUnsignedLong(hash)) >> 63;
       numbers[n] = Math.max(0, (int) (first ^ ((first ^ second) & isOther)) - 1);
     }
+    // In a loop this short, many more reads wait for memory at once.
+    long sum = 0;
+    for (int n = 0; n < count; n++) {
+      sum += heads[2 * numbers[n]];
+    }
+    touched += sum;
     byte[] text = names.bytes();
     int[] starts = names.starts();
     for (int n = 0; n < count; n++) {

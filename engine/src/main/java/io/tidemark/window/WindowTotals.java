@@ -58,6 +58,9 @@ public final class WindowTotals {
   private long endMicros;
   private long lastLatest = Micros.BEGINNING;
 
+  /** Kept only so that the compiler keeps the reads that fill the cache. */
+  long touched;
+
   public WindowTotals(long startMicros, long endMicros, TableHash hash) {
 
     this.hash = hash;
@@ -73,6 +76,11 @@ public final class WindowTotals {
       if (row * WIDTH == cells.length) {
         cells = Arrays.copyOf(cells, (row + row / 2 + 1) * WIDTH);
         edges = Arrays.copyOf(edges, cells.length);
+      }
+      // The arrays may be another window's. Emptying them all at once would fetch them twice.
+      for (int at = row * WIDTH; at < (row + 1) * WIDTH; at++) {
+        cells[at] = 0;
+        edges[at] = 0;
       }
       edges[row * WIDTH + KEY_HASH] = KeyHash.hash(key, offset, length);
     }
@@ -101,10 +109,23 @@ public final class WindowTotals {
     long[] earliest = events.earliest();
     long[] latest = events.latest();
     long[] amounts = events.amounts();
+    fetch(cells, rows, count);
+    if (count > 0 && (earliest[chosen[0]] < startMicros || latest[chosen[0]] >= endMicros)) {
+      fetch(edges, rows, count);
+    }
     for (int n = 0; n < count; n++) {
       int i = chosen[n];
       add(rows[n], earliest[i], latest[i], events.signal(i), amounts[i], weight, version);
     }
+  }
+
+  /** In a loop this short, many more reads wait for memory at once. */
+  private void fetch(long[] table, int[] rows, int count) {
+    long sum = 0;
+    for (int n = 0; n < count; n++) {
+      sum += table[rows[n] * WIDTH] + table[rows[n] * WIDTH + WIDTH - 1];
+    }
+    touched += sum;
   }
 
   /**
@@ -322,8 +343,6 @@ public final class WindowTotals {
 
   /** Empties the table for another window, keeping its arrays. */
   public void reuseFor(long startMicros, long endMicros) {
-    Arrays.fill(cells, 0, keys.size() * WIDTH, 0);
-    Arrays.fill(edges, 0, keys.size() * WIDTH, 0);
     keys.clear();
     carries.clear();
     lastLatest = Micros.BEGINNING;
