@@ -16,6 +16,8 @@ public final class TableHash {
   /** For pages that are only scanned, and never put into a table. */
   public static final TableHash UNSEEDED = new TableHash(0);
 
+  private static final long LENGTH_FACTOR = 0x94D049BB133111EBL;
+
   private final Hasher64 hasher;
 
   public TableHash(long seed) {
@@ -31,8 +33,8 @@ public final class TableHash {
     }
     long first = LittleEndian.getFirst(bytes, offset, length);
     long second = LittleEndian.getFirst(bytes, offset + Long.BYTES, length - Long.BYTES);
-    if (length < 2 * Long.BYTES) {
-      return hasher.hashLongLongToLong(first, second | (long) length << 56);
+    if (length <= 2 * Long.BYTES) {
+      return hasher.hashLongLongToLong(first, second) + length * LENGTH_FACTOR;
     }
     long third = LittleEndian.getFirst(bytes, offset + 2 * Long.BYTES, length - 2 * Long.BYTES);
     return hasher.hashLongLongLongToLong(first, second, third | (long) length << 56);

@@ -284,15 +284,19 @@ public final class ByteColumn {
 
   private void expand(byte[] source, int prefixAt, int prefix, int restsAt, int endRow) {
     long shortPrefix = LittleEndian.getLongOrLess(source, prefixAt);
-    for (int row = count; row < endRow; row++) {
-      int rest = length(row) - prefix;
+    byte[] target = bytes;
+    int[] ends = starts;
+    for (int row = count, at = ends[row]; row < endRow; row++) {
+      int end = ends[row + 1];
+      int rest = end - at - prefix;
       if (prefix <= Long.BYTES) {
-        LittleEndian.setLong(bytes, starts[row], shortPrefix);
+        LittleEndian.setLong(target, at, shortPrefix);
       } else {
-        LittleEndian.copyShort(source, prefixAt, bytes, starts[row], prefix);
+        LittleEndian.copyShort(source, prefixAt, target, at, prefix);
       }
-      LittleEndian.copyShort(source, restsAt, bytes, starts[row] + prefix, rest);
+      LittleEndian.copyShort(source, restsAt, target, at + prefix, rest);
       restsAt += rest;
+      at = end;
     }
   }
 }

@@ -23,16 +23,19 @@ public final class Identities {
 
   /** Sets {@code into[row]} for each of these rows. */
   public void fill(EventColumns events, int from, int to, long[] into) {
-    ByteColumn keys = events.keys();
-    ByteColumn ids = events.ids();
+    byte[] keys = events.keys().bytes();
+    byte[] ids = events.ids().bytes();
+    int[] keyStarts = events.keys().starts();
+    int[] idStarts = events.ids().starts();
     for (int first = from; first < to; first += GROUP) {
       int count = Math.min(GROUP, to - first);
-      for (int i = 0, row = first; i < count; i++, row++) {
-        int at = writeKey(keys.bytes(), keys.start(row), keys.length(row), starts[i]);
-        starts[i + 1] = writeId(ids.bytes(), ids.start(row), ids.length(row), at);
+      for (int i = 0, row = first, at = 0; i < count; i++, row++) {
+        at = writeKey(keys, keyStarts[row], keyStarts[row + 1] - keyStarts[row], at);
+        at = writeId(ids, idStarts[row], idStarts[row + 1] - idStarts[row], at);
+        starts[i + 1] = at;
       }
       for (int i = 0, row = first; i < count; i++, row++) {
-        into[row] = hash(starts[i], starts[i + 1], events.signal(row), ids.bytes()[ids.start(row)]);
+        into[row] = hash(starts[i], starts[i + 1], events.signal(row), ids[idStarts[row]]);
       }
     }
   }

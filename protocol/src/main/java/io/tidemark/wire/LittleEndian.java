@@ -11,6 +11,11 @@ public final class LittleEndian {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+  /** Masks for the first 0 to 8 bytes of a word. */
+  private static final long[] FIRST_BYTES = {
+    0, -1L >>> 56, -1L >>> 48, -1L >>> 40, -1L >>> 32, -1L >>> 24, -1L >>> 16, -1L >>> 8, -1
+  };
+
   private LittleEndian() {}
 
   public static long getLong(byte[] bytes, int offset) {
@@ -54,9 +59,7 @@ public final class LittleEndian {
    * negative.
    */
   public static long getFirst(byte[] bytes, int offset, int count) {
-    // Two shifts, since one of 64 would shift by nothing.
-    int halfBits = 4 * Math.max(0, Math.min(count, Long.BYTES));
-    return getLongOrLess(bytes, offset) & ~(-1L << halfBits << halfBits);
+    return getLongOrLess(bytes, offset) & FIRST_BYTES[Math.max(0, Math.min(count, Long.BYTES))];
   }
 
   public static void setLong(byte[] bytes, int offset, long value) {
