@@ -83,8 +83,17 @@ final class PairCounter {
         authorizations.byLatest,
         signals.byEarliest,
         -withinMicros - 1,
-        ifNarrow(signals, s -> ranks[s] = ++seen[signals.groups[s]]),
-        ifNarrow(authorizations, a -> tooEarly[a] = seen[authorizations.groups[a]]));
+        run -> {
+          for (int s = signals.start(run), end = endIfNarrow(signals, run); s < end; s++) {
+            ranks[s] = ++seen[signals.groups[s]];
+          }
+        },
+        run -> {
+          int end = endIfNarrow(authorizations, run);
+          for (int a = authorizations.start(run); a < end; a++) {
+            tooEarly[a] = seen[authorizations.groups[a]];
+          }
+        });
     treeStarts = zeroed(treeStarts, groups + 1);
     for (int group = 0; group < groups; group++) {
       treeStarts[group + 1] = treeStarts[group] + seen[group];
@@ -100,8 +109,17 @@ final class PairCounter {
         authorizations.byEarliest,
         signals.byLatest,
         withinMicros,
-        ifNarrow(signals, s -> insert(signals.groups[s], ranks[s])),
-        ifNarrow(authorizations, a -> out[a] = insertedAbove(authorizations.groups[a], out[a])));
+        run -> {
+          for (int s = signals.start(run), end = endIfNarrow(signals, run); s < end; s++) {
+            insert(signals.groups[s], ranks[s]);
+          }
+        },
+        run -> {
+          int end = endIfNarrow(authorizations, run);
+          for (int a = authorizations.start(run); a < end; a++) {
+            out[a] = insertedAbove(authorizations.groups[a], out[a]);
+          }
+        });
   }
 
   private void insert(int group, int rank) {
@@ -120,15 +138,9 @@ final class PairCounter {
     return above;
   }
 
-  /** Visits a run's events, unless its stamp is too wide for any certain pair. */
-  private IntConsumer ifNarrow(JoinSide side, IntConsumer onEvent) {
-    return run -> {
-      if (side.uncertaintyMicros(run) <= 2 * withinMicros) {
-        for (int i = side.start(run), end = side.end(run); i < end; i++) {
-          onEvent.accept(i);
-        }
-      }
-    };
+  /** A run whose stamp is too wide for any certain pair ends where it starts. */
+  private int endIfNarrow(JoinSide side, int run) {
+    return side.uncertaintyMicros(run) <= 2 * withinMicros ? side.end(run) : side.start(run);
   }
 
   /** Visits every run: each authorization after just the signals up to its time plus the slack. */
