@@ -66,17 +66,27 @@ public final class IndexedResults {
       candidates[count] = i;
       count += filter.mayAccept(keyHashes[i]);
     }
-    WireWriter kept =
-        new WireWriter(bytes.length / Math.max(1, keyHashes.length) * (count + count / 8) + 64);
+    int kept = 0;
+    int size = 0;
     for (int n = 0; n < count; n++) {
       int i = candidates[n];
-      WireReader result = new WireReader(bytes, starts[i], starts[i + 1] - starts[i]);
-      int keyLength = result.count();
-      if (filter.accepts(keyHashes[i], bytes, result.position(), keyLength)) {
-        kept.raw(bytes, starts[i], starts[i + 1] - starts[i]);
+      if (filter.isInShare(keyHashes[i]) || isAccepted(i, filter)) {
+        candidates[kept++] = i;
+        size += starts[i + 1] - starts[i];
       }
     }
-    return kept.toBytes();
+    WireWriter out = new WireWriter(size);
+    for (int n = 0; n < kept; n++) {
+      int i = candidates[n];
+      out.raw(bytes, starts[i], starts[i + 1] - starts[i]);
+    }
+    return out.array();
+  }
+
+  private boolean isAccepted(int i, KeyFilter filter) {
+    WireReader result = new WireReader(bytes, starts[i], starts[i + 1] - starts[i]);
+    int keyLength = result.count();
+    return filter.accepts(keyHashes[i], bytes, result.position(), keyLength);
   }
 
   /** A checksum that is the same for equal results of one window in any order, and 0 for none. */

@@ -54,9 +54,14 @@ public final class KeyFilter {
 
   /** For a caller that already has the key's {@link KeyHash#hash}. */
   public boolean accepts(long hash, byte[] key, int offset, int length) {
-    return (shares > 0 && shareOf(hash, shares) == share)
+    return isInShare(hash)
         || ((bitFilter[bitFilterWord(hash)] >>> hash & 1) != 0
             && keySet.contains(new String(key, offset, length, StandardCharsets.UTF_8)));
+  }
+
+  /** Whether it accepts a key with this hash whatever its name. Only the lower half matters. */
+  public boolean isInShare(long hash) {
+    return shares > 0 && shareOf(hash, shares) == share;
   }
 
   /** 0 if it accepts no key whose hash has this lower half, and otherwise 1. It does not branch. */
