@@ -17,7 +17,8 @@ import java.util.Arrays;
  *
  * The columns are {@link IntColumn}s and {@link ByteColumn}s. A <i>run</i> is a stretch of events
  * with one stamp and one side. The side is twice the partition, counted from the section's first,
- * plus 1 for signals. Sides never fall. One thread at a time may use an instance.
+ * plus 1 for signals. Sides never fall. One thread at a time may use an instance. It only reads the
+ * events.
  */
 public final class BlockWriter {
   public static final int MAX_EVENTS = 1024;
@@ -93,13 +94,15 @@ public final class BlockWriter {
       IntColumn.write(runStamps, runs, out);
       IntColumn.write(runEvents, runs, out);
       IntColumn.write(amounts, authorizations, out);
-      events.keys().write(rows, start, end, out);
-      events.ids().write(rows, start, end, out);
+      // Those have been written, so their array is free.
+      long[] lengths = amounts;
+      events.keys().write(rows, start, end, lengths, out);
+      events.ids().write(rows, start, end, lengths, out);
       if (hasDevices) {
-        events.devices().write(rows, start, end, out);
+        events.devices().write(rows, start, end, lengths, out);
       }
       if (hasFields) {
-        events.fields().write(rows, start, end, out);
+        events.fields().write(rows, start, end, lengths, out);
       }
     }
   }

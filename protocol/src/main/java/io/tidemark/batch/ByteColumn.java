@@ -23,7 +23,6 @@ public final class ByteColumn {
 
   private byte[] bytes = new byte[SPARE_BYTES];
   private int[] starts = new int[1];
-  private long[] lengthsToWrite = {};
   private int count;
 
   /** 0 while no value has had a byte: all rows then share the first start, and take no memory. */
@@ -58,7 +57,7 @@ public final class ByteColumn {
   }
 
   public long memoryBytes() {
-    return bytes.length + 4L * starts.length + 8L * lengthsToWrite.length;
+    return bytes.length + 4L * starts.length;
   }
 
   public String text(int row) {
@@ -170,16 +169,10 @@ public final class ByteColumn {
     return false;
   }
 
-  /** Writes the values {@code rows[from]} to {@code rows[to - 1]}, but not their number. */
-  public void write(int[] rows, int from, int to, WireWriter out) {
-    int values = to - from;
-    if (lengthsToWrite.length < values) {
-      lengthsToWrite = new long[Math.max(values, 2 * lengthsToWrite.length)];
-    }
-    write(rows, from, to, lengthsToWrite, out);
-  }
-
-  /** The same, but it changes only {@code lengths}, so several threads may write one column. */
+  /**
+   * Writes the values {@code rows[from]} to {@code rows[to - 1]}, but not their number. It changes
+   * only {@code lengths}, which needs room for as many, so several threads may write one column.
+   */
   public void write(int[] rows, int from, int to, long[] lengths, WireWriter out) {
     int values = to - from;
     int first = values == 0 ? 0 : start(rows[from]);

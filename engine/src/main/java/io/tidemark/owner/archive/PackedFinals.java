@@ -47,8 +47,8 @@ final class PackedFinals {
       size = packNumbers(in, rest, size);
     }
     WireWriter out = new WireWriter(keys.sizeBytes() + keys.count() + size + 64);
-    keys.write(
-        IntStream.range(0, keys.count()).toArray(), 0, keys.count(), out.varint(keys.count()));
+    int[] all = IntStream.range(0, keys.count()).toArray();
+    keys.write(all, 0, all.length, new long[all.length], out.varint(all.length));
     return out.raw(rest, 0, size).toBytes();
   }
 

@@ -45,6 +45,19 @@ class SnapshotChunksTest {
     assertThat(chunk.next().completeBeforeMicros()).isEqualTo(SECOND);
   }
 
+  /** Other jobs read the same pages meanwhile, and the budget has been charged for them. */
+  @Test
+  void aChunkAddsNothingToThePagesThatItReads() throws DamagedException {
+    source.take(events(300));
+    List<PageSlot> pages = source.state.windows.all.get(0L).pages;
+    source.state.settleBefore(SECOND);
+    long bytes = pages.get(0).page().memoryBytes();
+
+    source.chunk(SnapshotCursor.at(0), SECOND, new ArrayList<>()).orElseThrow();
+
+    assertThat(pages.get(0).page().memoryBytes()).isEqualTo(bytes);
+  }
+
   @Test
   void aSourceWithAnotherOrderSendsUnfinishedWindowsFromTheirStart() throws DamagedException {
     List<Event> all = events(200);
