@@ -25,6 +25,11 @@ import java.util.stream.IntStream;
  * the order of arrival can't matter, and an event can be taken out again.
  */
 public final class WindowTotals {
+  /**
+   * Its keys lie in one array, which must be able to double. So a larger table must take no more.
+   */
+  public static final long MOST_BYTES = 1 << 30;
+
   private static final int COUNT = 0;
   private static final int SIGNALS = COUNT + 1;
   private static final int SUM = 2;

@@ -202,7 +202,8 @@ final class OpenWindows {
       window.totals.add(events, chosen, keyRows, count, weight, version);
       long before = totalsBytes;
       charge(window);
-      if (totalsBytes > before && totalsBytes > totalsLimitBytes) {
+      if ((totalsBytes > before && totalsBytes > totalsLimitBytes)
+          || window.chargedBytes > WindowTotals.MOST_BYTES) {
         dropTotals(window);
       }
     }

@@ -2,6 +2,7 @@ package io.tidemark.owner.state;
 
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.MemoryBudget.Use;
+import io.tidemark.window.WindowTotals;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -26,10 +27,12 @@ public final class OwnerMemory {
 
   /**
    * The sizes of jobs and answers are parts of this. A small {@code memory_mb} keeps them small
-   * too.
+   * too. No job gives its totals more than an eighth.
    */
   public long workBytes() {
-    return Math.min(budget.ceilingBytes(Use.STATE), budget.ceilingBytes(Use.WORK) * 3 / 2);
+    return Math.min(
+        8 * WindowTotals.MOST_BYTES,
+        Math.min(budget.ceilingBytes(Use.STATE), budget.ceilingBytes(Use.WORK) * 3 / 2));
   }
 
   /**
