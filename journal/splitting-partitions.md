@@ -18,12 +18,22 @@ One thing is easy. A key's partition is the top of its hash times the count, so 
 
 | | how | what it costs | verdict |
 |---|---|---|---|
-| A. More partitions from the start | Raise the default | Every small cluster pays for shards, polls and files that it does not need. It does nothing for clusters that exist | Left to the operator |
+| A. More partitions from the start | Raise the default | Every small cluster pays for shards, polls and files that it does not need: about 6% more CPU (below). It does nothing for clusters that exist | Left to the operator |
 | B. Many logical partitions, computed and stored in ranges | 4,096 key groups, as in Flink. A shard and its archive cover a range | Flink splits a range by restoring from a checkpoint. Our archive is months of records that each hold one range's window, so a range that changes is option D or E under another name. Old clusters have no such labels | Saves only the hashing again in feeds |
 | C. New partitions for all time | The children get empty archives, and `GapFiller` computes their past from the lanes. Readers move over when all are whole | Nothing depends on time, so it has the least code. But it computes all history again and uploads it again, and loses the windows that only archives still have, after an accepted loss | Loses data |
 | D. Children are clones of the parent | Each takes the parent's snapshot and archive, and then only its own keys. Answers leave out the others | No window is special, and the start takes seconds. But the past is stored k times, and stored digests cover keys that a child no longer has, so owners, the cold store and the audit can't compare them | Too much space, and a second kind of digest |
 | E. A split at a window's edge, from the parent's snapshot | Earlier windows stay with the parent. A child starts with the parent's last two horizons, filtered | A second way to make and check a snapshot, which needs F anyway for when no parent runs | F, and more |
 | F. The same, with children computed afresh | The edge lies so far ahead that the children warm up on live feeds | Both generations compute for about a minute. Every reader must choose its partition by the window | **The one to build** |
+
+Option A was measured at de2fcc2a, with `bench workloads/everyday.json --nodes 6 --rate 2000000 --seconds 40` on 32 cores, in turn. Every answer was right.
+
+| `partitions` | CPU s per million | totals, p99, ms | bytes written for each event |
+|---|---|---|---|
+| 8 | 3.95, 3.57, 3.43 | 175, 40, 36 | 186 |
+| 36 | 3.78, 3.91, 3.75 | 40, 47, 52 | 186 |
+
+The medians differ by 6%, and the ranges overlap. That is cheap for a cluster that may grow, so the manual advises it. We left the default: all clusters would pay, 36 is enough only up to about 400 nodes with hubs,
+and we did not measure middling clusters or many subscribers, where each further partition is one more poll for each of them.
 
 ## The design
 
