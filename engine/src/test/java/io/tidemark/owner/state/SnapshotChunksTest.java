@@ -53,7 +53,7 @@ class SnapshotChunksTest {
     source.state.settleBefore(SECOND);
     long bytes = pages.get(0).page().memoryBytes();
 
-    source.chunk(SnapshotCursor.at(0), SECOND, new ArrayList<>()).orElseThrow();
+    assertThat(source.chunk(SnapshotCursor.at(0), SECOND, new ArrayList<>())).isPresent();
 
     assertThat(pages.get(0).page().memoryBytes()).isEqualTo(bytes);
   }
