@@ -18,4 +18,7 @@ A preview has no archive, so it no longer takes notice when its feed leaves even
 The simulation now questions owners that are catching up, and the bug is kept as the plant `warm-up-totals-called-final`. With the old test put back, 11 of the first 30 seeds that have the sequence
 `OWNERS_START_OVER` found it. With damage at random places and times instead, none of 60 did.
 
+The owner on columns keeps no totals for such a window, and puts it aside as soon as it closes. That is a second guard: with only the old test put back, neither the story nor the search found anything.
+So the plant now weakens both, and `WarmUpAnswersTest` is its story.
+
 **Cost.** Nothing.

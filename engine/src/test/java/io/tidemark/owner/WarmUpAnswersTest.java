@@ -17,7 +17,6 @@ import io.tidemark.testkit.world.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -43,8 +42,8 @@ class WarmUpAnswersTest {
     return events;
   }
 
-  @BeforeEach
-  void startAgainAfterDamage() {
+  /** Starts the owner again after damage to its archive. */
+  WarmUpAnswersTest() {
     fixture.settle(ms(46_500));
     assertThat(fixture.result(KEY, WINDOW).totals()).isEqualTo(RIGHT);
     fixture.settle(ms(100_000));
