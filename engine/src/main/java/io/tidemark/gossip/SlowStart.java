@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>its own lane, so that it takes events;
- *   <li>its seat in each of its other lanes, one lane at a time;
+ *   <li>its seat in each of its other lanes, one lane at a time, or a few if it has many;
  *   <li>its place as a relay, and the stand-ins for its partitions stop.
  * </ol>
  *
@@ -35,6 +35,9 @@ public final class SlowStart {
 
   /** Nodes that start together begin a step apart, or closer if the last would wait longer. */
   private static final int LAST_TURN_STEPS = 15;
+
+  /** A node in a hub has seven lanes, and its stand-ins work until it has taken them all. */
+  private static final int MAX_LANE_STEPS = 3;
 
   /** A node that is late or behind for this long in all takes its work on even so. */
   private static final int MAX_DELAY_STEPS = 10;
@@ -81,7 +84,11 @@ public final class SlowStart {
     }
     return lane == host.self()
         ? stepsTaken == 0
-        : stepsTaken <= 1 + otherLanes().takeWhile(other -> other != lane).count();
+        : stepsTaken <= 1 + otherLanes().takeWhile(other -> other != lane).count() / lanesInStep();
+  }
+
+  private long lanesInStep() {
+    return Math.max(1, (otherLanes().count() + MAX_LANE_STEPS - 1) / MAX_LANE_STEPS);
   }
 
   private void begin() {
@@ -125,7 +132,7 @@ public final class SlowStart {
   private void takeStep(long nowMicros) {
     stepsTaken++;
     onTimeSinceMicros = nowMicros;
-    over = isMostOfTheCluster() || stepsTaken > 1 + otherLanes().count();
+    over = isMostOfTheCluster() || (stepsTaken - 2) * lanesInStep() >= otherLanes().count();
     if (over) {
       LOG.debug(
           "It has taken all of its work on, in {} ms and among {} nodes that started together.",

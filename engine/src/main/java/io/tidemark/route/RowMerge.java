@@ -275,8 +275,25 @@ final class RowMerge {
       }
       if (mayLoseHolder && mark.current()) {
         mayLoseHolder = false;
-        host.loop().execute(consumer::serversChanged);
+        host.loop().execute(() -> consumer.serversChanged(worthAsking()));
       }
+    }
+
+    /** In a hub, a usual holder that is well will go on feeding, and those far away cost more. */
+    private int worthAsking() {
+      Layout layout = host.layout();
+      int[] order = soonestFirst(lane, holders);
+      int here = layout.cluster().region(host.self());
+      for (int rank = 0; layout.placement().hasHubs() && rank < order.length; rank++) {
+        int node = order[rank];
+        if (layout.cluster().region(node) == here
+            && IntStream.of(layout.holders(lane)).anyMatch(usual -> usual == node)
+            && !context.failureDetector().isAway(node)
+            && !context.failureDetector().isImpaired(node)) {
+          return rank + 1;
+        }
+      }
+      return Integer.MAX_VALUE;
     }
 
     /**

@@ -10,6 +10,7 @@ import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.MessageTopic;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +102,25 @@ class HubFeedsTest {
     fixture.sinks[first[1]].stuckAt = NEVER;
     fixture.world.runFor(SECOND);
     assertThat(fixture.routingOf).noneMatch(FeedRouting::ownersOverloaded);
+  }
+
+  @Test
+  void aLaneWithoutAMajorityIsNamedEverywhereAndNeverSkipped() {
+    int[] paused = Arrays.copyOf(layout.holders(0), 3);
+    IntStream.of(paused).forEach(node -> fixture.world.machine(node).pause());
+    fixture.world.runFor(4 * SECOND);
+    int[] others = fixture.allBut(paused);
+    long[] frontiers =
+        IntStream.of(others).mapToLong(node -> fixture.sinks[node].frontier).toArray();
+    fixture.world.runFor(4 * SECOND);
+    for (int i = 0; i < others.length; i++) {
+      assertThat(fixture.sinks[others[i]].frontier).isEqualTo(frontiers[i]);
+      assertThat(fixture.sinks[others[i]].feeds.heldBackBy()).contains(0);
+    }
+
+    IntStream.of(paused).forEach(node -> fixture.world.machine(node).resume());
+    fixture.world.runFor(6 * SECOND);
+    assertThat(fixture.worstLag(SECOND, fixture.allBut())).isLessThan(800 * MILLI);
   }
 
   private int[] nodes(boolean owning) {

@@ -204,7 +204,8 @@ class StandInOwnersTest {
     world.runFor(8 * SECOND);
     long start = settings().windowOf(world.nowMicros());
     SimulatedSubscriber client = subscribe(start, true);
-    // With two of its holders gone at once, a lane stands still, and so do all finals.
+    // With most of its holders gone at once, a lane stands still, and so do all finals.
+    int most = world.layout().holdersPerLane() / 2 + 1;
     int[] holders =
         IntStream.range(0, 12)
             .mapToObj(lane -> world.layout().holders(lane))
@@ -212,9 +213,9 @@ class StandInOwnersTest {
                 nodes ->
                     IntStream.of(nodes)
                         .filter(node -> node != bystander && !owns(node))
-                        .limit(2)
+                        .limit(most)
                         .toArray())
-            .filter(nodes -> nodes.length == 2)
+            .filter(nodes -> nodes.length == most)
             .findFirst()
             .orElseThrow();
     Cancellable cut = world.network().isolate(holders);

@@ -202,10 +202,15 @@ public final class StreamConsumer {
    * would hold finals up, so the others are asked at once.
    */
   public void serversChanged() {
+    serversChanged(Integer.MAX_VALUE);
+  }
+
+  /** The same, where the first so many servers are sure to include one that goes on. */
+  public void serversChanged(int worthAsking) {
     if (!closed) {
       rankServers(host.loop().nowMicros());
       primary = Optional.empty();
-      askAll();
+      servers.intStream().limit(worthAsking).skip(1).forEach(this::ask);
     }
   }
 
