@@ -1,8 +1,10 @@
 package io.tidemark.route;
 
+import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Frontier;
@@ -118,6 +120,21 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         context.progress().rowReached(row.number, frontier.micros());
       }
     }
+  }
+
+  /**
+   * Owners pass over a node in its slow start. If that one only follows the frontier, it must not
+   * run their relay a second time for itself.
+   */
+  private Availability mayRelay() {
+    FailureDetector detector = context.failureDetector();
+    Availability inService = detector.inService();
+    boolean spares = partitions.size() == 0 && host.layout().placement().hasHubs();
+    return Availability.of(
+        node ->
+            inService.isAvailable(node)
+                && !(spares && node == host.self() && detector.isStarting(node)),
+        inService::hasRoomToStandIn);
   }
 
   private Frontier slowestRow() {
@@ -255,6 +272,8 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     private final Set<Shown> shown = EnumSet.noneOf(Shown.class);
     private Optional<Row> predecessor;
     private Frontier frontier;
+    private int[] servers = {};
+    private boolean isReplaced;
     private long nextBatch;
     private long barrier;
     private boolean hasBacklog;
@@ -271,6 +290,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
               .map(lane -> new Frontier(followed.countedFrom(lane)))
               .reduce(Frontier.CLOSED, Frontier::min);
       predecessor.ifPresent(row -> shown.addAll(row.shown));
+      predecessor.ifPresent(row -> row.isReplaced = true);
       if (lanes.isEmpty()) {
         consumer = Optional.empty();
         finish();
@@ -281,8 +301,11 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
 
     @Override
     public int[] servers() {
-      return host.layout()
-          .relays(host.self(), number, partitions, context.failureDetector().inService());
+      // A feed that is being replaced is not worth a new relay.
+      if (!isReplaced) {
+        servers = host.layout().relays(host.self(), number, partitions, mayRelay());
+      }
+      return servers;
     }
 
     /** All events of these lanes before this have come. */

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 final class HubRelays implements Relays {
   private final Layout layout;
 
-  /** By region, with those that own the fewest partitions first. */
+  /** By region, oldest first, so that few relays move when nodes join. Idle founders lead. */
   private final int[][] nodes;
 
   /** By region and column. */
@@ -34,7 +34,7 @@ final class HubRelays implements Relays {
       nodes[region] =
           IntStream.of(active)
               .boxed()
-              .sorted(Comparator.comparingInt(node -> layout.partitionsOf(node).length))
+              .sorted(Comparator.comparing(node -> !isIdleFounder(node)))
               .mapToInt(node -> node)
               .toArray();
       int[] all = IntStream.of(active).flatMap(n -> IntStream.of(layout.partitionsOf(n))).toArray();
@@ -64,6 +64,10 @@ final class HubRelays implements Relays {
                 IntStream.of(near).limit(nearFirst), elsewhere.limit(hasPartitions ? 1 : 3)),
             IntStream.of(near).skip(nearFirst).limit(1))
         .toArray();
+  }
+
+  private boolean isIdleFounder(int node) {
+    return node < layout.founding().size() && layout.partitionsOf(node).length == 0;
   }
 
   /** The region's relay at a place in the grid, and then its other nodes. */

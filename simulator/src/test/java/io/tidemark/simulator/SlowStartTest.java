@@ -97,7 +97,9 @@ class SlowStartTest {
                 8 * SECOND))
         .isTrue();
     world.runFor(SECOND);
-    assertThat(simulatedCluster.replication().holders(0)).containsExactly(0, replaced[1], usual[2]);
+    int[] expected = usual.clone();
+    expected[1] = replaced[1];
+    assertThat(simulatedCluster.replication().holders(0)).containsExactly(expected);
   }
 
   @Test
