@@ -84,7 +84,21 @@ class SlowStartTest {
 
   @Test
   void aStandInKeepsItsPlaceUntilTheNodeThatItStandsInForIsReady() {
+    boot(12, Settings.of(Map.of("replicas", "3")));
+    int[] expected = letOneOfTwoHoldersReturn();
+    assertThat(simulatedCluster.replication().holders(0)).containsExactly(expected);
+  }
+
+  /** The stand-in for the second holder at home is in another region, and so is listed last. */
+  @Test
+  void andSoItDoesAmongFiveHolders() {
     boot(12);
+    int[] expected = letOneOfTwoHoldersReturn();
+    assertThat(simulatedCluster.replication().holders(0)).containsExactlyInAnyOrder(expected);
+  }
+
+  /** Returns the holders that lane 0 should have by then. */
+  private int[] letOneOfTwoHoldersReturn() {
     int[] usual = world.layout().holders(0);
     killUntilReplaced(usual[1]);
     killUntilReplaced(usual[2]);
@@ -99,7 +113,7 @@ class SlowStartTest {
     world.runFor(SECOND);
     int[] expected = usual.clone();
     expected[1] = replaced[1];
-    assertThat(simulatedCluster.replication().holders(0)).containsExactly(expected);
+    return expected;
   }
 
   @Test
