@@ -49,4 +49,7 @@ found the plant, writes down the one that does, and looks for the patched lines 
 The other two, `wiped-node-votes` and `denial-during-repeat-check`, had always needed thousands of seeds. They now have stories, which don't go stale. The price is that nothing shows
 any more that random seeds would find those two.
 
+After five holders, columns and the new owner, 42 plants were found again within 23 tries each. Four got stories, at the same price: `clocks-delete-history`, `hung-leader-stays` and `stamp-cut-by-another-clock`,
+whose earlier seeds lay between 535 and 2,092 and no longer found them within minutes, and `warm-up-totals-called-final`, which [a second guard hid](bugs/wrong-final-while-warming-up.md).
+
 So the 12 minutes hold for ordinary changes. After a redesign, run `.ci/slow plants` once by itself, and commit the seeds.
