@@ -195,6 +195,8 @@ final class FolderStore implements ObjectStore {
     try {
       requireSameFolder();
       return call.make();
+    } catch (ColdStoreException explained) {
+      throw explained;
     } catch (IOException | UncheckedIOException | UnsupportedOperationException e) {
       throw new ColdStoreException("The cold store in %s fails: %s.".formatted(root, e));
     }

@@ -41,7 +41,7 @@ class ObjectStoresTest {
     assertThatThrownBy(() -> store.create("b", new byte[1], 1)).hasMessageContaining("Mount");
     assertThat(root).doesNotExist();
     at("file:" + root).create("other", new byte[1], 1);
-    assertThatThrownBy(() -> store.list("", 9)).hasMessageContaining("Mount");
+    assertThatThrownBy(() -> store.list("", 9)).hasMessageStartingWith(root + " is no longer");
 
     Files.move(root, dir.resolve("other"));
     Files.move(dir.resolve("unmounted"), root);
