@@ -561,7 +561,7 @@ public final class SimulatedCluster {
       boolean needsRoom =
           allowances.wasCorrupted(node)
               || allowances.isCopied(node)
-              || hasRecordToInstall(node)
+              || (allowances.mayHaveLostEntries() && hasRecordToInstall(node))
               || !world.machine(node).disk().paths().contains("lanes/cluster");
       Promise.NO_HALTS.require(
           starting && (needsRoom || !(error.getCause() instanceof SimulatedDisk.NoSpace)),

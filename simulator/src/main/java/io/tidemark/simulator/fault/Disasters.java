@@ -318,13 +318,17 @@ final class Disasters {
             case DAMAGED -> damageJournal(node, disk);
             case MISLAID -> nodes.allowances().mislaid(node);
           }
-          if (harm == Harm.RESTORED || harm == Harm.REVERTED || harm == Harm.MOVED) {
-            nodes.allowances().copied(node);
-          }
         });
     if (!lost.isEmpty()) {
       nodes.losses().strike();
     }
+    harms.forEach(
+        (node, harm) -> {
+          if (nodes.allowances().mayHaveLostEntries()
+              && (harm == Harm.RESTORED || harm == Harm.REVERTED || harm == Harm.MOVED)) {
+            nodes.allowances().copied(node);
+          }
+        });
   }
 
   /** Empty on a node that has never run. */
