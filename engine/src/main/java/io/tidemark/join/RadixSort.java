@@ -10,8 +10,7 @@ final class RadixSort {
   int[] items = new int[0];
   int size;
 
-  private long[] spareKeys = new long[0];
-  private int[] spareItems = new int[0];
+  private long[] spare = new long[0];
 
   /** Starts again with the items 0 to {@code size - 1}. */
   RadixSort reset(int size) {
@@ -19,8 +18,7 @@ final class RadixSort {
       int capacity = size + size / 4;
       keys = new long[capacity];
       items = new int[capacity];
-      spareKeys = new long[capacity];
-      spareItems = new int[capacity];
+      spare = new long[capacity];
     }
     this.size = size;
     for (int i = 0; i < size; i++) {
@@ -29,7 +27,7 @@ final class RadixSort {
     return this;
   }
 
-  /** Items with equal keys stay in the order that they had. */
+  /** Items with equal keys stay in the order that they had. It may ask for a key more than once. */
   RadixSort sortBy(IntToLongFunction keyOfItem) {
     long least = Long.MAX_VALUE;
     long most = Long.MIN_VALUE;
@@ -39,33 +37,60 @@ final class RadixSort {
       least = Math.min(least, key);
       most = Math.max(most, key);
     }
-    int digitBits = Math.min(MAX_BITS, Integer.SIZE + 1 - Integer.numberOfLeadingZeros(size));
-    for (int shift = 0;
-        size > 1 && shift < 64 && (most - least) >>> shift != 0;
-        shift += digitBits) {
-      distribute(least, shift, (1 << digitBits) - 1);
+    long range = size == 0 ? 0 : most - least;
+    sortByHalf(least, 0, range);
+    if (range >>> Integer.SIZE == 0) {
+      for (int i = 0; i < size; i++) {
+        keys[i] = least + (keys[i] >>> Integer.SIZE);
+      }
+    } else {
+      fillKeys(keyOfItem);
+      sortByHalf(least, Integer.SIZE, range);
+      fillKeys(keyOfItem);
     }
     return this;
   }
 
-  private void distribute(long least, int shift, int mask) {
-    long[] fromKeys = keys;
-    int[] fromItems = items;
+  private void fillKeys(IntToLongFunction keyOfItem) {
+    for (int i = 0; i < size; i++) {
+      keys[i] = keyOfItem.applyAsLong(items[i]);
+    }
+  }
+
+  /**
+   * Orders the items by 32 bits of their keys' distance from the least, from the bit {@code lowest}
+   * on. Those bits and the item move as one word, which takes the place of the key.
+   */
+  private void sortByHalf(long least, int lowest, long range) {
+    for (int i = 0; i < size; i++) {
+      keys[i] = (keys[i] - least) >>> lowest << Integer.SIZE | items[i];
+    }
+    int bits = Math.min(Integer.SIZE, Long.SIZE - Long.numberOfLeadingZeros(range >>> lowest));
+    int mostBits = Math.min(MAX_BITS, Integer.SIZE + 1 - Integer.numberOfLeadingZeros(size));
+    for (int passes = (bits + mostBits - 1) / mostBits, done = 0; passes > 0; passes--) {
+      int digitBits = (bits - done + passes - 1) / passes;
+      distribute(Integer.SIZE + done, (1 << digitBits) - 1);
+      done += digitBits;
+    }
+    for (int i = 0; i < size; i++) {
+      items[i] = (int) keys[i];
+    }
+  }
+
+  private void distribute(int shift, int mask) {
+    long[] from = keys;
+    long[] to = spare;
     int[] next = new int[mask + 2];
     for (int i = 0; i < size; i++) {
-      next[((int) ((fromKeys[i] - least) >>> shift) & mask) + 1]++;
+      next[((int) (from[i] >>> shift) & mask) + 1]++;
     }
     for (int digit = 0; digit < mask; digit++) {
       next[digit + 1] += next[digit];
     }
-    keys = spareKeys;
-    items = spareItems;
     for (int i = 0; i < size; i++) {
-      int to = next[(int) ((fromKeys[i] - least) >>> shift) & mask]++;
-      keys[to] = fromKeys[i];
-      items[to] = fromItems[i];
+      to[next[(int) (from[i] >>> shift) & mask]++] = from[i];
     }
-    spareKeys = fromKeys;
-    spareItems = fromItems;
+    keys = to;
+    spare = from;
   }
 }
