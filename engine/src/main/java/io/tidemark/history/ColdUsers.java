@@ -1,6 +1,7 @@
 package io.tidemark.history;
 
 import io.tidemark.host.ColdStoreException;
+import io.tidemark.wire.WireWriter;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -27,7 +28,8 @@ final class ColdUsers {
   void sign() {
     try {
       if (!hasSigned) {
-        store.create(FOLDER + self, new byte[1], 1);
+        byte[] bytes = ColdStore.sealed(new WireWriter().int32(self).toBytes());
+        store.create(FOLDER + self, bytes, bytes.length);
         hasSigned = true;
       }
     } catch (ColdStoreException full) {
