@@ -333,7 +333,8 @@ public final class StreamConsumer {
    */
   private void settle(long nowMicros) {
     Optional<StreamMark> best = best();
-    long nearMicros = host.layout().settings().paced(NEAR_MICROS);
+    // Behind this node's own queue, each stream in turn waits for its credit and falls behind.
+    long nearMicros = host.layout().settings().paced(NEAR_MICROS) + streams.ownDelayMicros();
     for (StreamReceiver receiver : receivers) {
       if (best.isPresent()
           && receiver.isHeard()
