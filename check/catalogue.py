@@ -97,7 +97,7 @@ TRIALS = {
     "members": Trial(6, (), {**ADDS, **REMOVALS, **RACES, **GONE}, parts=3),
     "machines": Trial(6, ("keep=90d", "clock_faults=2"), {**DISKS, **STOPS, **REPLACEMENTS, **LIES, **MORE_LIES, **JUMPS, **SNAPSHOT, **HOLD}, parts=2),
     "fleet": Trial(12, ("replicas=3",), {**ATTRITION, **DISKS, **STOPS, **LIES}),
-    "hubs": Trial(12, (), {**ATTRITION, **DISKS, **STOPS}),
+    "hubs": Trial(12, (), {**ATTRITION, **DISKS, **STOPS, **LIES}),
     "two-regions": Trial(12, ("survive=two-regions",), {**ATTRITION, **STOPS}),
     "no-spare": Trial(3, ("keep=90d",), {**NO_SPARE, **DISKS, **REPLACEMENTS, **JUMPS}, parts=2),
     "files": Trial(6, (), {**CHUNKS, **DAMAGE, **LOST_TAILS}, parts=3, rate=500),

@@ -44,13 +44,22 @@ def is_named(spans, window, part):
     return any(span["from"] <= window < span["until"] and span[part]["status"] == "incomplete" for span in spans)
 
 
+def promised_holders(settings, nodes):
+    """As docs/placement.md has it, for nodes that are spread evenly. The cluster's own word would prove nothing."""
+    survive = settings.get("survive", "auto")
+    if survive != "auto":
+        return 3 if survive == "one" else 5
+    only_replicas = "replicas" in settings and not {"survive", "owner_regions"} & settings.keys()
+    return 5 if nodes >= 10 and not only_replicas else int(settings.get("replicas", 3))
+
+
 class Rules:
     def __init__(self, settings):
         setting = {"window": "1s", "within": "10ms", "horizon": "30s", "max_uncertainty": "500ms", "grace": "0", **settings}
         for name in ("window", "within", "horizon", "max_uncertainty", "grace"):
             setattr(self, name, micros(setting[name]))
         self.replicas = int(setting.get("replicas", 3))
-        self.holders = int(setting.get("holders", self.replicas))  # no setting: a trial notes what the running cluster says
+        self.holders = int(setting.get("holders", self.replicas))  # no setting: a trial notes its `promised_holders`
         self.wrong_clocks = setting.get("clock_faults", "auto")
         spec = importlib.util.spec_from_file_location("reference", ROOT / "reference" / "results.py")
         self.reference = importlib.util.module_from_spec(spec)
