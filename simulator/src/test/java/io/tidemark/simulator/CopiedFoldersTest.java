@@ -314,7 +314,7 @@ class CopiedFoldersTest {
     cluster.awaitWhole();
     String key = "at-" + world.nowMicros();
     assertThat(finals(key, save(0, key)))
-        .hasSize(world.layout().holdersPerLane())
+        .hasSize(world.layout().cluster().replicas())
         .containsOnly(1_200L);
   }
 
