@@ -492,6 +492,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [short-horizon-shuts-clients-out](bugs/short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
 - [simulated-loss-had-no-bound](bugs/simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
 - [simulator-asks-a-start-for-too-much](bugs/simulator-asks-a-start-for-too-much.md): The simulation asked a lane to start without one holder, beside a disk that was known to be old
+- [simulator-waits-for-a-forgotten-joiner](bugs/simulator-waits-for-a-forgotten-joiner.md): The simulation waited for a joining node that a restore of all others had forgotten
 - [sink-bad-name-blocks-offsets](bugs/sink-bad-name-blocks-offsets.md): One record with a bad name stopped the Kafka sink's offsets for good
 - [sink-changed-list-look-ups-make-backlog-late](bugs/sink-changed-list-look-ups-make-backlog-late.md): After a change to `tidemark.ignore`, the Kafka sink's backlog grew late
 - [sink-commits-past-failed-dead-letter](bugs/sink-commits-past-failed-dead-letter.md): The Kafka sink committed past a refused record whose dead letter Kafka had not taken

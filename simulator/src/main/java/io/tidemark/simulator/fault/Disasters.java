@@ -259,7 +259,8 @@ final class Disasters {
     long running = members().size() - absent;
     boolean needsAll = running < world.layout().holdersPerLane() || running <= absent;
     boolean noneIsSpared =
-        members().stream().allMatch(node -> victims.contains(node) || lost.contains(node));
+        members().stream()
+            .allMatch(node -> victims.contains(node) || lost.contains(node) || isYetToStart(node));
     if (noneIsSpared) {
       backups.discardThoseOfOtherMembers();
     }
@@ -273,6 +274,12 @@ final class Disasters {
           return harm.staysDown() && (needsAll || noneIsSpared) ? Harm.EMPTIED : harm;
         });
     return harms;
+  }
+
+  /** Such a node knows nothing of the cluster, not even that it has been added. */
+  private boolean isYetToStart(int node) {
+    return world.machine(node).disk().paths().isEmpty()
+        && IntStream.of(world.layout().nodes(MemberState.JOINING)).anyMatch(one -> one == node);
   }
 
   /** A survivor misses the lanes' entries, or its feeds, or all. The first two come much later. */
