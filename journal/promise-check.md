@@ -223,6 +223,10 @@ Six forgeries of one record were all caught. It does not judge the values of a k
 
 One flaw is left. If the power fails during `--accept-loss` and the nodes finish by themselves, the command, run again, exits with 1 and says that the node "still has its data". It did not name the record, and now does.
 
+## Five holders, hubs and the cold store
+
+This followed five holders, hubs, `configure`, impaired nodes, events in columns, a new owner, one memory budget and the cold store. It added P162 to P196, and W20 to W22.
+
 ## Each promise
 
 These are the verdicts of the whole check. The later one changes P14, P38 and P115, as above.
