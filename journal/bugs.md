@@ -582,6 +582,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [state-files-never-scrubbed](bugs/state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
 - [status-blames-absent-region](bugs/status-blames-absent-region.md): In a rolling restart, status said that a region was away
 - [status-promises-survival-in-a-stall](bugs/status-promises-survival-in-a-stall.md): Status said `survives: two-nodes` while a lane had no majority
+- [stopped-nodes-stay-full](bugs/stopped-nodes-stay-full.md): Full nodes that had been stopped made all others refuse events for good
 - [stored-pairs-listed-without-lost-signal](bugs/stored-pairs-listed-without-lost-signal.md): After an accepted loss, a stored window's pairs were listed without their lost signal
 - [stranger-writes-log-lines](bugs/stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
 - [stream-behind-with-long-within](bugs/stream-behind-with-long-within.md): With a long `within`, healthy nodes ended their streams with `behind`

@@ -95,11 +95,12 @@ public final class SelfCheck {
 
   /**
    * Whether more disks are full than the cluster can do without. They then keep their lanes, and an
-   * event in any of those would use up the room that the frontiers of all of them need.
+   * event in any of those would use up the room that the frontiers of all of them need. A node that
+   * is away writes nothing, so it does not count as full, whatever it last said.
    */
   public boolean tooManyDisksAreFull() {
     int[] nodes = host.layout().nodes(MemberState.ACTIVE);
-    IntPredicate isFull = node -> detector.condition(node).diskFull();
+    IntPredicate isFull = node -> detector.condition(node).diskFull() && !detector.isAway(node);
     return IntStream.of(nodes).filter(isFull).count() > 1
         && IntStream.of(nodes).filter(isFull.or(detector::isAway).or(detector::isImpaired)).count()
             > mostOut();

@@ -114,6 +114,23 @@ class ImpairedNodesTest {
   }
 
   @Test
+  void fullNodesThatHaveBeenStoppedAndReplacedMakeNoOtherRefuse() {
+    boot(5);
+    List<Integer> full = List.of(1, 3);
+    full.forEach(node -> disk(node).fill(NEARLY_FULL_BYTES));
+    world.runFor(3 * SECOND);
+    assertThat(refusing()).hasSize(5);
+
+    for (int node : full) {
+      world.machine(node).kill();
+      world.runFor(20 * SECOND);
+    }
+
+    assertThat(cluster.finalsFlow()).isTrue();
+    assertThat(refusing()).isEmpty();
+  }
+
+  @Test
   void whenDisksSlowDownOneByOneAtMostAThirdAreOutAndInTheEndNone() {
     boot(6);
     long most = 0;
