@@ -243,6 +243,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [accept-loss-never-returns](bugs/accept-loss-never-returns.md): `--gone --accept-loss` never returned if all three holders came back empty
 - [accept-loss-splits-members](bugs/accept-loss-splits-members.md): After an accepted loss, nodes kept different lists of members
 - [accept-loss-waits-for-removed-node](bugs/accept-loss-waits-for-removed-node.md): `--gone --accept-loss` waited for a node that had been removed long before
+- [accepted-loss-overlooks-the-cold-store](bugs/accepted-loss-overlooks-the-cold-store.md): After an accepted loss, owners computed windows again that the cold store had whole (open)
 - [add-writes-unloadable-file](bugs/add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
 - [ask-names-wrong-partition](bugs/ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
 - [audit-aborts-when-a-folder-is-deleted](bugs/audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it
@@ -283,6 +284,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [client-refuses-file-with-key](bugs/client-refuses-file-with-key.md): The Java client refused a file with a certificate and a private key
 - [client-seldom-tries-its-seeds](bugs/client-seldom-tries-its-seeds.md): A client was slow to find a cluster whose addresses had all changed
 - [commented-out-authority-trusted-on-jdk-25](bugs/commented-out-authority-trusted-on-jdk-25.md): On JDK 25, an authority that was commented out was still trusted
+- [credit-of-a-sink-without-partitions](bugs/credit-of-a-sink-without-partitions.md): A node without partitions gave more credit than its budget had
 - [cut-off-survivor-gives-final-zeros](bugs/cut-off-survivor-gives-final-zeros.md): After an accepted loss, all that a cut-off survivor had missed was read as final zeros
 - [damage-in-the-last-write](bugs/damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
 - [damaged-start-loses-votes](bugs/damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
@@ -301,6 +303,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [failed-access-stops-node](bugs/failed-access-stops-node.md): One passing error from `access(2)` stopped a node
 - [failure-cost-counts-scrubbing](bugs/failure-cost-counts-scrubbing.md): `FailureCostTest` measured the phase of the scrubbers
 - [feed-stuck-at-two-lost-entries](bugs/feed-stuck-at-two-lost-entries.md): After two losses in a row, some owners never gave finals again
+- [files-left-to-a-store-that-lacks-them](bugs/files-left-to-a-store-that-lacks-them.md): Nodes left their files to a cold store that could not keep them
 - [files-readable-by-others](bugs/files-readable-by-others.md): Two files in a data folder could be read by other users
 - [final-list-beside-unarchived-window](bugs/final-list-beside-unarchived-window.md): After a loss, a stored window listed fewer pairs than it counted, and called the list final
 - [final-pair-list-turns-provisional](bugs/final-pair-list-turns-provisional.md): An owner that parked windows called a final list of pairs provisional again

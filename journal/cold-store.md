@@ -65,7 +65,4 @@ It found [three stores to which nodes left files too soon](bugs/files-left-to-a-
 On real processes at about 400 events/s, with s3proxy on loopback, each kind of read of a cold window took 3 to 143 ms. While that server was stopped for 18 s, the slowest receipt took 24 ms,
 and 40 reads got 503 after 4 s. The folders began at 926ea8bf, and one was emptied while the server was down. A `file:` store went through `members add` and `remove`, five holders, a restore, `cold` unset and `keep`.
 
-`simulate --cold --disasters`, seeds 1 to 200 at 4d384f5c, gave two violations. One was [a count of credit](bugs/credit-of-a-sink-without-partitions.md). **Seed 161 is open.**
-All owners of a partition lost their disks, and the new ones computed incomplete windows from what was left, while the store had those windows whole. One owner then answered without an event that a node had shown.
-The first guess, a cut between an event's page and its window, was wrong: the cut lay 4 s later. The likely cause is that one owner had left its file to the store, and the other not yet.
-The cure is to count the store as a disk when a loss is accepted, so that nobody computes those windows again.
+`simulate --cold --disasters`, seeds 1 to 200 at 4d384f5c, gave two violations. One was [a count of credit](bugs/credit-of-a-sink-without-partitions.md). The other is open: [an accepted loss overlooks the store](bugs/accepted-loss-overlooks-the-cold-store.md).
