@@ -26,3 +26,7 @@ A resend of an event whose slot has spilled costs one more read on the partition
 An owner that has shortened its list answers for the pairs of its very first windows only once the windows before them have been copied to it. No format changed.
 
 **What is left.** Windows that are still open don't leave the heap, so [their number is limited](many-open-windows-exhaust-heap.md).
+
+**The test, since the owner on columns.** Slots now leave the heap with the table of ids, so their number rises until the budget is reached: to 887 in `LongHorizonTest`, whose limit went from 300 to 750.
+That limit sees only one moment. The test also counted the 316 objects of the process that it had killed, and so failed with 929 where the new process had 613.
+It now leaves those out, and requires at every step that all windows and slots are charged, and that the charge fits the budget.

@@ -15,19 +15,27 @@ import io.tidemark.result.Result;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Many short windows have an event each, and all of those come again within the horizon. */
 class LongHorizonTest {
   private static final int WINDOWS = 1_500;
+  private static final long BUDGET_BYTES = 128 << 10;
+  private static final long LEAST_BYTES_EACH = 100;
   private static final long AGAIN = 20_000;
   private static final Settings SETTINGS =
       Settings.of(
           Map.of("window", "10ms", "horizon", "1d", "max_uncertainty", "10ms", "partitions", "1"));
 
-  private final OwnerFixture fixture = new OwnerFixture(1, SETTINGS, 128 << 10, twice());
+  private final OwnerFixture fixture = new OwnerFixture(1, SETTINGS, BUDGET_BYTES, twice());
+
+  /** The simulated world still leads to a killed process's objects. */
+  private final Set<Object> ofKilledProcess = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private static List<Event> twice() {
     List<Event> events = new ArrayList<>();
@@ -42,18 +50,20 @@ class LongHorizonTest {
   void whatIsKeptOfOldWindowsSpills() {
     takeFirstCopies();
 
-    assertThat(windowsAndSlots()).isLessThan(WINDOWS / 2);
+    assertThat(windowsAndSlots().size()).isLessThan(WINDOWS / 2);
     assertEachCountsOnce();
   }
 
   @Test
   void itAlsoSpillsDuringAStart() {
     takeFirstCopies();
+    ofKilledProcess.addAll(windowsAndSlots());
     fixture.machine.kill();
     fixture.machine.start();
     fixture.feed();
 
-    assertThat(windowsAndSlots()).isLessThan(WINDOWS / 2);
+    assertAllAreChargedAndFit();
+    assertThat(windowsAndSlots().size()).isLessThan(WINDOWS / 2);
     assertEachCountsOnce();
   }
 
@@ -68,16 +78,28 @@ class LongHorizonTest {
   private void takeFirstCopies() {
     for (long time = 0; time < AGAIN; time += 2_000) {
       fixture.settle(ms(time));
+      assertAllAreChargedAndFit();
     }
   }
 
-  private long windowsAndSlots() {
-    return ReachableBytes.sum(
+  /** Their number rises until the ids spill, so only this holds at every moment. */
+  private void assertAllAreChargedAndFit() {
+    assertThat(fixture.heldBytes())
+        .isBetween(LEAST_BYTES_EACH * windowsAndSlots().size(), BUDGET_BYTES);
+  }
+
+  private List<Object> windowsAndSlots() {
+    List<Object> found = new ArrayList<>();
+    ReachableBytes.sum(
         ((ShardGroup) fixture.feed().sink).shard(0),
-        each ->
-            each.getClass().getSimpleName().equals("PageSlot") || each instanceof WindowView
-                ? 1
-                : 0);
+        each -> {
+          if (each.getClass().getSimpleName().equals("PageSlot") || each instanceof WindowView) {
+            found.add(each);
+          }
+          return 0;
+        });
+    found.removeIf(ofKilledProcess::contains);
+    return found;
   }
 
   private void assertEachCountsOnce() {
