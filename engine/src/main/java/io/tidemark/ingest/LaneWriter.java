@@ -55,6 +55,7 @@ final class LaneWriter {
   private final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>();
   private long appendedAtMicros = Micros.BEGINNING;
   private long unconfirmedBytes;
+  private long lastWantedMicros = Micros.BEGINNING;
   private long stepAtMicros = Micros.NEVER;
   private long commitTookMicros;
   private int lastSubmissionCount;
@@ -128,7 +129,10 @@ final class LaneWriter {
     }
     long limit = Math.max(lane.promisedMicros(), lane.soundUntilMicros());
     long wanted = Math.min(wantedFrontier.getAsLong(), limit);
-    boolean moving = wanted > lane.promisedMicros();
+    long reached = Math.max(wanted, lane.promisedMicros());
+    // A clock that has stepped back, or is behind the last leader's, still runs. A hold does not.
+    boolean moving = wanted > lane.promisedMicros() || wanted != lastWantedMicros;
+    lastWantedMicros = wanted;
     if (!entryBuilder.isEmpty()) {
       activity.sawEvents();
     }
@@ -138,13 +142,13 @@ final class LaneWriter {
           Math.max(lane.promisedMicros(), rounded > lane.promisedMicros() ? rounded : wanted),
           roundDown(clock.passedMicros()));
     } else {
-      append(Math.max(lane.promisedMicros(), wanted), clock.passedMicros());
+      append(reached, clock.passedMicros());
     }
     appendedAtMicros = now;
     long next =
         activity.isIdle()
-            ? settings.windowOf(wanted) + settings.windowMicros()
-            : FrontierSteps.after(host.layout(), wanted);
+            ? settings.windowOf(reached) + settings.windowMicros()
+            : FrontierSteps.after(host.layout(), reached);
     stepAtMicros = moving ? now + next - wanted : Micros.NEVER;
     alarm.ringBy(Math.min(stepAtMicros, now + settings.paced(Timing.HEARTBEAT_MICROS)));
   }
