@@ -226,6 +226,46 @@ One flaw is left. If the power fails during `--accept-loss` and the nodes finish
 ## Five holders, hubs and the cold store
 
 This followed five holders, hubs, `configure`, impaired nodes, events in columns, a new owner, one memory budget and the cold store. It added P162 to P196, and W20 to W22.
+It is **partial.** No final was wrong, no saved event was lost but by an accepted loss, and no node died by itself. **One promise was broken: P93, by the mode of one file.**
+All runs had seed 1, heaps of at most 900 MB and only the first compiler. The machine was overloaded, with a load of 50 to 200 on 32 cores, so none had `--timed`.
+
+| Commit | `check/run` | The outside check |
+|---|---|---|
+| a9bddf0f | `--short`; `hubs` | `two_at_once`, `reconfigure`, `cold`, `five_lost`, `journals3` |
+| 3ba913d2 | `warming`; `gone` 0; `files` 0; `members` on twelve nodes, with one node added and a dead one removed; part 0 of the contract (30 to 36, 40, 43, 50, 54, 57, 89, 90, 108, 115, 119, 123, 127 to 129) | `two_regions`, `spill` |
+| ce8dbcc7 | `--short`, and its faults once more to keep the record; `hubs`; clauses 47 and 59; 127 as corrected below | `two_at_once`, `reconfigure`, `cold`, `five_lost`, `journals3`, `moved3`, `single_disks_a` |
+
+`hubs` had `--rate 500 --flood 10000`, `files` `--flood 10000`, and `members` `--rate 500 --flood 5000`. Everything held but for the failures below.
+At ce8dbcc7, the trials `--short` and `hubs` judged 224,403 saved copies one by one, and 3.7 million by their sums. The outside runs judged 207,205 and 1.2 million, through 150 power cuts.
+
+**Not run on any commit:** the rest of `failures`, `members`, `gone` and `files`; `machines`, `fleet`, `two-regions`, `no-spare`, `moves`, `stalls`, `harms`, `stale`, `replay`, `backup`, `growth` and `keep`; the other clauses; the outside `five_missing`;
+and anything of zones, S3, Kafka, views or upgrades. Clauses 110, 111 and 129 were begun at ce8dbcc7 and stopped without a verdict. **Nothing ran on 8e100d9d,** which changed `LaneWriter`, or on any later commit.
+
+### The new scenarios
+
+| Scenario | What it does | What it showed |
+|---|---|---|
+| `two_at_once` | Twelve nodes, placed by default. Two holders of a lane lose power, then two owners of a key; two holders hang; two lose their disks. Then all lose power, and one stays away | At ce8dbcc7, windows of 1 s came at most 1.1 s apart in each of the four. After the power cut of all, finals needed no operator, and took 21 s |
+| `two_regions` | Twelve nodes with `survive=two-regions`. Two regions lose power together, three times | Finals went on. The longest gaps were 1.4, 4.1 and 1.3 s, and the cause of the 4.1 was not traced |
+| `reconfigure` | Six nodes change their placement three times: calmly, through a power cut of all, and while a disk is lost. Two nodes then fail wherever status says that they may | All stayed ready in the calm change, and each change ended |
+| `cold` | Four nodes with a `file:` store and `keep_local=5s`, among power cuts and lost disks | Files were deleted, every past window read rightly, and `audit --cold` passed. The store itself never failed |
+| `five_lost` | Two of the three disks with a lane's newest entries are emptied or put back, together | Nothing was lost |
+
+`journals3` finds the entries that it damages by their ids, which are now packed. It sends ids of 40 hex digits for that, and damaged 135 copies of entries at ce8dbcc7.
+
+### What failed
+
+| Failure | Cause | Change |
+|---|---|---|
+| Clause 59 at ce8dbcc7: the file `places` in a data folder has mode 644, against P93 | `FolderPlaces` creates it with the default mode. The folder itself has 700, so no other user reaches it | None yet when this was written |
+| Clause 127 at 3ba913d2 died before it judged anything | It runs one past twice by a false `adopt`, which the note outside the folder now rightly refuses | It must delete `notes/` too. With that one line and no other assertion, it was kept at ce8dbcc7. The line was not yet committed when this was written |
+| The first `reconfigure`: `survives` was `two-regions` under `survive=two-nodes` | The scenario was wrong to demand equality. Five holders among six regions of one node do survive two regions | It demands at least the level that was set, and fails two nodes whenever status claims that. Only its author has read that change |
+
+Two delays looked like faults of the new code:
+
+- **In two of three short runs, one window was 4.7 s late** while a region was paused or cut off. In the run whose record was kept, the load had placed a hold on the victim 0.3 s before the cut.
+  Another holder led the lane within 0.3 s, and kept to the hold for the 5 s that guarantees.md names. So `--timed` can fail by chance on a promise that is kept.
+- **The first `two_at_once` had a gap of 6.4 s** that began 2 s after two owners died. A separate cluster stalled in the same seconds, so the machine is the likely cause. That is not proved, and the run at ce8dbcc7 had no such gap.
 
 ## Each promise
 
