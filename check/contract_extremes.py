@@ -139,6 +139,7 @@ def lists_differ(v):
     other_list = list_after_adding("one")
     shutil.rmtree(cluster.folder / "data")
     aside.rename(cluster.folder / "data")
+    shutil.rmtree(cluster.folder / "notes")  # by which the nodes would know that they have run on later folders
     cluster.must("adopt", *cluster.names)  # a false word, without which the same past can't run twice
     list_after_adding("another")
     layout.write_bytes(other_list)

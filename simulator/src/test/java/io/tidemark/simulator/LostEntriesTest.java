@@ -67,8 +67,8 @@ class LostEntriesTest {
   @ParameterizedTest
   @EnumSource
   void aLaneThatWentBackStopsAndAllThatItSavesAfterwardsCounts(Rollback story) throws IOException {
-    // No stand-in takes the third holder's seat.
-    install(12, Settings.of(Map.of("away_after", "60s")));
+    // Two are a majority of three holders only. No stand-in takes the third one's seat.
+    install(12, Settings.of(Map.of("away_after", "60s", "replicas", "3")));
     awaitWhole();
     int[] holders = world.layout().holders(0);
     Set<Integer> restored = Set.of(holders[0], holders[1]);

@@ -9,14 +9,16 @@ import io.tidemark.result.Totals;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -79,14 +81,16 @@ class DeduplicatorTest {
   /** If each walked past all earlier ones, they would take hours. */
   @Test
   @Tag("slow")
-  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aMillionCopiesOfOneIdUseUpNoRoomAmongTheIds() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long cpuLimitNanos = threads.getCurrentThreadCpuTime() + TimeUnit.SECONDS.toNanos(60);
     TestPartition partition = new TestPartition(LONG_WINDOWS, new TableHash(1));
     for (int round = 0; round < 1_000; round++) {
       partition.take(
           LongStream.range(1_000L * round, 1_000L * round + 1_000)
               .mapToObj(time -> copy(time, 1).get(0))
               .toList());
+      assertThat(threads.getCurrentThreadCpuTime()).isLessThan(cpuLimitNanos);
     }
     assertThat(partition.totals(0).of("m").count()).isOne();
     assertThat(partition.state.ids.heapBytes()).isLessThan(200 << 10);
