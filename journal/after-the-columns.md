@@ -73,3 +73,12 @@ totals 22, adding ids 17, and copying to a page 10. The prototype's 152 comes fr
 
 With one or two events to a stamp, or with `match_device`, the join takes 200 to 300 ns and not 55. Large clusters have such short runs, so that is the next thing to look at.
 For short runs the time goes on six sorts and four sweeps. With `match_device`, 170 ns go on naming groups and looking them up one at a time, so that their cache misses do not overlap.
+
+## The whole, on a quiet machine
+
+Timed alternately with 926ea8bf, columns and the new owner left CPU where it was: a median of 3.42 s per million against 3.56 at 2 million events a second, before the tuning above,
+and 3.01 against 3.13 at 3 million, after it. Both differences are within the runs' ranges ([the figures](../BENCHMARKS.md#against-release-926ea8bf)). The goal was 1.45.
+Bytes fell by a third or more, and with them went the slow receipts.
+
+The mistake was one of order. The owner was rewritten whole, with its spilling, before its inner loop was timed against the old one's, and the stages' gains were taken from profiles of a busy machine.
+Those showed routing, replication and the store losing about 450 ns, which the whole does not show. Where that went is not known. The next attempt should begin with a profile of both commits on a quiet machine.

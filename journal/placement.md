@@ -65,6 +65,10 @@ The slowest window, in ms, on the same machine and at the same size, one run eac
 The last is not explained. Its victims get a process each, so over 30 JVMs shared the 32 cores, and other tenants took nearly six of those. The median window took 814 ms, and even the first restart was slow.
 An earlier run also ended badly, and its figures were lost. 926ea8bf was not run beside either. Hubs put all owners on half of the nodes, so overload may well come sooner with them.
 
+We then timed its first 50 s, in which a node and then Virginia restart, alternately with 926ea8bf, three times each. Nothing was shed. The slowest window took 440, 260 and 241 ms at ab7be240,
+against 574, 582 and 337. The first of ours was not `sustained`; the host was busy then. Those 50 s restart no hub, and add or remove no node, so the bad run is still not explained.
+One lead comes from the simulator: while London, a hub, was away and returned, nodes sent 1,223 and 1,836 MB, against 230 and 172 with the old placement, though no window took over 278 ms.
+
 ## Wrong guesses
 
 - **Hubs in us-west, Frankfurt and Tokyo, for 127 ms.** That sum chose the best hub for each lane and subscriber. But a hub has no final until it has heard from every lane, so Singapore's subscribers
