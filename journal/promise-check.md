@@ -257,8 +257,8 @@ and anything of zones, S3, Kafka, views or upgrades. Clauses 110, 111 and 129 we
 
 | Failure | Cause | Change |
 |---|---|---|
-| Clause 59 at ce8dbcc7: the file `places` in a data folder has mode 644, against P93 | `FolderPlaces` creates it with the default mode. The folder itself has 700, so no other user reaches it | None yet when this was written |
-| Clause 127 at 3ba913d2 died before it judged anything | It runs one past twice by a false `adopt`, which the note outside the folder now rightly refuses | It must delete `notes/` too. With that one line and no other assertion, it was kept at ce8dbcc7. The line was not yet committed when this was written |
+| Clause 59 at ce8dbcc7: the file `places` in a data folder has mode 644, against P93 | `FolderPlaces` creates it with the default mode. The folder itself has 700, so no other user reaches it | It is now written as a private file |
+| Clause 127 at 3ba913d2 died before it judged anything | It runs one past twice by a false `adopt`, which the note outside the folder now rightly refuses | It must delete `notes/` too. With that one line and no other assertion, it was kept at ce8dbcc7. |
 | The first `reconfigure`: `survives` was `two-regions` under `survive=two-nodes` | The scenario was wrong to demand equality. Five holders among six regions of one node do survive two regions | It demands at least the level that was set, and fails two nodes whenever status claims that. Only its author has read that change |
 
 Two delays looked like faults of the new code:

@@ -26,7 +26,7 @@ public final class FolderPlaces {
       String here = folder.toRealPath().toString();
       if (!places.contains(here)) {
         places.add(here);
-        AtomicFile.write(folder.resolve(NAME), String.join("\n", places) + "\n");
+        AtomicFile.writePrivate(folder.resolve(NAME), String.join("\n", places) + "\n");
       }
     } catch (IOException e) {
       LoggerFactory.getLogger(FolderPlaces.class)
