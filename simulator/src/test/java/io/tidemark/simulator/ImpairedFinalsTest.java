@@ -20,19 +20,24 @@ class ImpairedFinalsTest {
   @ParameterizedTest
   @CsvSource({"SLOW_QUORUM, replicas, 3", "STARVED, survive, two-nodes"})
   void finalsAreSoonBackAtTheirHealthyTime(MeasuredFault fault, String setting, String value) {
-    assertSoonNearHealthy(fault, Map.of(setting, value), 20);
+    assertNearHealthy(runAndAssertReplaced(fault, Map.of(setting, value)), fault, 20);
   }
 
-  static void assertSoonNearHealthy(
-      MeasuredFault fault, Map<String, String> settings, double nearMillis) {
+  static Map<String, Double> runAndAssertReplaced(
+      MeasuredFault fault, Map<String, String> settings) {
     Map<String, Double> figures = run(12, Settings.of(settings), fault);
 
     String name = fault.name().toLowerCase(Locale.ROOT);
     assertThat(figures.get(name + ".holder_changes")).isPositive();
-    assertThat(figures.get(name + "_lasts.totals_ms"))
-        .isLessThan(figures.get("before_ms") + nearMillis);
     assertThat(figures.get(name + "_ends.holder_changes")).as("as they return").isPositive();
     assertThat(figures.get(name + "_ends.over_1s")).isZero();
+    return figures;
+  }
+
+  static void assertNearHealthy(
+      Map<String, Double> figures, MeasuredFault fault, double nearMillis) {
+    assertThat(figures.get(fault.name().toLowerCase(Locale.ROOT) + "_lasts.totals_ms"))
+        .isLessThan(figures.get("before_ms") + nearMillis);
   }
 
   @ParameterizedTest
