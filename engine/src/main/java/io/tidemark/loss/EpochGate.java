@@ -51,6 +51,11 @@ public final class EpochGate implements Network {
   }
 
   @Override
+  public void expedite(int to) {
+    host.network().expedite(to);
+  }
+
+  @Override
   public long backlogBytes(int to) {
     return host.network().backlogBytes(to);
   }

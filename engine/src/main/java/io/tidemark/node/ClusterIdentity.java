@@ -378,6 +378,11 @@ final class ClusterIdentity {
     }
 
     @Override
+    public void expedite(int to) {
+      host.network().expedite(to);
+    }
+
+    @Override
     public long backlogBytes(int to) {
       return host.network().backlogBytes(to);
     }

@@ -127,6 +127,11 @@ public final class ForwardingNetwork implements Network {
   }
 
   @Override
+  public void expedite(int to) {
+    transport.expedite(link(to).firstHop);
+  }
+
+  @Override
   public long backlogBytes(int to) {
     return transport.backlogBytes(link(to).firstHop);
   }

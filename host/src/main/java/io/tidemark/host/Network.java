@@ -24,6 +24,12 @@ public interface Network {
     send(to, Slices.of(message), payloadBytes);
   }
 
+  /**
+   * Says that a final waits for what has been sent to that node so far. The network may then spend
+   * bytes so that a lost packet does not delay it. Nothing else about the messages changes.
+   */
+  default void expedite(int to) {}
+
   /** How much of what was sent to a node has not left yet; 0 if the network cannot tell. */
   default long backlogBytes(int to) {
     return 0;

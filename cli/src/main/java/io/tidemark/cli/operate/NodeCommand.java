@@ -22,8 +22,8 @@ public final class NodeCommand implements Runnable {
       names = "--name",
       required = true,
       paramLabel = "NAME",
-      description = "Which of its nodes this is.")
-  private String name;
+      description = "Which of its nodes this is. A test may repeat it, to run several in one JVM.")
+  private List<String> names;
 
   // Off by default, as anyone who reaches a port could then read and write. It does without
   // credentials, and saves the CPU of TLS: 21.2 s per million events against 24.1 (BENCHMARKS.md).
@@ -33,6 +33,6 @@ public final class NodeCommand implements Runnable {
 
   @Override
   public void run() {
-    NodeProcess.run(config, List.of(name), insecure);
+    NodeProcess.run(config, names, insecure);
   }
 }
