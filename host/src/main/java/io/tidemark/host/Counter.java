@@ -39,6 +39,7 @@ public enum Counter {
   GOSSIP_BYTES_SENT("Bytes to other nodes, apart from events and results."),
   PAYLOAD_BYTES_SENT("Bytes of events and results to other nodes."),
   CROSS_REGION_BYTES_SENT("Bytes of all kinds to nodes in other regions."),
+  TCP_RETRANSMISSIONS("Packets to other nodes that TCP sent again. Only Linux tells."),
   MALFORMED_MESSAGES("Messages from other nodes that could not be read.");
 
   private final String help;

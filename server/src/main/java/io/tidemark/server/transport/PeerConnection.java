@@ -1,5 +1,6 @@
 package io.tidemark.server.transport;
 
+import io.tidemark.host.Counter;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -50,6 +51,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   private int quietSeconds;
   private int secondsUnheard;
+  private long retransmissions;
 
   /** {@code peer} is whom we dialed, or {@link #UNKNOWN} if the other end did. */
   PeerConnection(PeerNetwork network, Channel channel, int peer) {
@@ -94,6 +96,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   /** Call it once a second. It closes a connection that is of no use. */
   void age() {
+    long total = TcpState.of(channel).retransmissions();
+    if (link != null && total > retransmissions) {
+      network.note(Counter.TCP_RETRANSMISSIONS, peer, total - retransmissions);
+      retransmissions = total;
+    }
     secondsUnheard++;
     if (++quietSeconds > (link == null ? GREETING_SECONDS : link.idleSeconds(this))) {
       channel.close();

@@ -264,6 +264,12 @@ public final class PeerNetwork implements Network {
     }
   }
 
+  /** Counts a sign of lost packets. The debug log has its time, to set beside late windows. */
+  void note(Counter counter, int peer, long amount) {
+    counters.add(counter, amount);
+    LOG.debug("{}: {} +{} with {}", setup.name(), counter, amount, setup.cluster().name(peer));
+  }
+
   /** After all that the loop already has to do, so that one system call carries many messages. */
   void flushSoon(PeerLink link) {
     if (unflushed.isEmpty()) {

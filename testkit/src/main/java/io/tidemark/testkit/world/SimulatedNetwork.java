@@ -6,6 +6,7 @@ import io.tidemark.host.Network;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -43,6 +44,9 @@ public final class SimulatedNetwork {
 
   /** For each sender: when its connection to each peer was open, or will be. */
   private Int2LongOpenHashMap[] connectedAt = {};
+
+  /** For each link, while packets are being lost: the messages on their way that have no copy. */
+  private final Long2ObjectOpenHashMap<List<Delivery>> notCopied = new Long2ObjectOpenHashMap<>();
 
   private final List<Filter> cuts = new ArrayList<>();
   private long countedSinceMicros;
@@ -180,10 +184,33 @@ public final class SimulatedNetwork {
     long departure = world.costs() == null ? world.nowMicros() : depart(sender, to, realBytes);
     if (world.machine(from).processFor(to) == sender && !happens(conditions.loss())) {
       do {
-        world.eventQueue.at(
-            drawArrival(from, to, departure), new Delivery(from, to, message, realBytes));
+        new Delivery(from, to, message, realBytes, departure).start();
       } while (happens(conditions.repeats()));
     }
+  }
+
+  /**
+   * While packets are being lost, all that is on its way is sent again after this turn, as on a
+   * spare connection. The copies may be lost too. Each message is delivered once.
+   */
+  void expedite(int from, int to) {
+    if (packetLoss > 0) {
+      world.loop().schedule(0, () -> copyUnderWay(from, to));
+    }
+  }
+
+  private void copyUnderWay(int from, int to) {
+    long arrival = world.nowMicros();
+    for (Delivery original : underWay(from, to)) {
+      long departure = Math.max(world.nowMicros(), original.departureMicros);
+      arrival = Math.max(arrival, departure + drawTransitMicros(from, to));
+      world.loop().schedule(arrival - world.nowMicros(), original::arrive);
+    }
+    underWay(from, to).clear();
+  }
+
+  private List<Delivery> underWay(int from, int to) {
+    return notCopied.computeIfAbsent((long) from << 32 | to, link -> new ArrayList<>());
   }
 
   /** A message leaves after the sender's work on it, its turn on the card, and any handshake. */
@@ -237,16 +264,21 @@ public final class SimulatedNetwork {
     }
   }
 
-  private long drawArrival(int from, int to, long departureMicros) {
-    long arrival = departureMicros + delayMicros(from, to) + slowness[from] + slowness[to];
-    arrival += sendingSlowness[from] + random.nextLong(conditions.jitterMicros() + 1);
+  private long drawTransitMicros(int from, int to) {
+    long micros = delayMicros(from, to) + slowness[from] + slowness[to];
+    micros += sendingSlowness[from] + random.nextLong(conditions.jitterMicros() + 1);
     long timeout = delayMicros(from, to) + delayMicros(to, from) + MIN_RETRANSMISSION_MICROS;
     for (; happens(packetLoss); timeout *= 2) {
-      arrival += timeout;
+      micros += timeout;
     }
     if (happens(conditions.stragglers())) {
-      arrival += random.nextLong(conditions.straggleMicros() + 1);
+      micros += random.nextLong(conditions.straggleMicros() + 1);
     }
+    return micros;
+  }
+
+  private long drawArrival(int from, int to, long departureMicros) {
+    long arrival = departureMicros + drawTransitMicros(from, to);
     long before = lastArrivals[from].put(to, arrival);
     if (conditions.ordered() && before > arrival) {
       lastArrivals[from].put(to, before);
@@ -275,22 +307,54 @@ public final class SimulatedNetwork {
     private final int to;
     private final byte[] message;
     private final long realBytes;
-    private boolean throughCard = world.costs() == null;
+    private final long departureMicros;
+    private boolean listed;
+    private boolean arrived;
 
-    Delivery(int from, int to, byte[] message, long realBytes) {
+    Delivery(int from, int to, byte[] message, long realBytes, long departureMicros) {
+      this.departureMicros = departureMicros;
       this.realBytes = realBytes;
       this.from = from;
       this.to = to;
       this.message = message;
     }
 
+    void start() {
+      world.eventQueue.at(drawArrival(from, to, departureMicros), this);
+      listed = packetLoss > 0;
+      if (listed) {
+        underWay(from, to).add(this);
+      }
+    }
+
     @Override
     void happen() {
-      if (!throughCard) {
-        throughCard = true;
-        world.eventQueue.at(world.machine(to).card.pass(world.nowMicros(), realBytes), this);
+      if (listed) {
+        underWay(from, to).remove(this);
+      }
+      arrive();
+    }
+
+    void arrive() {
+      if (arrived) {
         return;
       }
+      arrived = true;
+      if (world.costs() == null) {
+        deliver();
+        return;
+      }
+      world.eventQueue.at(
+          world.machine(to).card.pass(world.nowMicros(), realBytes),
+          new EventQueue.Task() {
+            @Override
+            void happen() {
+              deliver();
+            }
+          });
+    }
+
+    private void deliver() {
       for (Filter cut : cuts) {
         if (cut.matches(from, to, message)) {
           return;

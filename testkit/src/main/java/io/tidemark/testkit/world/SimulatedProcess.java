@@ -19,6 +19,7 @@ import io.tidemark.testkit.world.SimulatedCpu.SimulatedThread;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Stamp;
+import io.tidemark.wire.Slices;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -78,9 +79,17 @@ final class SimulatedProcess implements Host {
     ownerThreads = Stream.generate(processor::newLoopThread).limit(CostModel.CORES).toList();
     loop = new SimulatedLoop(this, machine, loopThread);
     Network transport =
-        (to, message, payloadBytes) -> {
-          if (alive) {
-            world.network().send(this, to, message.toBytes(), payloadBytes);
+        new Network() {
+          @Override
+          public void send(int to, Slices message, int payloadBytes) {
+            if (alive) {
+              world.network().send(SimulatedProcess.this, to, message.toBytes(), payloadBytes);
+            }
+          }
+
+          @Override
+          public void expedite(int to) {
+            world.network().expedite(self(), to);
           }
         };
     network = new ForwardingNetwork(this, transport);

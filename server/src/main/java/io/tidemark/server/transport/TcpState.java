@@ -1,0 +1,72 @@
+package io.tidemark.server.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * What Linux knows of a connection's sending side, from {@code TCP_INFO}.
+ *
+ * @param roundTripMicros the shortest that was measured lately
+ * @param unacknowledgedBytes on their way, or still waiting in the socket
+ * @param roomBytes how much more would leave at once, without waiting for an acknowledgement
+ * @param retransmissions packets that were sent again, since the connection began
+ */
+record TcpState(
+    long roundTripMicros, long unacknowledgedBytes, long roomBytes, long retransmissions) {
+  /** For a closed connection, and on systems that don't tell. Nothing is then sent twice. */
+  static final TcpState UNKNOWN = new TcpState(0, 0, 0, 0);
+
+  private static final RawUnixChannelOption TCP_INFO =
+      new RawUnixChannelOption("tcp_info", /* level= */ 6, /* optname= */ 11, /* length= */ 232);
+
+  // Offsets in struct tcp_info. An older kernel leaves the fields that it lacks at zero.
+  private static final int SND_MSS = 16;
+  private static final int UNACKED = 24;
+  private static final int SND_CWND = 80;
+  private static final int TOTAL_RETRANS = 100;
+  private static final int NOTSENT_BYTES = 144;
+  private static final int MIN_RTT = 148;
+  private static final int BYTES_ACKED = 120;
+  private static final int BYTES_SENT = 200;
+  private static final int BYTES_RETRANS = 208;
+  private static final int SND_WND = 228;
+
+  /** Linux may cut an idle connection's window to this, and does so only at the next write. */
+  private static final int RESTART_PACKETS = 10;
+
+  static TcpState of(Channel channel) {
+    try {
+      ByteBuffer info = channel.isActive() ? channel.config().getOption(TCP_INFO) : null;
+      return info == null ? UNKNOWN : read(info.clear().order(ByteOrder.nativeOrder()));
+    } catch (ChannelException notTold) {
+      return UNKNOWN;
+    }
+  }
+
+  private static TcpState read(ByteBuffer info) {
+    long packetBytes = info.getInt(SND_MSS);
+    int packets = info.getInt(UNACKED);
+    long waitingBytes = info.getInt(NOTSENT_BYTES);
+    long flyingBytes = packets * packetBytes;
+    long sentOnceBytes = info.getLong(BYTES_SENT) - info.getLong(BYTES_RETRANS);
+    // The dialer's SYN counts as one acknowledged byte.
+    long countedBytes = sentOnceBytes - info.getLong(BYTES_ACKED) + 1;
+    if (sentOnceBytes > 0 && countedBytes > 0) {
+      flyingBytes = Math.min(flyingBytes, countedBytes);
+    }
+    int window = info.getInt(SND_CWND);
+    long roomBytes =
+        packetBytes * (packets == 0 ? Math.min(window, RESTART_PACKETS) : window - packets);
+    if (info.getInt(SND_WND) > 0) {
+      roomBytes = Math.min(roomBytes, info.getInt(SND_WND) - flyingBytes);
+    }
+    return new TcpState(
+        Math.max(0, info.getInt(MIN_RTT)),
+        flyingBytes + waitingBytes,
+        Math.max(0, roomBytes - waitingBytes),
+        Integer.toUnsignedLong(info.getInt(TOTAL_RETRANS)));
+  }
+}
