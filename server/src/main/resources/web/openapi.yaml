@@ -188,6 +188,20 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/CountedEvent"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/totals:
+    get:
+      operationId: listTotals
+      x-right: read
+      summary: Some keys' totals in the last windows, the open one included, as they stand.
+      parameters:
+        - {name: key, in: query, required: true, description: Repeat it for several., schema: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}}
+        - {name: last, in: query, description: "How many windows: at most a horizon's worth, and 100,000 results in all.", schema: {type: integer, minimum: 1, default: 1}}
+      responses:
+        "200":
+          description: A line for each key, in the order given, and for each window, the oldest first. All keys have the same windows. An idle one has zeros.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/KeyTotals"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/busiest:
     get:
       operationId: listBusiest
@@ -701,16 +715,28 @@ components:
         computed_by: {type: string}
         complete_before: {$ref: "#/components/schemas/CompleteBefore"}
         pairs: {$ref: "#/components/schemas/PairCounts"}
-        totals:
-          type: object
-          required: [status, count, sum, sum_low, sum_high, signals]
-          properties:
-            status: {$ref: "#/components/schemas/Finality"}
-            count: {$ref: "#/components/schemas/Count"}
-            sum: {$ref: "#/components/schemas/Sum"}
-            sum_low: {$ref: "#/components/schemas/Sum"}
-            sum_high: {$ref: "#/components/schemas/Sum"}
-            signals: {$ref: "#/components/schemas/Count"}
+        totals: {$ref: "#/components/schemas/Totals"}
+
+    KeyTotals:
+      type: object
+      required: [key, window, computed_by, totals]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        window: {$ref: "#/components/schemas/Time"}
+        computed_by: {type: string}
+        complete_before: {$ref: "#/components/schemas/CompleteBefore"}
+        totals: {$ref: "#/components/schemas/Totals"}
+
+    Totals:
+      type: object
+      required: [status, count, sum, sum_low, sum_high, signals]
+      properties:
+        status: {$ref: "#/components/schemas/Finality"}
+        count: {$ref: "#/components/schemas/Count"}
+        sum: {$ref: "#/components/schemas/Sum"}
+        sum_low: {$ref: "#/components/schemas/Sum"}
+        sum_high: {$ref: "#/components/schemas/Sum"}
+        signals: {$ref: "#/components/schemas/Count"}
 
     CompleteBefore:
       type: integer

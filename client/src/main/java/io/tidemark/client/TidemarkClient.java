@@ -14,7 +14,10 @@ import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
 import io.tidemark.query.Query;
 import io.tidemark.query.Subscription;
+import io.tidemark.query.TotalsRead;
+import io.tidemark.query.TotalsReader;
 import io.tidemark.result.Grade;
+import io.tidemark.result.KeyTotals;
 import io.tidemark.result.Result;
 import io.tidemark.result.Status;
 import io.tidemark.time.Micros;
@@ -24,6 +27,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +60,7 @@ public final class TidemarkClient implements AutoCloseable {
   private final long lingerMicros;
   private final Map<Destination, EventAccumulator> batchers = new ConcurrentHashMap<>();
   private final HedgedReads reads;
+  private final TotalsCalls totals;
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
   private final Set<ResultStream> streams = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
@@ -69,6 +74,7 @@ public final class TidemarkClient implements AutoCloseable {
     this.reads =
         new HedgedReads(nodes::layout, nodes.region(), new RemoteQuerySender(nodes), loop)
             .withWallClock(() -> System.currentTimeMillis() * Micros.MILLI);
+    this.totals = new TotalsCalls(loop, new TotalsReader(reads));
   }
 
   /**
@@ -241,6 +247,19 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
+   * The totals of up to 1,000 keys in the {@code last} windows, the open one included, as they
+   * stand. They come by key, and then by window, the oldest first. Each has its own status, and an
+   * idle key has zeros. Calls that are under way together share their queries, so a call for each
+   * key costs the cluster little more than one for all.
+   *
+   * @throws IllegalArgumentException if a key is malformed, or the windows span more than a horizon
+   */
+  public CompletableFuture<List<KeyTotals>> totals(Collection<String> keys, int last) {
+    require(nodes.rights().mayRead(), "read");
+    return totals.start(new TotalsRead(layout(), keys, last));
+  }
+
+  /**
    * A page of a key's pairs. {@code cursor} is null, or the {@code next} of the page before. Only a
    * null {@code next} ends the list: a page may be short, or empty.
    */
@@ -370,6 +389,7 @@ public final class TidemarkClient implements AutoCloseable {
     loop.execute(
         () -> {
           nodes.close(CLOSED);
+          totals.close();
           unfinished.forEach(future -> future.completeExceptionally(new TidemarkException(CLOSED)));
           loop.stop();
         });
@@ -410,7 +430,7 @@ public final class TidemarkClient implements AutoCloseable {
     }
   }
 
-  private static <T extends Answer> T expect(Class<T> type, Answer answer) {
+  static <T extends Answer> T expect(Class<T> type, Answer answer) {
     if (answer instanceof Answer.Unavailable unavailable) {
       throw new TidemarkException(unavailable.detail());
     }

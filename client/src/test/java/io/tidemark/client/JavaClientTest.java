@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -106,6 +107,35 @@ class JavaClientTest {
             }
           });
       assertThat(wentOn).succeedsWithin(WAIT);
+    }
+  }
+
+  @Test
+  void callsForTotalsThatShareQueriesEachGetTheirOwnKeys() throws Exception {
+    try (TidemarkClient client = connect(cluster.token())) {
+      List<String> keys = IntStream.range(0, 50).mapToObj(n -> "scored" + n).toList();
+      keys.stream()
+          .map(key -> client.send(Event.authorization("a", key, 1 + keys.indexOf(key))))
+          .toList()
+          .forEach(CompletableFuture::join);
+      while (client.totals(keys, 30).get().stream().mapToLong(one -> one.totals().count()).sum()
+          < keys.size()) {
+        Thread.sleep(10);
+      }
+
+      var calls =
+          IntStream.range(0, 2_000)
+              .mapToObj(n -> client.totals(List.of("idle" + n, keys.get(n % 50)), 30))
+              .toList();
+
+      for (int n = 0; n < calls.size(); n++) {
+        assertThat(calls.get(n).get())
+            .hasSize(60)
+            .filteredOn(one -> one.totals().count() > 0)
+            .map(one -> one.key() + " " + one.totals().sum())
+            .containsExactly(keys.get(n % 50) + " " + (1 + n % 50));
+      }
+      assertThatThrownBy(() -> client.totals(keys, 31)).hasMessageContaining("give 1 to 30");
     }
   }
 

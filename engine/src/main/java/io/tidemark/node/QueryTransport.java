@@ -303,6 +303,10 @@ public final class QueryTransport implements QuerySender {
                 "The key is in partition %d, not in %d.".formatted(partition, query.partition())));
       }
     }
+    String fault = query instanceof Query.RecentTotals totals ? totals.fault(host.layout()) : null;
+    if (fault != null) {
+      return replySoon(reply, new Answer.Invalid(fault));
+    }
     return local.ask(query, token, Math.max(0, Math.min(waitMicros, MAX_WAIT_MICROS)), reply);
   }
 

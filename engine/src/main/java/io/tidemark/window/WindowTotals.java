@@ -213,6 +213,18 @@ public final class WindowTotals {
     return encode(this::isTouched, true, filter, pairs);
   }
 
+  /** The bytes of a block with those of the keys that a counted event touches, and no pairs. */
+  public byte[] encodeTotals(KeyNames wanted) {
+    ResultWriter out = wanted.newWriter();
+    for (int i = 0; i < wanted.names.length; i++) {
+      int row = keys.find(wanted.hashes[i], wanted.names[i], 0, wanted.names[i].length);
+      if (row >= 0 && isTouched(row)) {
+        write(row, PairWriter.NONE, out);
+      }
+    }
+    return out.toBytes();
+  }
+
   /** The totals of all keys that a counted event touches. */
   public IndexedResults encodeAll() {
     ResultWriter out = new ResultWriter(keys.sizeBytes() + 10 * keys.size());

@@ -69,6 +69,8 @@ class IncompleteAnswersTest {
       assertThat(result.stage() != Stage.PROVISIONAL).isEqualTo(totals == FINAL);
       assertThat(result.stage() == Stage.FINAL).isEqualTo(pairs == FINAL);
     }
+    assertThat(blockOf(new Query.RecentTotals(partition, List.of(KEY), window, 1)).totalsStatus())
+        .isEqualTo(totals);
     assertThat(statusOf(new Query.Events(partition, KEY, window, 9))).isEqualTo(totals);
     assertThat(statusOf(new Query.Pairs(partition, KEY, window, Grade.POSSIBLE, null, null, 9)))
         .isEqualTo(pairs);

@@ -76,6 +76,7 @@ public final class SeedSamples {
         new Query.FindEvent(partition, KEY, Kind.AUTHORIZATION, "a1", WINDOW),
         new Query.Events(partition, KEY, WINDOW, 5),
         new Query.Busiest(partition, 5),
+        new Query.RecentTotals(partition, List.of(KEY), WINDOW, 3),
         new Query.Digest(partition, WINDOW, Micros.NEVER));
   }
 

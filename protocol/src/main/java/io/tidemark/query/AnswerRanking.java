@@ -1,7 +1,10 @@
 package io.tidemark.query;
 
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.ResultCursor;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Status;
+import io.tidemark.time.Micros;
 import java.util.Comparator;
 
 /** Which of two owners' answers to the same query a reader would rather have. */
@@ -13,6 +16,9 @@ final class AnswerRanking {
     if (query instanceof Query.Finals finals && answer instanceof Answer.Blocks blocks) {
       return blocks.nextMicros() > finals.fromMicros();
     }
+    if (query instanceof Query.RecentTotals) {
+      return CompleteBefore.of(answer) == Micros.NEVER;
+    }
     return query instanceof Query.Busiest || settled(answer) == Stage.FINAL;
   }
 
@@ -20,7 +26,15 @@ final class AnswerRanking {
    * The one nearer to final, or else the one that has seen more events, or else the one with the
    * later frontier, or else the newer.
    */
-  static Answer better(Answer older, Answer newer) {
+  static Answer better(Query query, Answer older, Answer newer) {
+    if (query instanceof Query.RecentTotals) {
+      // Each node has chosen the windows by its own clock, so the frontier says more than the
+      // events.
+      Comparator<Answer> order = Comparator.comparingLong(CompleteBefore::of);
+      return order.thenComparingLong(AnswerRanking::events).compare(older, newer) > 0
+          ? older
+          : newer;
+    }
     Comparator<Answer> order =
         Comparator.comparing(AnswerRanking::settled)
             .thenComparingLong(AnswerRanking::seen)
@@ -39,6 +53,16 @@ final class AnswerRanking {
         (answer instanceof Answer.NotFound absent && !absent.isFinal())
             || (answer instanceof Answer.WithStatus whole && whole.status() == Status.PROVISIONAL);
     return open ? Stage.PROVISIONAL : Stage.FINAL;
+  }
+
+  private static long events(Answer answer) {
+    long events = 0;
+    for (ResultBlock block : ((Answer.Blocks) answer).blocks()) {
+      for (ResultCursor result = block.cursor(); result.next(); ) {
+        events += result.count() + result.signals();
+      }
+    }
+    return events;
   }
 
   private static long seen(Answer answer) {

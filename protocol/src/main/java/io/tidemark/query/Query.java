@@ -1,11 +1,13 @@
 package io.tidemark.query;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Kind;
 import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,60 @@ public sealed interface Query {
 
   /** Answered by {@link Answer.OneResult}. */
   record KeyResult(int partition, String key, long window) implements OfWindow, OfKey {}
+
+  /**
+   * Some keys' totals in the {@code last} windows up to and including {@code window}, which may be
+   * {@link #OPEN}. Answered at once by {@link Answer.Blocks}, with a block without pairs for each
+   * window. A key that a block lacks was idle.
+   */
+  record RecentTotals(int partition, List<String> keys, long window, int last) implements OfWindow {
+    /** Stands for the window that holds the present, by the clock of the node that answers. */
+    public static final long OPEN = Micros.NEVER;
+
+    public static final int MAX_KEYS = 1_000;
+
+    /** The most that the number of keys times {@code last} may be. */
+    public static final int MAX_RESULTS = 100_000;
+
+    /** What is wrong with a read of so many keys, or null. */
+    public static @Nullable String keysFault(int keys) {
+      return keys < 1 || keys > MAX_KEYS
+          ? "The read names %d keys; give 1 to %d.".formatted(keys, MAX_KEYS)
+          : null;
+    }
+
+    /** What is wrong with a read of so many windows, or null. */
+    public static @Nullable String lastFault(long last, int keys, Settings settings) {
+      long most = Math.max(1, -Math.floorDiv(-settings.horizonMicros(), settings.windowMicros()));
+      if (last < 1 || last > most) {
+        return "'last' is %d; give 1 to %d, the windows in a horizon.".formatted(last, most);
+      }
+      return last * keys > MAX_RESULTS
+          ? "%d keys in %d windows are over the limit of %d results. Ask for fewer."
+              .formatted(keys, last, MAX_RESULTS)
+          : null;
+    }
+
+    /** What is wrong with it, or null. */
+    public @Nullable String fault(Layout layout) {
+      for (String key : keys) {
+        if (layout.partitionOf(key) != partition) {
+          return "A key is in partition %d, not in %d."
+              .formatted(layout.partitionOf(key), partition);
+        }
+      }
+      String fault = keysFault(keys.size());
+      return fault != null ? fault : lastFault(last, keys.size(), layout.settings());
+    }
+
+    public long firstWindow(Settings settings) {
+      return window - (last - 1) * settings.windowMicros();
+    }
+
+    public RecentTotals upTo(long newestWindow) {
+      return new RecentTotals(partition, keys, newestWindow, last);
+    }
+  }
 
   /** Answered by {@link Answer.PairPage}. {@code authorization} and {@code cursor} may be null. */
   record Pairs(

@@ -32,6 +32,7 @@ public final class QueryCodec {
   private static final int LOCATE = 9;
   private static final int PAGE = 10;
   private static final int BUSIEST_UNTIL = 11;
+  private static final int RECENT_TOTALS = 20;
 
   private QueryCodec() {}
 
@@ -51,6 +52,9 @@ public final class QueryCodec {
       out.string(page.after());
     } else if (query instanceof Query.KeyResult result) {
       out.int8(KEY_RESULT).string(result.key()).int64(result.window());
+    } else if (query instanceof Query.RecentTotals totals) {
+      out.int8(RECENT_TOTALS).list(totals.keys(), WireWriter::string);
+      out.int64(totals.window()).varint(totals.last());
     } else if (query instanceof Query.Pairs pairs) {
       out.int8(PAIRS).string(pairs.key()).int64(pairs.window()).varint(pairs.grade().ordinal());
       out.optional(pairs.authorization()).optional(pairs.cursor()).varint(pairs.limit());
@@ -85,6 +89,8 @@ public final class QueryCodec {
       case WINDOW -> new Query.Window(partition, in.int64());
       case PAGE -> new Query.Page(partition, in.int64(), readFilter(in), in.string());
       case KEY_RESULT -> new Query.KeyResult(partition, in.string(), in.int64());
+      case RECENT_TOTALS ->
+          new Query.RecentTotals(partition, readKeys(in), in.int64(), in.natural());
       case PAIRS ->
           new Query.Pairs(
               partition,
@@ -116,8 +122,10 @@ public final class QueryCodec {
   }
 
   private static KeyFilter readFilter(WireReader in) {
-    int share = in.natural();
-    int shares = in.natural();
+    return new KeyFilter(in.natural(), in.natural(), readKeys(in));
+  }
+
+  private static List<String> readKeys(WireReader in) {
     int count = in.count();
     if (count > MAX_KEYS) {
       throw new MalformedException(
@@ -128,7 +136,7 @@ public final class QueryCodec {
     while (keys.size() < count) {
       keys.add(in.string());
     }
-    return new KeyFilter(share, shares, keys);
+    return keys;
   }
 
   /** The most that a query's keys, ids and cursor take in memory. */
@@ -139,6 +147,8 @@ public final class QueryCodec {
       return bytesOf(changes.keys());
     } else if (query instanceof Query.Page page) {
       return bytesOf(page.keys()) + bytesOf(page.after());
+    } else if (query instanceof Query.RecentTotals totals) {
+      return bytesOf(totals.keys());
     } else if (query instanceof Query.Pairs pairs) {
       return bytesOf(pairs.key()) + bytesOf(pairs.authorization()) + bytesOf(pairs.cursor());
     } else if (query instanceof Query.FindEvent find) {
@@ -150,8 +160,12 @@ public final class QueryCodec {
   }
 
   private static long bytesOf(KeyFilter filter) {
+    return bytesOf(filter.keys());
+  }
+
+  private static long bytesOf(List<String> keys) {
     long bytes = 0;
-    for (String key : filter.keys()) {
+    for (String key : keys) {
       bytes += bytesOf(key);
     }
     return bytes;

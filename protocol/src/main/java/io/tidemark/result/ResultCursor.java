@@ -16,6 +16,7 @@ public final class ResultCursor {
   private int start;
   private int keyOffset;
   private int keyLength;
+  private int totalsEnd;
   private long count;
   private long sum;
   private long sumLow;
@@ -61,6 +62,7 @@ public final class ResultCursor {
               in.varint());
       signals = wide.signals();
     }
+    totalsEnd = in.position();
     possible = block.hasPairs() ? in.varint() : 0;
     likely = possible == 0 ? 0 : in.varint();
     certain = possible == 0 ? 0 : in.varint();
@@ -81,12 +83,20 @@ public final class ResultCursor {
     out.raw(block.bytes(), start, in.position() - start);
   }
 
+  void copyTotalsTo(WireWriter out) {
+    out.raw(block.bytes(), start, totalsEnd - start);
+  }
+
+  public Totals totals() {
+    return wide != null ? wide : new Totals(count, sum, sumLow, sumHigh, signals);
+  }
+
   public Result toResult() {
     return new Result(
         key(),
         block.window(),
         block.stage(),
-        wide != null ? wide : new Totals(count, sum, sumLow, sumHigh, signals),
+        totals(),
         new PairCounts(certain, likely, possible, digest),
         block.settled(),
         block.completeBeforeMicros());

@@ -47,9 +47,9 @@ public final class ResultWriter {
     out.raw(block, offset, length);
   }
 
-  /** Copies the totals at which a cursor stands, in a block without pairs. */
+  /** Copies the totals at which a cursor stands. */
   public void totals(ResultCursor cursor) {
-    cursor.copyTo(out);
+    cursor.copyTotalsTo(out);
   }
 
   public void pairs(long certain, long likely, long possible, long digest) {

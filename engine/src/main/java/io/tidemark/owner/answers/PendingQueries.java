@@ -71,7 +71,8 @@ public final class PendingQueries {
   private static final Answer TOOK_TOO_LONG =
       new Answer.Unavailable("This owner has worked on the query for too long. Ask for less.");
 
-  private record QueueKey(String token, ShardJobs.@Nullable Line line) {}
+  /** Reads of totals have queues of their own, so that no stream waits behind a flood of them. */
+  private record QueueKey(String token, ShardJobs.@Nullable Line line, boolean ofTotals) {}
 
   final ThresholdWaiters frontier;
   final ThresholdWaiters totalsFinalBefore;
@@ -95,7 +96,9 @@ public final class PendingQueries {
   private boolean sliceIsScheduled;
   private final WindowAnswers windows;
   private final ChangeAnswers changes;
+  private final FinalTables tables;
   private final KeyAnswers keys;
+  private final TotalsAnswers totals;
   private final EventAnswers events;
   private final EventLists lists;
 
@@ -118,7 +121,9 @@ public final class PendingQueries {
     windows = new WindowAnswers(this, state, self);
     changes = new ChangeAnswers(this, state, context.loop, self, incarnation);
 
+    tables = new FinalTables(context, state);
     keys = new KeyAnswers(this, state, self);
+    totals = new TotalsAnswers(this, state, tables, context.host);
     events = new EventAnswers(this, state);
     lists = new EventLists(this, state, context.loop);
   }
@@ -354,6 +359,8 @@ public final class PendingQueries {
       windows.digest(pending, digest);
     } else if (query instanceof Query.KeyResult result) {
       keys.result(pending, result);
+    } else if (query instanceof Query.RecentTotals recent) {
+      totals.answer(pending, recent);
     } else if (query instanceof Query.Pairs pairs) {
       keys.pairs(pending, pairs);
     } else if (query instanceof Query.Events list) {
@@ -375,6 +382,7 @@ public final class PendingQueries {
     if ((query instanceof Query.Finals finals
             && finals.fromMicros() >= state.inMemoryFromMicros()
             && windows.firstInParts(finals).isEmpty())
+        || (query instanceof Query.RecentTotals && !pending.needsJob)
         || (query instanceof Query.Changes since && !since.withPairs())) {
       return null;
     }
@@ -385,7 +393,9 @@ public final class PendingQueries {
   }
 
   private JobQueue queueOf(PendingQuery pending, ShardJobs.@Nullable Line line) {
-    return queues.computeIfAbsent(new QueueKey(pending.token, line), key -> new JobQueue());
+    return queues.computeIfAbsent(
+        new QueueKey(pending.token, line, pending.query instanceof Query.RecentTotals),
+        key -> new JobQueue());
   }
 
   private boolean canBegin(JobQueue queue) {
@@ -455,6 +465,16 @@ public final class PendingQueries {
   boolean putOffToSearch(PendingQuery pending) {
     pending.searchesArchive = true;
     boolean moves = !pending.readsCold && pending.queue != queueOf(pending, ShardJobs.Line.SEARCH);
+    if (moves) {
+      enqueue(pending);
+    }
+    return moves;
+  }
+
+  /** Returns true, having queued it for a worker, if its turn was only for the loop. */
+  boolean putOffToJob(PendingQuery pending) {
+    boolean moves = !pending.needsJob;
+    pending.needsJob = true;
     if (moves) {
       enqueue(pending);
     }
@@ -688,6 +708,7 @@ public final class PendingQueries {
 
   public void close() {
     List.copyOf(open).forEach(pending -> pending.answer(CATCHING_UP));
+    tables.close();
     for (JobQueue queue : queues.values()) {
       if (queue.turn != null) {
         // Its job stops at the next page, and does not report back.

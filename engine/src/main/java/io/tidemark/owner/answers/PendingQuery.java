@@ -29,6 +29,9 @@ public final class PendingQuery {
   /** Whether a look-up has turned out to need the archive, though it is for a recent copy. */
   boolean searchesArchive;
 
+  /** Whether a read that is usually answered on the loop has turned out to need a job. */
+  boolean needsJob;
+
   /** Whether one of its jobs has needed the cold store. */
   boolean readsCold;
 

@@ -16,6 +16,7 @@ import io.tidemark.server.http.connection.BoundedHeaders;
 import io.tidemark.server.http.connection.HttpConnection;
 import io.tidemark.server.http.connection.HttpRoute;
 import io.tidemark.server.http.connection.HttpRouter;
+import io.tidemark.server.http.connection.LongHeads;
 import io.tidemark.server.http.ingest.IngestCalls;
 import io.tidemark.server.http.operate.AdminCalls;
 import io.tidemark.server.http.operate.FoundCall;
@@ -26,6 +27,7 @@ import io.tidemark.server.http.operate.TimeToFinal;
 import io.tidemark.server.http.operate.WebFiles;
 import io.tidemark.server.http.read.ReadCalls;
 import io.tidemark.server.http.read.ResultEventStream;
+import io.tidemark.server.http.read.TotalsCall;
 import io.tidemark.server.runtime.NodeContext;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -46,14 +48,17 @@ public final class HttpApi {
   public static void install(ChannelPipeline pipeline, NodeContext node) {
     HttpDecoderConfig limits =
         new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+            .setMaxInitialLineLength(LongHeads.MAX_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEAD_BYTES)
             .setHeadersFactory(BoundedHeaders.FACTORY)
             .setTrailersFactory(BoundedHeaders.FACTORY)
             .setMaxChunkSize(1 << 20);
     Channel channel = pipeline.channel();
+    LongHeads longHeads = new LongHeads();
     pipeline.addLast(
+        longHeads,
         new HttpServerCodec(limits),
+        longHeads.afterDecoder(),
         new HttpConnection(routerOf(Objects.requireNonNullElse(channel.parent(), channel), node)));
   }
 
@@ -95,6 +100,7 @@ public final class HttpApi {
             READ,
             read::events),
         HttpRoute.of("GET /v1/keys/{key}/events/{id}?wait&local&kind&sent", READ, read::event),
+        HttpRoute.of("GET /v1/totals?key&last", READ, call -> TotalsCall.answer(engine, call)),
         HttpRoute.of("GET /v1/busiest?limit", READ, read::busiest),
         HttpRoute.of(
             "GET /v1/results?from&to&key&provisional",

@@ -31,7 +31,11 @@ class OpenApiTest {
         assertThat(callUntilAvailable(operation, path).problem()).isEqualTo("409 refused");
       } else {
         String query =
-            operation.id().equals("getEvent") ? "?sent=" + SavedEventsFixture.window() : "";
+            switch (operation.id()) {
+              case "getEvent" -> "?sent=" + SavedEventsFixture.window();
+              case "listTotals" -> "?key=m42&last=30";
+              default -> "";
+            };
         var response = callUntilAvailable(operation, path + query);
         assertThat(response.status()).as("%s: %s", path, response.body()).isLessThan(300);
       }

@@ -18,6 +18,7 @@ import io.tidemark.result.Pair;
 import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
+import io.tidemark.result.ResultWriter;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Status;
 import io.tidemark.result.Totals;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * Every answer that a client got. They are judged at the end of the run, against the whole of the
@@ -69,6 +71,10 @@ public final class AnswerChecker {
     if (replication.allowances().removedByOwnKeep(owner, askedAtMicros, answer)) {
       return;
     }
+    if (query instanceof Query.RecentTotals totals && answer instanceof Answer.Blocks blocks) {
+      heardTotals(owner, totals, blocks);
+      return;
+    }
     ledger.heard(query, answer);
     note(List.of(query, "from node", owner), () -> judge(query, answer));
     if (answer instanceof Answer.NotFound denial && !denial.mayBeLost()) {
@@ -76,6 +82,45 @@ public final class AnswerChecker {
           List.of(query, "from node", owner),
           () -> judgeDenial((Query.FindEvent) query, denial, askedAtMicros));
     }
+  }
+
+  /** A key that a block leaves out is said to have zeros, and is judged as if it did. */
+  private void heardTotals(int owner, Query.RecentTotals query, Answer.Blocks answer) {
+    List<ResultBlock> blocks =
+        answer.blocks().stream().map(block -> withZeros(block, query.keys())).toList();
+    Answer spelledOut = new Answer.Blocks(answer.owner(), blocks, answer.nextMicros());
+    long length = layout.settings().windowMicros();
+    long end =
+        query.window() == Query.RecentTotals.OPEN ? answer.nextMicros() : query.window() + length;
+    List<Long> expected =
+        LongStream.range(-query.last(), 0).mapToObj(back -> end + back * length).toList();
+    ledger.heard(query, spelledOut);
+    note(
+        List.of(query, "from node", owner),
+        () -> {
+          require(
+              blocks.stream().map(ResultBlock::window).toList().equals(expected), blocks, expected);
+          judge(query, spelledOut);
+        });
+  }
+
+  private static ResultBlock withZeros(ResultBlock block, List<String> keys) {
+    Map<String, Totals> given = new HashMap<>();
+    block.toList().forEach(result -> given.put(result.key(), result.totals()));
+    require(!block.hasPairs() && keys.containsAll(given.keySet()), given, "only totals of " + keys);
+    ResultWriter out = new ResultWriter(block.bytes().length);
+    for (String key : keys) {
+      byte[] name = key.getBytes(StandardCharsets.UTF_8);
+      out.totals(name, 0, name.length, given.getOrDefault(key, Totals.ZERO));
+    }
+    return new ResultBlock(
+        block.partition(),
+        block.window(),
+        block.stage(),
+        false,
+        out.toBytes(),
+        block.settled(),
+        block.completeBeforeMicros());
   }
 
   /** All the pages of one listing, each of which was final. */

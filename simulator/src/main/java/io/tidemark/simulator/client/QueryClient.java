@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts every kind of query to any owner, through any node, about windows open and closed. */
@@ -71,7 +72,7 @@ public final class QueryClient {
     int partition = nodes.world().layout().partitionOf(key);
     Settings settings = nodes.world().layout().settings();
     long window = settings.windowOf(requireNonNull(event.sent()));
-    return switch (draws.below(10)) {
+    return switch (draws.below(12)) {
       case 0 -> new Query.Finals(partition, window, interest().stage(), generator.filter());
       case 1 -> new Query.Changes(partition, 0, generator.filter(), draws.oneIn(2));
       case 2 -> new Query.Window(partition, window);
@@ -80,8 +81,24 @@ public final class QueryClient {
       case 5 -> new Query.Busiest(partition, 1 + draws.below(5));
       case 6 -> find(event, draws.oneIn(2) ? event.sent() : null);
       case 7 -> new Query.Digest(partition, window, window + settings.windowMicros());
+      case 8, 9 -> recentTotals(key, draws.oneIn(2) ? window : Query.RecentTotals.OPEN);
       default -> firstPage(event, window);
     };
+  }
+
+  private Query recentTotals(String key, long window) {
+    Layout layout = nodes.world().layout();
+    int partition = layout.partitionOf(key);
+    List<String> keys =
+        Stream.concat(
+                Stream.of(key, "idle"),
+                Stream.generate(() -> generator.earlier().key()).limit(draws.below(20)))
+            .filter(one -> layout.partitionOf(one) == partition)
+            .distinct()
+            .toList();
+    long most = layout.settings().horizonMicros() / layout.settings().windowMicros();
+    return new Query.RecentTotals(
+        partition, keys, window, 1 + draws.below((int) Math.max(1, Math.min(most, 40))));
   }
 
   /**

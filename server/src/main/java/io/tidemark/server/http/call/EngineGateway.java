@@ -1,5 +1,7 @@
 package io.tidemark.server.http.call;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
@@ -18,6 +20,8 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.HedgedReads;
 import io.tidemark.query.Query;
 import io.tidemark.query.QuerySender;
+import io.tidemark.query.TotalsRead;
+import io.tidemark.query.TotalsReader;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.server.limits.Resource;
 import io.tidemark.server.runtime.Caller;
@@ -45,6 +49,7 @@ public final class EngineGateway {
   private final NodeContext node;
   private final Host host;
   private final Map<Caller, HedgedReads> reads = new HashMap<>();
+  private final Map<Caller, TotalsReader> totalsReaders = new HashMap<>();
 
   public EngineGateway(NodeContext node) {
     this.node = node;
@@ -180,6 +185,25 @@ public final class EngineGateway {
               }
               call.lease().take(Resource.REPLY_BYTES, memoryOf(answer));
               return answer;
+            });
+  }
+
+  /** Completes, on the loop, once the read has its results. */
+  public CompletableFuture<TotalsRead> fill(HttpCall call, TotalsRead read) {
+    call.lease().take(Resource.QUERIES, read.partitions());
+    call.lease().take(Resource.REPLY_BYTES, read.memoryBytes());
+    return this.<TotalsRead>await(
+            (service, done) ->
+                totalsReaders
+                    .computeIfAbsent(call.caller(), caller -> new TotalsReader(reads(caller)))
+                    .start(read, () -> done.accept(read)))
+        .thenApply(
+            over -> {
+              Answer failure = over.failure();
+              if (failure != null) {
+                throw requireNonNull(problemOf(failure));
+              }
+              return over;
             });
   }
 

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidemark.server.http.call.Problem;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -14,9 +15,9 @@ import java.util.regex.Pattern;
  */
 record RequestTarget(List<String> segments, Map<String, List<String>> query) {
   private static final Pattern SCHEME_AND_HOST = Pattern.compile("^https?://[^/?]*");
-  private static final Pattern NOT_ASCII = Pattern.compile("[\\x80-\\xFF]");
 
   static RequestTarget parse(String uri) {
+    LongHeads.check(uri);
     String relative = uri.startsWith("/") ? uri : SCHEME_AND_HOST.matcher(uri).replaceFirst("");
     try {
       QueryStringDecoder decoder =
@@ -35,9 +36,16 @@ record RequestTarget(List<String> segments, Map<String, List<String>> query) {
 
   /** Some clients send a key's UTF-8 unescaped. It arrives as one character for each byte. */
   private static String escapeBytes(String target) {
-    return NOT_ASCII
-        .matcher(target)
-        .replaceAll(one -> "%%%02X".formatted((int) one.group().charAt(0)));
+    StringBuilder escaped = new StringBuilder();
+    int copied = 0;
+    for (int i = 0; i < target.length(); i++) {
+      if (target.charAt(i) >= 0x80) {
+        HexFormat.of()
+            .toHexDigits(escaped.append(target, copied, i).append('%'), (byte) target.charAt(i));
+        copied = i + 1;
+      }
+    }
+    return copied == 0 ? target : escaped.append(target, copied, target.length()).toString();
   }
 
   /** In a path, unlike a query, '+' stands for itself. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.query.Answer;
 import io.tidemark.result.IncompleteSpan;
+import io.tidemark.result.KeyTotals;
 import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.Status;
@@ -29,15 +30,28 @@ public final class ResultJson {
   }
 
   static void writeLine(JsonGenerator out, Result result, String computedBy) throws IOException {
-    out.writeStartObject();
-    out.writeStringField("key", result.key());
-    out.writeNumberField("window", result.window());
-    out.writeStringField("computed_by", computedBy);
-    writeCompleteBefore(out, result.completeBeforeMicros());
+    begin(out, result.key(), result.window(), computedBy, result.completeBeforeMicros());
     write(out, result.totals(), result.totalsStatus());
     write(out, result.pairs(), result.pairsStatus());
     out.writeEndObject();
     out.writeRaw('\n');
+  }
+
+  static void writeLine(JsonGenerator out, KeyTotals result, String computedBy) throws IOException {
+    begin(out, result.key(), result.window(), computedBy, result.completeBeforeMicros());
+    write(out, result.totals(), result.status());
+    out.writeEndObject();
+    out.writeRaw('\n');
+  }
+
+  private static void begin(
+      JsonGenerator out, String key, long window, String computedBy, long completeBeforeMicros)
+      throws IOException {
+    out.writeStartObject();
+    out.writeStringField("key", key);
+    out.writeNumberField("window", window);
+    out.writeStringField("computed_by", computedBy);
+    writeCompleteBefore(out, completeBeforeMicros);
   }
 
   /** Only what is provisional has that member. */
