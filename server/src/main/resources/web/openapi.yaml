@@ -113,6 +113,8 @@ paths:
         - {name: grade, in: query, description: "The least grade; by default, possible.", schema: {$ref: "#/components/schemas/Grade"}}
         - $ref: "#/components/parameters/cursor"
         - {name: authorization, in: query, description: Only the pairs of this id., schema: {$ref: "#/components/schemas/Name"}}
+        - {name: unpaired, in: query, description: "In place of `grade`. Lists the authorizations with no possible pair (certain), no likely one (likely) or no certain one (possible).", schema: {$ref: "#/components/schemas/Grade"}}
+        - {name: events, in: query, description: Gives each pair's events too., schema: {type: boolean, default: false}}
       responses:
         "200":
           description: The page. `next` is null on the last.
@@ -132,7 +134,9 @@ paths:
                       required: [authorization, signal, grade]
                       properties:
                         authorization: {$ref: "#/components/schemas/Name"}
-                        signal: {$ref: "#/components/schemas/Name"}
+                        signal: {type: [string, "null"], description: "Null with `unpaired`, where `grade` says how sure that is."}
+                        authorization_event: {$ref: "#/components/schemas/CountedEvent"}
+                        signal_event: {$ref: "#/components/schemas/CountedEvent"}
                         grade: {$ref: "#/components/schemas/Grade"}
         default: {$ref: "#/components/responses/Problem"}
 

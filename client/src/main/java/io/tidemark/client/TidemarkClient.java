@@ -271,10 +271,32 @@ public final class TidemarkClient implements AutoCloseable {
   /** The same, with a wait for it to be final, and for the work among millions of events. */
   public CompletableFuture<Answer.PairPage> pairs(
       String key, long window, Grade grade, @Nullable String cursor, int limit, Duration wait) {
-    return ask(
-            new Query.Pairs(layout().partitionOf(key), key, window, grade, null, cursor, limit),
-            wait)
-        .thenApply(answer -> expect(Answer.PairPage.class, answer));
+    return pairPage(
+        new Query.Pairs(layout().partitionOf(key), key, window, grade, null, cursor, limit), wait);
+  }
+
+  /** The same, with both events of each pair. */
+  public CompletableFuture<Answer.PairPage> pairsWithEvents(
+      String key, long window, Grade grade, @Nullable String cursor, int limit, Duration wait) {
+    int partition = layout().partitionOf(key);
+    return pairPage(
+        new Query.Pairs(partition, key, window, grade, null, cursor, limit, false, true), wait);
+  }
+
+  /**
+   * A page of the key's authorizations that have no signal, each with its event. {@code CERTAIN}
+   * lists those with no possible pair, {@code LIKELY} those with no likely one, and {@code
+   * POSSIBLE} those with no certain one.
+   */
+  public CompletableFuture<Answer.PairPage> unpaired(
+      String key, long window, Grade grade, @Nullable String cursor, int limit, Duration wait) {
+    int partition = layout().partitionOf(key);
+    return pairPage(
+        new Query.Pairs(partition, key, window, grade, null, cursor, limit, true, true), wait);
+  }
+
+  private CompletableFuture<Answer.PairPage> pairPage(Query.Pairs query, Duration wait) {
+    return ask(query, wait).thenApply(answer -> expect(Answer.PairPage.class, answer));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tidemark.join;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.result.Grade;
+import io.tidemark.result.Pair;
 import io.tidemark.result.PairCounts;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One key's pairs: counted at once, and formed only a page at a time. For one thread at a time. */
 public final class PairList {
-  /** A pair, and where in the list it is. */
-  public record Entry(PairListPosition authorization, PairListPosition signal, Grade grade) {}
+  /**
+   * A pair, and where in the list it is. Without a signal, it has {@link PairListPosition#LAST} for
+   * one.
+   */
+  public record Entry(PairListPosition authorization, PairListPosition signal, Grade grade) {
+    public Pair toPair() {
+      return new Pair(
+          authorization.id(), signal.equals(PairListPosition.LAST) ? null : signal.id(), grade);
+    }
+  }
 
   private final long withinMicros;
   private final SortedEvents authorizations;

@@ -1,6 +1,7 @@
 package io.tidemark.join;
 
 import io.tidemark.result.Grade;
+import io.tidemark.result.PairCounts;
 import io.tidemark.time.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,16 @@ public final class PairRule {
       return Grade.LIKELY;
     }
     return Math.max(earliest - to, from - latest) <= withinMicros ? Grade.POSSIBLE : null;
+  }
+
+  /** How surely an authorization with these pairs has no signal, or null if it surely has one. */
+  public static @Nullable Grade unpaired(PairCounts pairs) {
+    if (pairs.possible() == 0) {
+      return Grade.CERTAIN;
+    } else if (pairs.likely() == 0) {
+      return Grade.LIKELY;
+    }
+    return pairs.certain() == 0 ? Grade.POSSIBLE : null;
   }
 
   /** Whether a grade, which may be null, is the wanted one or better. */

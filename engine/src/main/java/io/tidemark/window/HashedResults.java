@@ -21,7 +21,7 @@ public final class HashedResults {
     ResultCursor result = block.cursor();
     for (int start = 0; result.next(); start = result.end()) {
       entries.add(
-          hash.of(block.bytes(), result.keyOffset(), result.keyLength()) << 32 | (start + 1));
+          (hash.of(block.bytes(), result.keyOffset(), result.keyLength()) << 32) | (start + 1));
     }
     slots = new long[entries.size() + entries.size() / 2 + 1];
     for (int i = 0; i < entries.size(); i++) {
@@ -34,7 +34,7 @@ public final class HashedResults {
   }
 
   private int firstSlot(int hash) {
-    return (int) (Integer.toUnsignedLong(hash) * slots.length >>> 32);
+    return (int) ((Integer.toUnsignedLong(hash) * slots.length) >>> 32);
   }
 
   private int nextSlot(int slot) {

@@ -216,13 +216,32 @@ final class OwnerFixture implements Clock {
 
   /** Follows the cursors through pages of random sizes. */
   List<Pair> pairs(String key, long window, Grade grade, String authorization) {
+    return pairs(key, window, grade, authorization, false, false);
+  }
+
+  List<Pair> pairs(
+      String key,
+      long window,
+      Grade grade,
+      String authorization,
+      boolean unpaired,
+      boolean events) {
     List<Pair> pairs = new ArrayList<>();
     String cursor = null;
     do {
       int limit = 1 + random.nextInt(3 + pairs.size());
       Answer.PairPage page =
           ask(
-              new Query.Pairs(partitionOf(key), key, window, grade, authorization, cursor, limit),
+              new Query.Pairs(
+                  partitionOf(key),
+                  key,
+                  window,
+                  grade,
+                  authorization,
+                  cursor,
+                  limit,
+                  unpaired,
+                  events),
               Answer.PairPage.class);
       assertThat(page.isFinal()).isTrue();
       assertThat(page.pairs().size())

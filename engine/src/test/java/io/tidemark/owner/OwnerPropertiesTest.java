@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -50,7 +51,20 @@ class OwnerPropertiesTest {
             .map(
                 result ->
                     ReferenceResults.line(
-                        result, fixture.pairs(result.key(), result.window(), Grade.POSSIBLE, null)))
+                        result,
+                        Stream.of(false, true)
+                            .flatMap(
+                                unpaired ->
+                                    fixture
+                                        .pairs(
+                                            result.key(),
+                                            result.window(),
+                                            Grade.POSSIBLE,
+                                            null,
+                                            unpaired,
+                                            false)
+                                        .stream())
+                            .toList()))
             .sorted()
             .toList();
 
@@ -196,6 +210,12 @@ class OwnerPropertiesTest {
             .filter(pair -> pair.grade().compareTo(grade) <= 0)
             .toList();
     assertThat(fixture.pairs(key, window, grade, null)).isEqualTo(pairs);
+    boolean unpaired = fixture.random.nextBoolean();
+    assertThat(fixture.pairs(key, window, grade, null, unpaired, true))
+        .isEqualTo(
+            oracle.listing(key, window, unpaired, true).stream()
+                .filter(pair -> pair.grade().compareTo(grade) <= 0)
+                .toList());
     assertThat(fixture.pairs(key, window, grade, event.id()))
         .isEqualTo(pairs.stream().filter(pair -> pair.authorization().equals(event.id())).toList());
     assertThat(

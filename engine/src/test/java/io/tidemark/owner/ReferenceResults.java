@@ -33,6 +33,7 @@ final class ReferenceResults {
       events = results.by_key(records)
       for row in results.results(records):
           pairs = results.pairs(events[row["key"]], row["window"])
+          pairs += [(a, "null", g) for a, _, g in results.unpaired(events[row["key"]], row["window"])]
           print(row["key"], row["window"], *row["totals"].values(), *row["pairs"].values(),
                 *("/".join(pair) for pair in pairs))
       """;

@@ -65,6 +65,10 @@ public sealed interface Answer {
       this(Status.of(isFinal), pairs, next, 0);
     }
 
+    public boolean hasEvents() {
+      return !pairs.isEmpty() && pairs.get(0).authorizationEvent() != null;
+    }
+
     @Override
     public PairPage with(Status status, long completeBeforeMicros) {
       return new PairPage(status, pairs, next, completeBeforeMicros);

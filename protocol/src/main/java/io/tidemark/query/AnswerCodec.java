@@ -45,7 +45,7 @@ public final class AnswerCodec {
   public static int capacityFor(Answer answer) {
     List<ResultBlock> blocks = List.of();
     if (answer instanceof Answer.PairPage page) {
-      return 128 + 48 * page.pairs().size();
+      return 128 + (page.hasEvents() ? 192 : 48) * page.pairs().size();
     } else if (answer instanceof Answer.Events list) {
       return 128 + 64 * list.events().size();
     }
@@ -259,11 +259,25 @@ public final class AnswerCodec {
   }
 
   private static void writePair(WireWriter out, Pair pair) {
-    out.string(pair.authorization()).string(pair.signal()).varint(pair.grade().ordinal());
+    out.string(pair.authorization()).optional(pair.signal()).varint(pair.grade().ordinal());
+    writeOptional(out, pair.authorizationEvent());
+    writeOptional(out, pair.signalEvent());
   }
 
   private static Pair readPair(WireReader in) {
-    return new Pair(in.string(), in.string(), in.oneOf(Grade.values()));
+    return new Pair(
+        in.string(),
+        in.optional(),
+        in.oneOf(Grade.values()),
+        in.bool() ? readEvent(in) : null,
+        in.bool() ? readEvent(in) : null);
+  }
+
+  private static void writeOptional(WireWriter out, @Nullable Event event) {
+    out.bool(event != null);
+    if (event != null) {
+      writeEvent(out, event);
+    }
   }
 
   private static void writeEvent(WireWriter out, Event event) {

@@ -108,7 +108,15 @@ public sealed interface Query {
     }
   }
 
-  /** Answered by {@link Answer.PairPage}. {@code authorization} and {@code cursor} may be null. */
+  /**
+   * Answered by {@link Answer.PairPage}.
+   *
+   * @param authorization null for all
+   * @param cursor null for the first page
+   * @param unpaired lists the authorizations that have no signal, with that grade or better, in
+   *     place of the pairs
+   * @param events whether each pair comes with its events
+   */
   record Pairs(
       int partition,
       String key,
@@ -116,8 +124,26 @@ public sealed interface Query {
       Grade grade,
       @Nullable String authorization,
       @Nullable String cursor,
-      int limit)
-      implements OfWindow, OfKey {}
+      int limit,
+      boolean unpaired,
+      boolean events)
+      implements OfWindow, OfKey {
+    public Pairs(
+        int partition,
+        String key,
+        long window,
+        Grade grade,
+        @Nullable String authorization,
+        @Nullable String cursor,
+        int limit) {
+      this(partition, key, window, grade, authorization, cursor, limit, false, false);
+    }
+
+    /** The query for the page after the one whose {@code next} that is. */
+    public Pairs after(@Nullable String next) {
+      return new Pairs(partition, key, window, grade, authorization, next, limit, unpaired, events);
+    }
+  }
 
   /** Answered by {@link Answer.Found} or {@link Answer.NotFound}. {@code sent} may be null. */
   record FindEvent(int partition, String key, Kind kind, String id, @Nullable Long sent)

@@ -58,6 +58,7 @@ public final class QueryCodec {
     } else if (query instanceof Query.Pairs pairs) {
       out.int8(PAIRS).string(pairs.key()).int64(pairs.window()).varint(pairs.grade().ordinal());
       out.optional(pairs.authorization()).optional(pairs.cursor()).varint(pairs.limit());
+      out.bool(pairs.unpaired()).bool(pairs.events());
     } else if (query instanceof Query.FindEvent find) {
       out.int8(FIND_EVENT).string(find.key()).varint(find.kind().ordinal()).string(find.id());
       out.bool(find.sent() != null);
@@ -99,7 +100,9 @@ public final class QueryCodec {
               in.oneOf(Grade.values()),
               in.optional(),
               in.optional(),
-              in.natural());
+              in.natural(),
+              in.bool(),
+              in.bool());
       case FIND_EVENT ->
           new Query.FindEvent(
               partition,

@@ -1,4 +1,19 @@
 package io.tidemark.result;
 
-/** Two ids, and the best grade that they earn. */
-public record Pair(String authorization, String signal, Grade grade) {}
+import io.tidemark.event.Event;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Two ids, and the best grade that they earn. In a list of unpaired authorizations there is no
+ * signal, and the grade says how sure that is. The events are null unless they were asked for.
+ */
+public record Pair(
+    String authorization,
+    @Nullable String signal,
+    Grade grade,
+    @Nullable Event authorizationEvent,
+    @Nullable Event signalEvent) {
+  public Pair(String authorization, @Nullable String signal, Grade grade) {
+    this(authorization, signal, grade, null, null);
+  }
+}

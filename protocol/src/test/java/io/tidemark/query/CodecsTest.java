@@ -48,6 +48,7 @@ class CodecsTest {
           new Query.Changes(2, -3, KeyFilter.ALL, true),
           new Query.Window(3, WINDOW),
           new Query.Locate(9),
+          new Query.Pairs(5, "m42", WINDOW, Grade.LIKELY, null, null, 9, true, false),
           new Query.RecentTotals(3, List.of("m1", "m2"), Query.RecentTotals.OPEN, 30),
           new Query.Page(3, WINDOW, KeyFilter.only(List.of("m2")), "m1"),
           new Query.KeyResult(4, "m42", -1_000_000),

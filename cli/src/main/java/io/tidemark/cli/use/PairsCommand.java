@@ -33,6 +33,16 @@ public final class PairsCommand implements Callable<Integer> {
   @Option(names = "--authorization", paramLabel = "ID", description = "Only this one's pairs.")
   private @Nullable String authorization;
 
+  @Option(
+      names = "--unpaired",
+      paramLabel = "GRADE",
+      description =
+          "Lists the authorizations that have no signal instead: certain, likely or possible.")
+  private String unpaired = "";
+
+  @Option(names = "--events", description = "With --json, gives each pair's events too.")
+  private boolean events;
+
   @Option(names = "--limit", paramLabel = "N", description = "Stops after N. Default: lists all.")
   private long limit = Long.MAX_VALUE;
 
@@ -43,8 +53,10 @@ public final class PairsCommand implements Callable<Integer> {
       throw options.misspelt("--authorization can't be empty. To list all pairs, leave it out.");
     }
     String filter =
-        "grade=%s&authorization=%s&"
+        "unpaired=%s&events=%s&grade=%s&authorization=%s&"
             .formatted(
+                NodeHttp.encode(unpaired),
+                events,
                 NodeHttp.encode(grade),
                 authorization == null ? "" : NodeHttp.encode(authorization));
     String heading = ROW.formatted("AUTHORIZATION", "SIGNAL", "GRADE");
@@ -55,7 +67,7 @@ public final class PairsCommand implements Callable<Integer> {
   private static String row(JsonNode pair) {
     return ROW.formatted(
         pair.get("authorization").asText(),
-        pair.get("signal").asText(),
+        pair.get("signal").asText("-"),
         pair.get("grade").asText());
   }
 }

@@ -40,7 +40,7 @@ public final class PairListWarmUp {
     for (int n = 0; n < PAGES; n++) {
       PairPager pager =
           new PairPager(Settings.DEFAULTS, unused, query, views, views, Long.MAX_VALUE);
-      pages.add(KeyAnswers.page(query, true, pager.list(after, LIMIT + 1), null, LIMIT));
+      pages.add(KeyAnswers.page(query, pager, after, LIMIT));
       after = PairCursor.decode(KEY, 0, requireNonNull(pages.get(n).next()));
     }
     return pages;

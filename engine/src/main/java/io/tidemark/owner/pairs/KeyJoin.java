@@ -62,30 +62,52 @@ public final class KeyJoin {
 
   /** One authorization's pairs. */
   public PairCounts count(Event authorization) throws DamagedException {
-    EventPage own = EventPage.of(List.of(authorization));
-    long earliest = own.earliest(0);
-    long latest = own.latest(0);
+    return countEach(List.of(authorization)).of(0);
+  }
+
+  /**
+   * The pairs of each, by its place in the list. Only the first has a digest that means anything.
+   */
+  Join countEach(List<Event> authorizations) throws DamagedException {
+    EventPage own = EventPage.of(authorizations);
     Join join = new Join(settings.withinMicros());
-    join.reset(1);
+    join.reset(authorizations.size());
     devices.clear();
-    join.addAuthorization(0, devices.group(0, own, 0), earliest, latest, devices.hash(own, 0));
+    long fromMicros = Micros.NEVER;
+    long toMicros = Micros.BEGINNING;
+    for (int i = 0; i < authorizations.size(); i++) {
+      join.addAuthorization(
+          i, devices.group(0, own, i), own.earliest(i), own.latest(i), devices.hash(own, i));
+      fromMicros = Math.min(fromMicros, own.earliest(i) - settings.withinMicros());
+      toMicros = Math.max(toMicros, own.latest(i) + settings.withinMicros());
+    }
     for (PageView view : views) {
-      if (view.overlaps(earliest - settings.withinMicros(), latest + settings.withinMicros())) {
-        EventPage page = archive.load(view);
-        for (int i = 0; i < view.count(); i++) {
-          if (isSignal(view, page, i) && join.reaches(0, page.earliest(i), page.latest(i))) {
-            join.digestSignal(0, page.earliest(i), page.latest(i), devices.hash(page, i));
-            int group = devices.find(0, page, i);
-            if (group >= 0) {
-              join.pairSignal(group, page.earliest(i), page.latest(i));
-            }
-          }
-        }
+      if (view.overlaps(fromMicros, toMicros)) {
+        addSignalsTo(join, view, fromMicros, toMicros);
+      }
+      if (join.signalBytes() > join.authorizationBytes()) {
         join.count(devices.groups(1));
         join.clearSignals();
       }
     }
-    return join.of(0);
+    join.count(devices.groups(1));
+    return join;
+  }
+
+  private void addSignalsTo(Join join, PageView view, long fromMicros, long toMicros)
+      throws DamagedException {
+    EventPage page = archive.load(view);
+    for (int i = 0; i < view.count(); i++) {
+      if (isSignal(view, page, i) && page.latest(i) >= fromMicros && page.earliest(i) <= toMicros) {
+        if (join.reaches(0, page.earliest(i), page.latest(i))) {
+          join.digestSignal(0, page.earliest(i), page.latest(i), devices.hash(page, i));
+        }
+        int group = devices.find(0, page, i);
+        if (group >= 0) {
+          join.pairSignal(group, page.earliest(i), page.latest(i));
+        }
+      }
+    }
   }
 
   /**

@@ -2,13 +2,16 @@ package io.tidemark.owner.pairs;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.join.Join;
 import io.tidemark.join.PairList;
 import io.tidemark.join.PairListPosition;
+import io.tidemark.join.PairRule;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
+import io.tidemark.result.Pair;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
@@ -60,7 +63,10 @@ public final class PairPager {
     signals = new TopEvents(archive, query.key(), pages);
     authorizations = homes == pages ? signals : new TopEvents(archive, query.key(), homes);
     all = WindowEventFilter.in(query.window(), settings).authorizations(query.authorization());
-    chosen = query.grade() == Grade.CERTAIN ? all.noWiderThan(2 * settings.withinMicros()) : all;
+    chosen =
+        query.grade() == Grade.CERTAIN && !query.unpaired()
+            ? all.noWiderThan(2 * settings.withinMicros())
+            : all;
   }
 
   /** Lets a join stop before the page is full, once it may have looked at about so many events. */
@@ -84,7 +90,10 @@ public final class PairPager {
   public List<PairList.Entry> list(PairList.@Nullable Entry after, int limit)
       throws DamagedException {
     List<PairList.Entry> page = new ArrayList<>();
-    if (settings.matchDevice() && query.authorization() == null) {
+    if (query.unpaired()) {
+      listUnpaired(after, limit, page);
+      return page;
+    } else if (settings.matchDevice() && query.authorization() == null) {
       // Devices make pairs sparse on the hottest key.
       join(after, limit, page);
       return page;
@@ -110,6 +119,47 @@ public final class PairPager {
       from = place.next();
     }
     return page;
+  }
+
+  /**
+   * Counts the pairs of the next authorizations, twice as many in each round, until the page is
+   * full.
+   */
+  private void listUnpaired(PairList.@Nullable Entry after, int limit, List<PairList.Entry> page)
+      throws DamagedException {
+    long events = pages.stream().mapToLong(PageView::count).sum();
+    long most = Math.max(limit, KeyJoin.sliceEvents(limitBytes));
+    KeyJoin join = new KeyJoin(settings, archive, query.key(), pages, limitBytes);
+    PairListPosition from = after == null ? PairListPosition.FIRST : after.authorization().next();
+    long eventsLeft = maxEvents;
+    for (int slice = limit; ; slice = (int) Math.min(most, 2L * slice)) {
+      List<Event> some = authorizations.from(from, slice, chosen);
+      Join counts = join.countEach(some);
+      for (int i = 0; i < some.size() && page.size() < limit; i++) {
+        Grade grade = PairRule.unpaired(counts.of(i));
+        if (grade != null && PairRule.meets(grade, query.grade())) {
+          page.add(
+              new PairList.Entry(TopEvents.placeOf(some.get(i)), PairListPosition.LAST, grade));
+        }
+      }
+      if (some.size() < slice || page.size() == limit) {
+        return;
+      }
+      PairListPosition last = TopEvents.placeOf(some.get(slice - 1));
+      eventsLeft -= 2 * events;
+      if (eventsLeft <= 0) {
+        stoppedAfter = new PairList.Entry(last, PairListPosition.LAST, query.grade());
+        return;
+      }
+      from = last.next();
+    }
+  }
+
+  /** The entries as an answer has them: with their events, if the query asks for those. */
+  public List<Pair> toPairs(List<PairList.Entry> entries) throws DamagedException {
+    return query.events()
+        ? new PairEvents(entries).read(signals)
+        : entries.stream().map(PairList.Entry::toPair).toList();
   }
 
   /** Adds one authorization's pairs, and returns how many. */

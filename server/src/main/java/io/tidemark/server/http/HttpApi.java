@@ -92,7 +92,7 @@ public final class HttpApi {
         HttpRoute.of("GET /v1/windows/{window}?wait&local", READ, read::window),
         HttpRoute.of("GET /v1/windows/{window}/keys/{key}?wait&local", READ, read::result),
         HttpRoute.of(
-            "GET /v1/windows/{window}/keys/{key}/pairs?wait&local&limit&grade&cursor&authorization",
+            "GET /v1/windows/{window}/keys/{key}/pairs?wait&local&limit&grade&cursor&authorization&unpaired&events",
             READ,
             read::pairs),
         HttpRoute.of(

@@ -154,6 +154,26 @@ class ReadTest {
   }
 
   @Test
+  void unpairedAuthorizationsAndTheEventsOfPairsAreListed() {
+    String path = SavedEventsFixture.path("a/b") + "/pairs?wait=100s&";
+    JsonNode events = node.get(SavedEventsFixture.path("a/b") + "/events").json().get("events");
+
+    assertThat(node.get(path + "unpaired=possible").json().get("pairs"))
+        .hasToString("[{\"authorization\":\"a2\",\"signal\":null,\"grade\":\"certain\"}]");
+    assertThat(
+            node.get(path + "unpaired=certain&events=true")
+                .json()
+                .at("/pairs/0/authorization_event"))
+        .isEqualTo(events.get(4));
+    JsonNode pair = node.get(path + "grade=certain&events=true").json().at("/pairs/0");
+    assertThat(pair.get("authorization_event")).isEqualTo(events.get(1));
+    assertThat(pair.get("signal_event")).isEqualTo(events.get(2));
+    for (String bad : List.of("unpaired=true", "unpaired=likely&grade=likely", "events=all")) {
+      assertThat(node.get(path + bad).problem()).isEqualTo("400 malformed");
+    }
+  }
+
+  @Test
   void anEventIsFoundByKeyKindAndId() {
     String path = "/v1/keys/a%2Fb/events/";
     String sent = "?sent=" + SavedEventsFixture.window();

@@ -488,7 +488,7 @@ public final class AnswerChecker {
 
   private void judgeListing(Query.Pairs query, List<Pair> pairs) {
     List<Pair> expected =
-        oracle.pairs(query.key(), query.window()).stream()
+        oracle.listing(query.key(), query.window(), query.unpaired(), query.events()).stream()
             .filter(pair -> pair.grade().compareTo(query.grade()) <= 0)
             .filter(
                 pair ->

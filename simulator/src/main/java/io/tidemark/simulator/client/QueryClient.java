@@ -156,20 +156,15 @@ public final class QueryClient {
         draws.pick(List.of(Grade.values())),
         draws.oneIn(4) ? event.id() : null,
         null,
-        (int) draws.roughly(2, 500));
+        (int) draws.roughly(2, 500),
+        draws.oneIn(3),
+        draws.oneIn(3));
   }
 
   /** Each page may come from another owner. A listing that is not yet final is given up. */
   private void turnPage(Query.Pairs first, @Nullable String cursor, List<Pair> pairs) {
     ask(
-        new Query.Pairs(
-            first.partition(),
-            first.key(),
-            first.window(),
-            first.grade(),
-            first.authorization(),
-            cursor,
-            first.limit()),
+        first.after(cursor),
         answer -> {
           if (answer instanceof Answer.PairPage page && page.isFinal()) {
             pairs.addAll(page.pairs());

@@ -135,14 +135,43 @@ public final class Oracle {
   }
 
   public List<Pair> pairsOf(Event authorization) {
+    return idsOf(pairsWithEvents(authorization));
+  }
+
+  private List<Pair> pairsWithEvents(Event authorization) {
     List<Pair> found = new ArrayList<>();
     for (Event event : counted(authorization.key())) {
       Grade grade = event.kind() == Kind.SIGNAL ? grade(authorization, event) : null;
       if (grade != null) {
-        found.add(new Pair(authorization.id(), event.id(), grade));
+        found.add(new Pair(authorization.id(), event.id(), grade, authorization, event));
       }
     }
     return found;
+  }
+
+  /** A window's pairs, or its unpaired authorizations, of all grades. */
+  public List<Pair> listing(String key, long window, boolean unpaired, boolean withEvents) {
+    List<Pair> all = new ArrayList<>();
+    for (Event event : counted(key)) {
+      if (event.kind() == Kind.AUTHORIZATION && filedIn(event) == window) {
+        List<Pair> own = pairsWithEvents(event);
+        Grade best = own.stream().map(Pair::grade).min(Grade::compareTo).orElse(null);
+        if (!unpaired) {
+          all.addAll(own);
+        } else if (best != Grade.CERTAIN) {
+          Grade sure =
+              best == null ? Grade.CERTAIN : best == Grade.POSSIBLE ? Grade.LIKELY : Grade.POSSIBLE;
+          all.add(new Pair(event.id(), null, sure, event, null));
+        }
+      }
+    }
+    return withEvents ? all : idsOf(all);
+  }
+
+  private static List<Pair> idsOf(List<Pair> pairs) {
+    return pairs.stream()
+        .map(pair -> new Pair(pair.authorization(), pair.signal(), pair.grade()))
+        .toList();
   }
 
   /** The counts of these pairs, under a digest that is taken on trust. */

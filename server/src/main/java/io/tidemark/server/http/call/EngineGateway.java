@@ -210,7 +210,7 @@ public final class EngineGateway {
   /** Roughly what an answer takes on the heap. Those of a fixed size are part of their query. */
   private static long memoryOf(Answer answer) {
     if (answer instanceof Answer.PairPage page) {
-      return 256L * page.pairs().size();
+      return (page.hasEvents() ? 1_280L : 256L) * page.pairs().size();
     } else if (answer instanceof Answer.Events list) {
       return 512L * list.events().size();
     } else if (answer instanceof Answer.Page page) {

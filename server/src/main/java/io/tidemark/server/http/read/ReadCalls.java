@@ -129,20 +129,27 @@ public final class ReadCalls {
 
   public CompletableFuture<HttpReply> pairs(HttpCall call) {
     String key = call.key();
+    boolean unpaired = call.text("unpaired").isPresent();
+    if (unpaired && call.text("grade").isPresent()) {
+      throw Problem.malformed("grade", "'unpaired' names the grade itself. Leave 'grade' out.");
+    }
     Query query =
         new Query.Pairs(
             layout.partitionOf(key),
             key,
             call.window(settings),
-            choice(call, "grade", Grade.POSSIBLE, ReadCalls::nameOf),
+            choice(call, unpaired ? "unpaired" : "grade", Grade.POSSIBLE, ReadCalls::nameOf),
             call.text("authorization")
                 .map(id -> NameValidator.require("authorization", id))
                 .orElse(null),
             call.text("cursor").orElse(null),
-            call.limit(USUAL_PAGE, MAX_PAGE));
+            call.limit(USUAL_PAGE, MAX_PAGE),
+            unpaired,
+            call.flag("events"));
     return engine
         .ask(call, query)
-        .thenApplyAsync(answer -> toReply((Answer.PairPage) answer), JsonExecutor.of(call));
+        .thenApplyAsync(
+            answer -> toReply((Answer.PairPage) answer, this::toJson), JsonExecutor.of(call));
   }
 
   public CompletableFuture<HttpReply> event(HttpCall call) {
@@ -241,19 +248,23 @@ public final class ReadCalls {
     try {
       for (Answer page : PairListWarmUp.pages()) {
         byte[] sent = AnswerCodec.write(new WireWriter(), page).toBytes();
-        toReply((Answer.PairPage) AnswerCodec.read(new WireReader(sent)));
+        toReply((Answer.PairPage) AnswerCodec.read(new WireReader(sent)), event -> Json.object());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static HttpReply toReply(Answer.PairPage page) {
+  private static HttpReply toReply(Answer.PairPage page, Function<Event, ObjectNode> eventJson) {
     return HttpReply.of(
-        200, HttpReply.JSON, Json.write(96 * page.pairs().size(), out -> write(page, out)));
+        200,
+        HttpReply.JSON,
+        Json.write(96 * page.pairs().size(), out -> write(page, eventJson, out)));
   }
 
-  private static void write(Answer.PairPage page, JsonGenerator out) throws IOException {
+  private static void write(
+      Answer.PairPage page, Function<Event, ObjectNode> eventJson, JsonGenerator out)
+      throws IOException {
     out.writeStartObject();
     out.writeStringField("status", page.status().text());
     ResultJson.writeCompleteBefore(out, page.completeBeforeMicros());
@@ -263,6 +274,12 @@ public final class ReadCalls {
       out.writeStringField("authorization", pair.authorization());
       out.writeStringField("signal", pair.signal());
       out.writeStringField("grade", nameOf(pair.grade()));
+      if (pair.authorizationEvent() != null) {
+        Json.writeField(out, "authorization_event", eventJson.apply(pair.authorizationEvent()));
+      }
+      if (pair.signalEvent() != null) {
+        Json.writeField(out, "signal_event", eventJson.apply(pair.signalEvent()));
+      }
       out.writeEndObject();
     }
     out.writeEndArray();
