@@ -189,6 +189,15 @@ final class ClusterIdentity {
     return saved.founding() || permit == Permit.GIVEN;
   }
 
+  /**
+   * Whether this process has run since it consented to the founding, and has not yet seen every
+   * lane begin. It then knows what its own lane has done, and no disk can make it forget that.
+   * One that still waits may turn out to be such a process, and no lane's message reaches it.
+   */
+  boolean sawFounding() {
+    return state == State.WAITING || (saved.founding() && offered == number());
+  }
+
   /** Why a node that has heard of a cluster does not belong to it yet. */
   Optional<String> whyNotJoined() {
     if (state != State.WAITING) {

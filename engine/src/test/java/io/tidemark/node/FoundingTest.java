@@ -322,6 +322,37 @@ class FoundingTest {
     assertThat(messagesForEachNode(96)).isLessThan(1.5 * messagesForEachNode(24));
   }
 
+  /** A disk may have gone back to the cluster's first moments, but a process can't. */
+  @Test
+  @Tag("slow")
+  void aNewLaneNeedsOnlyItsHoldersUnlessItsHomeHasRestarted() {
+    bootEmpty(1, 12);
+    var silence = world.network().drop((from, to, bytes) -> bytes[0] == MessageTopic.LANE.code());
+    found(0, codeOf(0));
+    world.runFor(SECOND);
+    world.machine(0).crash();
+    world.machine(0).start();
+    int partner = world.layout().holders(0)[1];
+    int stranger =
+        IntStream.range(0, 12)
+            .filter(
+                node ->
+                    IntStream.of(world.layout().lanesHeldBy(node))
+                        .noneMatch(lane -> lane == 0 || lane == partner))
+            .findFirst()
+            .orElseThrow();
+    var cut = world.network().isolate(stranger);
+    silence.cancel();
+    world.runFor(8 * SECOND);
+
+    assertThat(nodes[partner].lanes().stored(partner).committed()).isPositive();
+    assertThat(nodes[0].lanes().stored(0).committed()).isZero();
+    assertThat(nodes[0].lanes().blockerToFounding().orElseThrow())
+        .contains(world.layout().cluster().name(stranger));
+    cut.cancel();
+    awaitFinals();
+  }
+
   private double messagesForEachNode(int size) {
     bootAndFound(size);
     long before = identityMessages();

@@ -39,6 +39,7 @@ public final class Layout {
   private final @Nullable Layout movingFrom;
   private final Cluster cluster;
   private final int[][] nodesByRegion;
+  private final int[] members;
   private final int activeCount;
   private final StandIns standIns;
   private final long[] fedAfterMicros;
@@ -63,6 +64,7 @@ public final class Layout {
     this.movingFrom = movingFrom;
     cluster = tables.cluster();
     nodesByRegion = LayoutTables.activeByRegion(cluster, tables.members());
+    members = IntStream.range(0, cluster.size()).filter(this::isMember).toArray();
     activeCount = Placement.count(nodesByRegion);
     standIns = new StandIns(cluster, nodesByRegion);
     paths = new FeedPaths(cluster, nodesByRegion);
@@ -230,7 +232,7 @@ public final class Layout {
 
   /** The nodes that have not been removed. */
   public int[] members() {
-    return IntStream.range(0, cluster.size()).filter(this::isMember).toArray();
+    return members.clone();
   }
 
   public int[] nodes(MemberState state) {

@@ -62,6 +62,9 @@ final class MeasuredRun {
   /** Long enough for the stand-ins that were asked during the start to be let go. */
   private static final long WARM_UP_MICROS = 2_500 * Micros.MILLI;
 
+  /** In all. The checks keep every event, and each takes some kilobytes. */
+  private static final int MAX_LIGHT_EVENTS_PER_SECOND = 20_000;
+
   private static final int WATCHED_KEYS_PER_REGION = 20;
   private static final int WINDOWS = 3;
   static final int WINDOWS_OF_FAULT = 4;
@@ -208,7 +211,7 @@ final class MeasuredRun {
   private long boot() {
     CostModel costs = world.costs();
     if (costs == null) {
-      nodes.boot(Scenario.AMPLE);
+      nodes.bootEmpty(Scenario.AMPLE);
     } else {
       for (SimulatedMachine machine : world.machines()) {
         machine.setSlowdown(world.random().nextDouble(FASTEST_MACHINE, 2 * FASTEST_MACHINE));
@@ -216,8 +219,9 @@ final class MeasuredRun {
         machine.setMemoryBudget(costs.scaled(REAL_MEMORY_BUDGET_BYTES));
       }
       world.setWarmingUp(true);
-      nodes.boot(costs.scaled(Scenario.AMPLE));
+      nodes.bootEmpty(costs.scaled(Scenario.AMPLE));
     }
+    nodes.call(0, first -> first.found(requireNonNull(first.status().foundCode()), outcome -> {}));
     new RecoveryCheck(nodes).awaitReady();
     Settings settings = world.layout().settings();
     return settings.windowOf(world.nowMicros() + WARM_UP_MICROS) + settings.windowMicros();
@@ -457,7 +461,8 @@ final class MeasuredRun {
   }
 
   private void offerLoad(int node) {
-    long period = heavyLoad == null ? BATCH_PERIOD_MICROS : HeavyLoad.PERIOD_MICROS;
+    long light = Math.max(BATCH_PERIOD_MICROS, size * Micros.SECOND / MAX_LIGHT_EVENTS_PER_SECOND);
+    long period = heavyLoad == null ? light : HeavyLoad.PERIOD_MICROS;
     Runnable send =
         () -> {
           if (withoutProducers.get(node)) {

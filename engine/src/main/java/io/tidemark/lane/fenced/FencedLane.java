@@ -49,6 +49,7 @@ final class FencedLane implements Lane {
       IntPredicate declaredGone,
       IntPredicate stillGone,
       BooleanSupplier askToBegin,
+      BooleanSupplier sawFounding,
       MembershipPolls polls,
       LaneDirectory directory,
       LongSupplier archivedBeforeMicros) {

@@ -55,6 +55,7 @@ public final class FencedLanes {
   private int lastToldLane = -1;
   private IntPredicate stillGone = declaredGone::contains;
   private BooleanSupplier askToBegin = () -> true;
+  private BooleanSupplier sawFounding = () -> false;
   private BooleanSupplier tooManyDisksAreFull = () -> false;
 
   private LongSupplier archivedBeforeMicros = () -> Micros.BEGINNING;
@@ -91,6 +92,7 @@ public final class FencedLanes {
             declaredGone::contains,
             node -> stillGone.test(node),
             () -> askToBegin.getAsBoolean(),
+            () -> sawFounding.getAsBoolean(),
             polls,
             directory,
             () -> archivedBeforeMicros.getAsLong());
@@ -106,8 +108,13 @@ public final class FencedLanes {
     this.stillGone = stillGone;
   }
 
-  /** A founder's own lane asks this last, once every member has said that it knows no such lane. */
-  public void beginOnlyIf(BooleanSupplier askToBegin) {
+  /**
+   * @param askToBegin a founder's own lane asks this last, once nobody has known of such a lane
+   * @param sawFounding whether this process is older than the cluster. Then only the lane's holders
+   *     are asked, and otherwise every member
+   */
+  public void beginOnlyIf(BooleanSupplier askToBegin, BooleanSupplier sawFounding) {
+    this.sawFounding = sawFounding;
     this.askToBegin = askToBegin;
   }
 

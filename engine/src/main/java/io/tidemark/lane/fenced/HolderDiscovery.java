@@ -64,6 +64,9 @@ final class HolderDiscovery {
    * away. It asks them all the same, since a second life would use the first one's terms and
    * incarnations again.
    *
+   * <p>Only its home founds a lane. So a process that is older than the cluster needs just the
+   * usual holders, who would know if a second process of this node had done so.
+   *
    * @param own why this node has no copy
    */
   private void foundIfNew(LaneHello.Copy own) {
@@ -133,6 +136,9 @@ final class HolderDiscovery {
   }
 
   private Stream<Integer> unheardFounders() {
+    if (shared.sawFounding().getAsBoolean()) {
+      return holders.usual().stream().filter(node -> !hasAnswered(node));
+    }
     return IntStream.of(host.layout().members())
         .filter(node -> !hasAnswered(node) && !shared.declaredGone().test(node))
         .boxed();

@@ -1,5 +1,6 @@
 package io.tidemark.simulator.check;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.clock.ClockWitnesses;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
@@ -48,6 +49,8 @@ public final class ReceiptChecker {
    * Ids that came again with another {@code sent}, which makes another event after two horizons.
    */
   private final Set<Oracle.Identity> reused = new HashSet<>();
+
+  private final Map<Map.Entry<Integer, Layout>, ClockWitnesses> witnessesByLayout = new HashMap<>();
 
   public ReceiptChecker(World world, ReplicationChecker replication, FaultAllowances allowances) {
     this.world = world;
@@ -181,9 +184,15 @@ public final class ReceiptChecker {
 
   /** Its own lie lives on in the frontier that it has moved. A witness's is soon forgotten. */
   private boolean mayStampWrongly(int node) {
-    ClockWitnesses now = ClockWitnesses.of(world.machine(node).host().layout(), node);
     Set<Integer> ever = witnesses.computeIfAbsent(node, unused -> new HashSet<>());
-    ever.addAll(now.nodes());
+    ClockWitnesses now =
+        witnessesByLayout.computeIfAbsent(
+            Map.entry(node, world.machine(node).host().layout()),
+            key -> {
+              ClockWitnesses found = ClockWitnesses.of(key.getValue(), node);
+              ever.addAll(found.nodes());
+              return found;
+            });
     long since = world.nowMicros() - READING_COUNTS_MICROS;
     return allowances.hasLied(node)
         || ever.stream().filter(one -> allowances.hasLiedSince(one, since)).count() > now.faults();
