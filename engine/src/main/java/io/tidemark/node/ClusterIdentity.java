@@ -191,8 +191,8 @@ final class ClusterIdentity {
 
   /**
    * Whether this process has run since it consented to the founding, and has not yet seen every
-   * lane begin. It then knows what its own lane has done, and no disk can make it forget that.
-   * One that still waits may turn out to be such a process, and no lane's message reaches it.
+   * lane begin. It then knows what its own lane has done, and no disk can make it forget that. One
+   * that still waits may turn out to be such a process, and no lane's message reaches it.
    */
   boolean sawFounding() {
     return state == State.WAITING || (saved.founding() && offered == number());

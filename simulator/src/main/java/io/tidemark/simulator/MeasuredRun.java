@@ -132,6 +132,7 @@ final class MeasuredRun {
 
   private final LongSummaryStatistics stampWidths = new LongSummaryStatistics();
   private final LongArrayList authorizationLags = new LongArrayList();
+  private final LongArrayList receiptLags = new LongArrayList();
   private boolean measuring;
   private final World world;
   private final SimulatedCluster nodes;
@@ -375,6 +376,9 @@ final class MeasuredRun {
     putLags(figures, "totals_final_ms", subscribers, start);
     putLags(figures, "pairs_final_ms", pairSubscribers, start);
     figures.put("stamp_width_ms_mean", stampWidths.getAverage() / 1e3);
+    LongSummaryStatistics receipts = receiptLags.longStream().summaryStatistics();
+    figures.put("receipt_ms_mean", receipts.getAverage() / 1e3);
+    figures.put("receipt_ms_max", receipts.getMax() / 1e3);
     LongSummaryStatistics single = authorizationLags.longStream().summaryStatistics();
     figures.put("authorization_final_ms_mean", single.getAverage() / 1e3);
     figures.put("authorization_final_ms_max", single.getMax() / 1e3);
@@ -484,6 +488,7 @@ final class MeasuredRun {
         List.of(event),
         receipts -> {
           if (measuring && receipts.get(0) instanceof Receipt.Saved saved) {
+            receiptLags.add(world.nowMicros() - sentAt);
             stampWidths.accept(saved.stamp().uncertainty());
             if (event.kind() == Kind.AUTHORIZATION && world.random().nextInt(size) == 0) {
               awaitPairs(node, event, sentAt);

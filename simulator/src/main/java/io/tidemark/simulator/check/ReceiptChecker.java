@@ -1,7 +1,7 @@
 package io.tidemark.simulator.check;
 
-import io.tidemark.cluster.Layout;
 import io.tidemark.clock.ClockWitnesses;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
