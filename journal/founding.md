@@ -58,4 +58,20 @@ no identity, that member polls the others unasked.
 - A node that starts alone no longer serves its stored finals.
 - An emptied node takes part one round trip and one file later.
 - Founding takes a few messages for each node, and a running cluster none. `FoundingTest` compares 24 nodes with 96. A waiting node asks one peer twice a second.
-- Each new lane still asks every founder, as before.
+
+## A thousand nodes
+
+Each new lane asked every founder whether it knew of an earlier life. That is a million hellos at 1,000 nodes, and each answer scanned all the others.
+Each home then kept a session with every node, and visited it at every tick. `simulate --calm --nodes 1000` had not ended after 18 CPU minutes.
+
+| Option | Verdict |
+|---|---|
+| Ask by rows, with one node of each row speaking for it | Not built. It is a new protocol, and its answers still name every lane |
+| Ask only the holders, if all of them have the mark that `found` left | Not built. Block snapshots from the cluster's first second have that mark too, and would begin a lane twice |
+| **Ask only the holders, if the home's process has run since it consented** | Chosen. Only the home founds a lane, and no disk can roll a process back. A second process of that node would be known to the holders |
+
+A home that restarts before its lane has begun still asks every member, and so does a joining node.
+
+**Wrong guess.** The first version left 1,015,000 sessions on the heap all the same. A node that waited for `found` had been asking everybody, though none of its messages were let out.
+
+**What is left.** After every start a node learns who holds each lane, at 11 lanes a second, and is not whole before. That is the same rate at any size, and no final waits for it.

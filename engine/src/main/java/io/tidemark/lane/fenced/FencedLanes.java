@@ -109,6 +109,8 @@ public final class FencedLanes {
   }
 
   /**
+   * Says when this node may found its lane.
+   *
    * @param askToBegin a founder's own lane asks this last, once nobody has known of such a lane
    * @param sawFounding whether this process is older than the cluster. Then only the lane's holders
    *     are asked, and otherwise every member
