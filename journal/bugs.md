@@ -243,7 +243,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [accept-loss-never-returns](bugs/accept-loss-never-returns.md): `--gone --accept-loss` never returned if all three holders came back empty
 - [accept-loss-splits-members](bugs/accept-loss-splits-members.md): After an accepted loss, nodes kept different lists of members
 - [accept-loss-waits-for-removed-node](bugs/accept-loss-waits-for-removed-node.md): `--gone --accept-loss` waited for a node that had been removed long before
-- [accepted-loss-overlooks-the-cold-store](bugs/accepted-loss-overlooks-the-cold-store.md): After an accepted loss, owners computed windows again that the cold store had whole (open)
+- [accepted-loss-overlooks-the-cold-store](bugs/accepted-loss-overlooks-the-cold-store.md): After an accepted loss, owners computed windows again that the cold store had whole
 - [add-writes-unloadable-file](bugs/add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
 - [ask-names-wrong-partition](bugs/ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
 - [audit-aborts-when-a-folder-is-deleted](bugs/audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it

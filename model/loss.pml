@@ -32,6 +32,10 @@
 #define RETURNS 0
 #endif
 
+#ifndef COLD /* 1: a cold store has any prefix of the entries, and any of the windows. An upload may end at any time */
+#define COLD 0
+#endif
+
 #define bit(n) (1 << (n))
 #define has(s, n) ((s) >> (n) & 1)
 #define max(a, b) ((a) > (b) -> (a) : (b))
@@ -49,9 +53,10 @@ typedef Node {
 }
 
 #define FREEZING 1
-#define GATHERING 2
-#define SAVING 3
-#define IN_FORCE 4
+#define READING_STORE 2
+#define GATHERING 3
+#define SAVING 4
+#define IN_FORCE 5
 
 typedef Attempt {
   unsigned step : 3;
@@ -62,7 +67,8 @@ typedef Attempt {
   unsigned bestOwner : 2;
   /* The record that it makes, unless it adopts one. */
   unsigned entries : 2; /* the events that the lane has kept, or salvaged */
-  unsigned finalUpTo : 2; /* later windows are incomplete... */
+  unsigned cold : 2; /* the stored windows that it has counted. Owners compute only later ones */
+  unsigned finalUpTo : 2; /* later windows are incomplete, unless they are cold... */
   unsigned fence : 2 /* ...until two horizons after this one */
 }
 
@@ -70,7 +76,8 @@ Node N[NODES];
 Attempt A[BALLOTS + 1];
 byte committed = ENTRIES;
 byte restarts, lost;
-byte inForce; /* only the checks read this */
+byte coldEntries, coldWindows;
+byte inForce, entriesAtLoss, windowsAtLoss; /* only the checks read these */
 
 hidden byte w;
 
@@ -103,7 +110,19 @@ hidden byte w;
 #ifdef WITHOUT_LABEL
 #define isFinal(r, window) true
 #else
-#define isFinal(r, window) (window <= A[r].finalUpTo || window > A[r].fence)
+#define isFinal(r, window) (window <= max(A[r].finalUpTo, A[r].cold) || window > A[r].fence)
+#endif
+
+/* The windows that are read from the store: at first, and once the owners have given up their own files. */
+#ifdef WITHOUT_BEGINNING_BEHIND_STORE
+#define coldAtFirst(r) 0
+#else
+#define coldAtFirst(r) A[r].cold
+#endif
+#ifdef WITHOUT_SUPERSEDING
+#define coldLater(r) coldWindows
+#else
+#define coldLater(r) A[r].cold
 #endif
 
 /* Whether the window is final in which a resend of that event counts, if the event is missing. */
@@ -162,8 +181,18 @@ proctype Coordinator(byte b) {
        A[b].answered = 0; A[b].highestVote = 0;
        if
        :: A[b].proposed != 0 -> A[b].step = SAVING; A[b].entries = 0; A[b].finalUpTo = 0; A[b].bestOwner = 0
-       :: else -> A[b].step = GATHERING; A[b].fence = committed; A[b].finalUpTo = max(A[b].finalUpTo, A[b].entries)
+       :: else -> A[b].step = (COLD -> READING_STORE : GATHERING); A[b].fence = committed; A[b].finalUpTo = max(A[b].finalUpTo, A[b].entries)
        fi
+     }
+
+  :: d_step {
+       A[b].step == READING_STORE -> A[b].step = GATHERING;
+#ifndef WITHOUT_COLD_ENTRIES
+       A[b].entries = max(A[b].entries, coldEntries); A[b].finalUpTo = max(A[b].finalUpTo, coldEntries);
+#endif
+#ifndef WITHOUT_COLD_WINDOWS
+       A[b].cold = coldWindows
+#endif
      }
 
   :: d_step {
@@ -225,15 +254,27 @@ proctype Survivor(byte n) {
    * Invariant 2: a window that is called final has its event, as it had before the loss.
    * Invariant 3: no event is in two final windows.
    * Invariant 4: every owner has the same events, so incomplete windows agree too.
+   * Invariant 5: what the store had at the loss stays: its windows final, and its entries in the lane.
+   * Invariant 6: no answer changes when an owner's file gives way to the store's.
    */
   :: d_step {
        N[n].record != 0 ->
        for (w : 1 .. committed) {
-         assert(w <= N[n].owned || !isFinal(N[n].record, w));
+         assert(w <= max(N[n].owned, coldAtFirst(N[n].record)) || !isFinal(N[n].record, w));
+         assert(w > windowsAtLoss || isFinal(N[n].record, w));
          assert(w <= N[n].owned || !resendIsFinal(N[n].record, w))
        }
-       assert(N[n].owned == A[N[n].record].entries)
+       assert(N[n].owned == A[N[n].record].entries && N[n].owned >= entriesAtLoss);
+       assert(max(N[n].owned, coldAtFirst(N[n].record)) == max(N[n].owned, coldLater(N[n].record)))
      }
+  od
+}
+
+/* A lost node's last uploads may reach the store long after it has stopped. */
+proctype Uploads() {
+  do
+  :: d_step { coldEntries < ENTRIES -> coldEntries++ }
+  :: d_step { coldWindows < ENTRIES -> coldWindows++ }
   od
 }
 
@@ -243,6 +284,12 @@ init {
   atomic {
     select (i : 0 .. ENTRIES);
     N[0].log = i;
+#if COLD
+    select (coldEntries : 0 .. ENTRIES);
+    select (coldWindows : 0 .. ENTRIES);
+    entriesAtLoss = coldEntries; windowsAtLoss = coldWindows;
+    run Uploads();
+#endif
     for (i : 0 .. NODES - 1) { run Survivor(i) }
     for (i : 1 .. BALLOTS) { run Coordinator(i) }
   }

@@ -1,6 +1,6 @@
 # After an accepted loss, owners computed windows again that the cold store had whole
 
-**Open.** It takes a cold store, and an accepted loss of all of a partition's owners. Only `incomplete` answers are affected, and the store loses no window.
+It took a cold store, and an accepted loss of all of a partition's owners. Only `incomplete` answers were affected, and the store lost no window.
 
 **Found by.** `./tidemark simulate --cold --disasters --seeds 161` at 4d384f5c, which breaks `SURVIVING_EVENTS_KEPT`.
 
@@ -26,13 +26,17 @@ The same blindness has two more costs. Windows that the store has whole are call
 
 **A wrong guess.** We first suspected a cut between an event's page and its window. The cut lay 4 s later.
 
-**Fix.** Not built. It changes what a record says, so [the model](../../model/loss.pml) comes first.
+**Fix.** After the freeze, the coordinator reads each series' newest manifest, and adds it to the reports as one more disk ([the rules](../../docs/accepted-loss.md#the-cold-store)).
+Our first design had four steps, and three things were wrong with it:
 
-1. After the freeze, the coordinator reads each series' newest manifest, and adds it to the reports as one more disk. If the store does not answer, the command waits and says so.
-2. `Remains.archived` then has the stored windows. So they stay final, and new owners begin behind them, with a gap that becomes cold.
-3. A lane is cut no earlier than its last stored entry, if no disk has other entries there. Its new holders begin at that boundary, which has the hash. The salvage reads what it needs from the store.
-4. An upload that was under way may commit after step 1. So the coordinator first writes each series' next manifest, unchanged, which makes that upload lose its race.
+- **Counting the stored windows was not enough.** A record had one time before which all partitions were stored, and archives reach the store up to three minutes apart. So an owner would still have computed all that its partition was ahead by.
+  The record now has each partition's stored windows, and labels each partition by its own.
+- **Archives may be ahead of the lanes.** Their windows lay in the unknown stretch, and so were incomplete. That part of the stretch is now a lost entry, for which the archives stand.
+  We could have salvaged their events into the lane instead. But that is up to three minutes of the whole cluster's events through one node.
+- **It wrote each series' next manifest,** so that an upload under way would lose its race. A full store would then have stopped all finals. The record's epoch now cuts each archive where the coordinator saw it end, which takes no write.
 
-Having `ColdReview` drop local incomplete windows that the store has would be less work. But the poorer answers would still be given until the first review, and the two other costs would stay.
+Having `ColdReview` drop local incomplete windows that the store has would have been less work. But the poorer answers would still be given until the first review, and the two other costs would stay.
 
-**Test.** None in the suite. Replay the seed at that commit, since a change to the engine changes what a seed does.
+The price: no loss can be accepted while the store is down, unless the nodes are restarted without it.
+
+**Test.** `LossWithColdStoreTest`, of whose first five stories four failed before. The model has the store, and breaks without each of its four rules.

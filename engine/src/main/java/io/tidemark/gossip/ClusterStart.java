@@ -48,6 +48,11 @@ public final class ClusterStart {
     return timeMicros;
   }
 
+  /** Takes a start that was known before all disks were lost, or {@code NEVER}. */
+  public void recall(long startMicros) {
+    timeMicros = Math.min(timeMicros, startMicros);
+  }
+
   void review() {
     if (savedMicros == Micros.NEVER
         && timeMicros == Micros.NEVER

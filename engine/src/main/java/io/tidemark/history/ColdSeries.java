@@ -99,20 +99,21 @@ final class ColdSeries {
   /** What the newest manifest has. Its holes are gaps. */
   Coverage coverage() throws MissingHistoryException {
     try {
-      Manifest manifest = refresh().usable;
-      // An upload may have come between the two listings.
-      if (hasObjectsOfLaterManifests(manifest.sequence())
-          && refresh().stored.sequence() == manifest.sequence()) {
-        throw store.damage(manifestName(manifest.sequence() + 1), "is missing");
-      }
-      Coverage coverage = Coverage.empty(id.kind()).removedBefore(manifest.removed());
-      for (Span span : manifest.spans()) {
-        coverage = coverage.withCold(span);
-      }
-      return coverage;
+      return newest().coverage();
     } catch (MalformedException e) {
       throw new MissingHistoryException(Range.ALL, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** For a reader that remembers no manifest: it fails if the store shows that one is missing. */
+  Manifest newest() {
+    Manifest manifest = refresh().usable;
+    // An upload may have come between the two listings.
+    if (hasObjectsOfLaterManifests(manifest.sequence())
+        && refresh().stored.sequence() == manifest.sequence()) {
+      throw store.damage(manifestName(manifest.sequence() + 1), "is missing");
+    }
+    return manifest;
   }
 
   /** The next manifest's objects are written before it. Any later ones show that it was written. */

@@ -67,6 +67,7 @@ public final class ColdStore {
 
   private long cachedBytes;
   private volatile String root = "";
+  private volatile ClusterTimes clusterTimes = ClusterTimes.UNKNOWN;
   private volatile OptionalLong describedRank = OptionalLong.empty();
 
   /** It is of no use before {@link #enter}. */
@@ -101,6 +102,15 @@ public final class ColdStore {
   public ColdStore enter(int identity) {
     root = folderOf(identity);
     return this;
+  }
+
+  /** Uploads that begin from now on put this into their manifests. */
+  public void note(ClusterTimes times) {
+    clusterTimes = times;
+  }
+
+  ClusterTimes clusterTimes() {
+    return clusterTimes;
   }
 
   boolean isEntered() {

@@ -33,6 +33,7 @@ final class ColdUpload {
   private final ColdSeries series;
   private final ColdStore store;
   private final ColdStore.Description cluster;
+  private final ClusterTimes times;
   private final Tuning tuning;
   private final Head base;
   private final long id;
@@ -48,6 +49,7 @@ final class ColdUpload {
     this.base = base;
     this.id = id;
     store = series.store();
+    times = store.clusterTimes();
   }
 
   /** What {@link #copy} has stored. */
@@ -144,7 +146,7 @@ final class ColdUpload {
       return base;
     }
     store.describe(cluster);
-    byte[] bytes = ColdStore.sealed(next.toBytes());
+    byte[] bytes = ColdStore.sealed(next.with(times).toBytes());
     // From here on the objects may be in use, whatever the store answers.
     List<String> objects = List.copyOf(written);
     written.clear();

@@ -53,7 +53,7 @@ public final class Hash {
   }
 
   /** Whether both are known, and they differ. */
-  boolean contradicts(Hash other) {
+  public boolean contradicts(Hash other) {
     return isKnown() && other.isKnown() && !equals(other);
   }
 

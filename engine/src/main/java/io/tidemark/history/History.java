@@ -251,6 +251,16 @@ public final class History {
     context.cold().ifPresent(cold -> cold.store().enter(identity));
   }
 
+  public Optional<ColdStore> coldStore() {
+    return context.cold().map(ColdContext::store);
+  }
+
+  /** A job that reads what the cold store has of any series. There must be a store. */
+  public Supplier<ColdCopy> coldCopy(SeriesId id) {
+    ColdSeries stored = coldSeries(id).orElseThrow();
+    return () -> new ColdCopy(stored);
+  }
+
   /** Uploads what the cold store lacks now, and not at the end of the period. */
   public void hurryUploads() {
     coldSyncs().forEach(ColdSync::hurry);

@@ -31,7 +31,8 @@ record Manifest(
     Boundary removed,
     List<ColdRef> refs,
     List<ColdRef> superseded,
-    List<String> garbage) {
+    List<String> garbage,
+    ClusterTimes times) {
   private static final int REMEMBERED_UPLOADS = 32;
 
   Manifest {
@@ -53,7 +54,15 @@ record Manifest(
   /** For a series of which the store has nothing. */
   static Manifest none(SeriesId series, Epoch epoch) {
     return new Manifest(
-        series, 0, List.of(), epoch, series.kind().origin(), List.of(), List.of(), List.of());
+        series,
+        0,
+        List.of(),
+        epoch,
+        series.kind().origin(),
+        List.of(),
+        List.of(),
+        List.of(),
+        ClusterTimes.UNKNOWN);
   }
 
   static Manifest read(WireReader in) {
@@ -65,14 +74,15 @@ record Manifest(
         Boundary.read(in),
         in.list(ColdRef::read),
         in.list(ColdRef::read),
-        in.list(WireReader::string));
+        in.list(WireReader::string),
+        ClusterTimes.read(in));
   }
 
   byte[] toBytes() {
     WireWriter out = series.writeTo(new WireWriter()).varint(sequence);
     removed.writeTo(epoch.writeTo(out.list(uploads, WireWriter::int64)));
     out.list(refs, (to, ref) -> ref.writeTo(to)).list(superseded, (to, ref) -> ref.writeTo(to));
-    return out.list(garbage, WireWriter::string).toBytes();
+    return times.writeTo(out.list(garbage, WireWriter::string)).toBytes();
   }
 
   /** The folder of the series' objects. */
@@ -99,6 +109,15 @@ record Manifest(
     return new Ranges(spans().stream().map(Span::range).toList());
   }
 
+  /** Its holes are gaps. */
+  Coverage coverage() {
+    Coverage coverage = Coverage.empty(series.kind()).removedBefore(removed);
+    for (Span span : spans()) {
+      coverage = coverage.withCold(span);
+    }
+    return coverage;
+  }
+
   /** Whether {@code keep} has passed more pieces than one manifest can give up. */
   boolean hasExpiredPieces() {
     return !refs.isEmpty() && refs.get(0).range().until() <= removed.position();
@@ -117,7 +136,8 @@ record Manifest(
     List<Long> latest =
         Stream.concat(Stream.of(upload), uploads.stream()).limit(REMEMBERED_UPLOADS).toList();
     List<String> left = garbage.subList(deletedGarbage, garbage.size());
-    return new Manifest(series, sequence + 1, latest, epoch, removed, refs, superseded, left);
+    return new Manifest(
+        series, sequence + 1, latest, epoch, removed, refs, superseded, left, times);
   }
 
   /** With a piece that lies in a hole, or beyond the end. Idle spans that touch become one. */
@@ -138,10 +158,17 @@ record Manifest(
 
   Manifest with(List<ColdRef> newRefs, List<ColdRef> newSuperseded, List<String> moreGarbage) {
     List<String> all = Stream.concat(garbage.stream(), moreGarbage.stream()).toList();
-    return new Manifest(series, sequence, uploads, epoch, removed, newRefs, newSuperseded, all);
+    return new Manifest(
+        series, sequence, uploads, epoch, removed, newRefs, newSuperseded, all, times);
   }
 
   Manifest with(Epoch newEpoch, Boundary newRemoved) {
-    return new Manifest(series, sequence, uploads, newEpoch, newRemoved, refs, superseded, garbage);
+    return new Manifest(
+        series, sequence, uploads, newEpoch, newRemoved, refs, superseded, garbage, times);
+  }
+
+  Manifest with(ClusterTimes newTimes) {
+    return new Manifest(
+        series, sequence, uploads, epoch, removed, refs, superseded, garbage, newTimes);
   }
 }

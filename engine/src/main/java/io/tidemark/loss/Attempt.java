@@ -21,14 +21,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A coordinator's work for one ballot: freeze all, gather the salvage, have all save the record. It
- * is one round of Paxos in which the only quorum is every remaining member. A refusal ends it.
+ * A coordinator's work for one ballot: freeze all, read the cold store, gather the salvage, have
+ * all save the record. It is one round of Paxos in which the only quorum is every remaining member.
+ * A refusal ends it.
  */
 final class Attempt {
   private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
 
   private enum Step {
     FREEZING,
+    READING_STORE,
     GATHERING,
     SAVING,
     OVER
@@ -40,7 +42,8 @@ final class Attempt {
   private final Host host;
   private final LossRecords records;
   private final Calls.Group calls;
-  private final Consumer<LossRecord> inForce;
+  private final ColdReads coldReads;
+  private final Consumer<RecordsNotice> inForce;
   private final NavigableMap<Integer, Report> reports = new TreeMap<>();
   private final Set<Integer> asked = new HashSet<>();
   private Step step = Step.FREEZING;
@@ -50,13 +53,14 @@ final class Attempt {
       LossRecords records,
       Calls calls,
       Ballot ballot,
-      Consumer<LossRecord> inForce) {
+      Consumer<RecordsNotice> inForce) {
     this.node = node;
     this.records = records;
     this.ballot = ballot;
     this.inForce = inForce;
     host = node.host();
     this.calls = calls.group(this::end);
+    coldReads = new ColdReads(host);
   }
 
   /** The absent nodes are asked too. One that has just come back takes part, and loses nothing. */
@@ -80,6 +84,11 @@ final class Attempt {
   void end() {
     step = Step.OVER;
     calls.close();
+    coldReads.close();
+  }
+
+  Optional<String> coldProblem() {
+    return coldReads.problem();
   }
 
   /** The nodes without whose answers it can't go on. */
@@ -128,8 +137,45 @@ final class Attempt {
     } else if (passedMicros == Micros.BEGINNING
         || 2 * reports.size() <= host.layout().holdersPerLane()) {
       host.loop().schedule(Timing.RETRY_MICROS, this::planOnceAllAreFrozen);
+    } else if (node.history().coldStore().isPresent()) {
+      step = Step.READING_STORE;
+      int version = host.layout().version();
+      var survey = new ColdSurvey(node, coldReads);
+      survey.start(
+          reports.values(), described -> planWith(survey, described, version, passedMicros));
     } else {
-      gather(new LossPlan(host.layout(), records, ballot, reports, passedMicros));
+      gather(new LossPlan(host.layout(), records, ballot, reports, ColdReport.NONE, passedMicros));
+    }
+  }
+
+  /**
+   * The store knows more than the nodes if all their disks are backups, or empty. They then install
+   * its records first, and a later ballot goes on from there.
+   *
+   * @param version that of the layout with which the survey began
+   */
+  private void planWith(
+      ColdSurvey survey, Optional<RecordsNotice> described, int version, long passedMicros) {
+    Optional<RecordsNotice> current =
+        described.filter(
+            notice ->
+                notice.records().fits(records)
+                    && notice.records().agreed().size() >= records.agreed().size()
+                    && host.layout().fits(notice.changes()));
+    if (current.isPresent() && !records.merge(current.get().records()).equals(records)) {
+      end();
+      inForce.accept(current.get());
+      return;
+    }
+    current.ifPresent(notice -> node.changes().learn(notice.changes(), Micros.BEGINNING));
+    if (host.layout().version() == version) {
+      ColdReport cold = survey.report(current.map(RecordsNotice::changes));
+      gather(new LossPlan(host.layout(), records, ballot, reports, cold, passedMicros));
+    } else {
+      step = Step.FREEZING;
+      reports.keySet().removeIf(member -> !host.layout().isMember(member));
+      start();
+      planOnceAllAreFrozen();
     }
   }
 
@@ -174,7 +220,7 @@ final class Attempt {
             saved.add(saver);
             if (saved.equals(reports.keySet())) {
               end();
-              inForce.accept(record);
+              inForce.accept(new RecordsNotice(records.with(record), host.layout().history()));
             }
           });
     }

@@ -18,11 +18,13 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Carries out a {@link SalvagePlan}: reads the events from the frozen nodes, and stages them here.
+ * Carries out a {@link SalvagePlan}: reads the events from the frozen nodes and the cold store, and
+ * stages them here.
  */
 final class Gathering {
   /** Each has about a megabyte under way. */
@@ -30,6 +32,7 @@ final class Gathering {
 
   private final Worker worker;
   private final Calls.Group calls;
+  private final ColdEntries cold;
   private final SalvagePlan plan;
   private final Map<Integer, Long> tokens;
   private final StagedEntries staged;
@@ -50,6 +53,7 @@ final class Gathering {
       Host host,
       Worker worker,
       Calls.Group calls,
+      ColdEntries cold,
       SalvagePlan plan,
       Map<Integer, Long> tokens,
       SkipPoint kept,
@@ -58,6 +62,7 @@ final class Gathering {
 
     this.worker = worker;
     this.calls = calls;
+    this.cold = cold;
     this.plan = plan;
     this.tokens = tokens;
     this.done = done;
@@ -67,7 +72,7 @@ final class Gathering {
   }
 
   void start() {
-    plan.lost().ifPresent(entry -> staged.skipLostEntry(entry.untilMicros()));
+    plan.lost().forEach(entry -> staged.skipLostEntry(entry.untilMicros()));
     for (SalvagePlan.OwnerRead read : plan.ownerReads()) {
       waiting.add(() -> readOwner(read, SnapshotCursor.at(read.times().from())));
     }
@@ -111,26 +116,31 @@ final class Gathering {
   }
 
   private void readLog(LaneRemains.Leftover leftover, long after) {
+    if (leftover.node() == LaneRemains.COLD_STORE) {
+      cold.next(after, leftover.upTo(), (found, next) -> take(leftover, found, next));
+      return;
+    }
     calls.ask(
         leftover.node(),
         Calls.Kind.READ_LOG,
         out ->
             token(out, leftover.node()).varint(plan.lane()).varint(after).varint(leftover.upTo()),
         in -> in.list(one -> new LaneEntry(one.bytes())),
-        found -> {
-          Entry entry = new Entry();
-          for (LaneEntry old : found) {
-            EventColumns events = old.events(entry::add);
-            for (int row = 0; row < events.count(); row++) {
-              int partition = events.partition(row);
-              Ranges times =
-                  leftover.isCommitted() ? Ranges.of(Range.ALL) : plan.uncommitted().of(partition);
-              entry.add(partition, events, row, times);
-            }
-          }
-          long next = after + found.size();
-          stage(entry, next >= leftover.upTo() ? this::endRead : () -> readLog(leftover, next));
-        });
+        found -> take(leftover, found, after + found.size()));
+  }
+
+  private void take(LaneRemains.Leftover leftover, List<LaneEntry> found, long next) {
+    Entry entry = new Entry();
+    for (LaneEntry old : found) {
+      EventColumns events = old.events(entry::add);
+      for (int row = 0; row < events.count(); row++) {
+        int partition = events.partition(row);
+        Ranges times =
+            leftover.isCommitted() ? Ranges.of(Range.ALL) : plan.uncommitted().of(partition);
+        entry.add(partition, events, row, times);
+      }
+    }
+    stage(entry, next >= leftover.upTo() ? this::endRead : () -> readLog(leftover, next));
   }
 
   private WireWriter token(WireWriter out, int node) {

@@ -64,7 +64,7 @@ public final class LossAgreement {
   public Remains remains(Map<Integer, Holdings> surveyed, Set<Integer> named) {
     Map<Integer, Holdings> all = new TreeMap<>(surveyed);
     all.put(host.self(), participant.holdings());
-    return new Remains(host.layout(), records(), all, named);
+    return new Remains(host.layout(), records(), all, ColdReport.NONE, named);
   }
 
   /** How many records are in force, without those of format 8. */
@@ -122,7 +122,13 @@ public final class LossAgreement {
     return Optional.of(
         "This node stands still until every remaining member has saved the record of an accepted loss."
             + (awaited.isEmpty() ? "" : " It waits for " + String.join(", ", awaited) + ".")
-            + " If one of them is lost too, run the command again and name it.");
+            + " If one of them is lost too, run the command again and name it."
+            + coldProblem().map(problem -> " " + problem).orElse(""));
+  }
+
+  /** Why this node can't read what a record needs from the cold store, in words for an operator. */
+  public Optional<String> coldProblem() {
+    return attempt.flatMap(Attempt::coldProblem).or(participant::coldProblem);
   }
 
   /** Names the running nodes that this one ignores for their records, in words for an operator. */
@@ -201,9 +207,8 @@ public final class LossAgreement {
   }
 
   /** Whoever misses this is told when it next sends a message to a node that has restarted. */
-  private void announce(LossRecord record) {
-    byte[] message =
-        new RecordsNotice(records().with(record), host.layout().history()).toMessage().toBytes();
+  private void announce(RecordsNotice notice) {
+    byte[] message = notice.toMessage().toBytes();
     IntStream.of(host.layout().members())
         .forEach(member -> host.network().send(member, message, 0));
   }

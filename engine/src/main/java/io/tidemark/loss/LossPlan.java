@@ -20,7 +20,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -40,7 +39,9 @@ import java.util.stream.Stream;
  *
  * The first becomes one lost entry, and the archives stand for it. The second is all that a new
  * owner reads, so owners start from the lanes as if nothing were lost. The windows that the third
- * can affect are incomplete, and keep whatever events any owner or copy has.
+ * can affect are incomplete, and keep whatever events any owner or copy has. But the cold store may
+ * have windows of the third stretch. As far as those reach, it becomes a lost entry too, and they
+ * stay final.
  */
 final class LossPlan {
   /** A lane that is ended. Its first holder gathers the salvage. */
@@ -57,8 +58,11 @@ final class LossPlan {
   private final Layout layout;
   private final Ballot ballot;
   private final NavigableMap<Integer, Report> reports;
+  private final ColdWindows cold;
   private final Remains remains;
   private final PartitionTimes owned;
+  private final Ranges ownedEverywhere;
+  private final PartitionTimes standingAlone;
   private final KnownChanges changes;
   private final long storedBeforeMicros;
   private final long salvageFromMicros;
@@ -75,13 +79,15 @@ final class LossPlan {
       LossRecords records,
       Ballot ballot,
       NavigableMap<Integer, Report> reports,
+      ColdReport cold,
       long passedMicros) {
+    this.cold = cold.archives();
     this.layout = layout;
     this.ballot = ballot;
     this.reports = reports;
     Map<Integer, Holdings> holdings = new TreeMap<>();
     reports.forEach((node, report) -> holdings.put(node, report.holdings()));
-    remains = new Remains(layout, records, holdings, Set.copyOf(ballot.word().named()));
+    remains = new Remains(layout, records, holdings, cold, Set.copyOf(ballot.word().named()));
     for (LaneRemains lane : remains.lanes()) {
       lane.holdAgainst(
           reports.values().stream()
@@ -91,10 +97,10 @@ final class LossPlan {
     }
     lostEarlier = records.lostEntries();
     owned = PartitionTimes.union(reports.values().stream().map(Report::owned));
+    ownedEverywhere = owned.inAll(layout.partitions());
+    standingAlone = remains.standingAlone();
     changes =
-        reports.values().stream()
-            .map(Report::changes)
-            .reduce(KnownChanges.NONE, KnownChanges::with);
+        reports.values().stream().map(Report::changes).reduce(cold.changes(), KnownChanges::with);
 
     Settings settings = layout.settings();
     storedBeforeMicros =
@@ -121,12 +127,14 @@ final class LossPlan {
 
   /** The record, once each of {@link #endings} has been gathered. */
   LossRecord record(List<LaneEnding> gathered) {
-    Ranges ownedEverywhere = owned.inAll(layout.partitions());
+
     Ranges unknown = Ranges.NONE;
+    Ranges unstored = Ranges.NONE;
     for (Tail tail : tails) {
       unknown = unknown.with(unknownOf(tail, ownedEverywhere));
+      unstored = unstored.with(unknownOf(tail, ownedEverywhere).without(leftToStore(tail)));
     }
-    Windows windows = Windows.affectedBy(unknown, layout.settings());
+    var windows = new IncompleteWindows(Windows.affectedBy(unstored, layout.settings()), Map.of());
     List<LostEntries> allLost = Stream.concat(lostEarlier.stream(), lost.stream()).toList();
     NavigableMap<Integer, Long> disks = new TreeMap<>();
     reports.forEach((node, report) -> disks.put(node, report.disk()));
@@ -136,10 +144,11 @@ final class LossPlan {
         disks,
         gathered.stream().sorted(Comparator.comparingInt(LaneEnding::lane)).toList(),
         List.copyOf(lost),
-        new IncompleteWindows(windows.with(remains.unarchivedWithout(allLost)), Map.of()),
-        windows.pairs().firstFrom(Micros.BEGINNING),
+        windows.with(remains.incompleteWithout(allLost)),
+        Windows.affectedBy(unknown, layout.settings()).pairs().firstFrom(Micros.BEGINNING),
         storedBeforeMicros,
-        changes);
+        changes,
+        cold);
   }
 
   /**
@@ -197,17 +206,18 @@ final class LossPlan {
     int lane = tail.lane.lane();
     long kept = tail.cut.kept();
     Range archived = tail.times.within(new Range(Micros.BEGINNING, salvageFromMicros));
-    Optional<MissingEntries> lostEntry =
-        archived.isEmpty()
-            ? Optional.empty()
-            : Optional.of(
-                new MissingEntries(kept, kept + 1, archived.from(), archived.until() - 1));
-    lostEntry.ifPresent(entry -> lost.add(new LostEntries(lane, entry)));
+    List<MissingEntries> lostEntries = new ArrayList<>();
+    for (Range times : leftToStore(tail).with(archived).list()) {
+      long after = kept + lostEntries.size();
+      lostEntries.add(new MissingEntries(after, after + 1, times.from(), times.until() - 1));
+    }
+    lostEntries.forEach(entry -> lost.add(new LostEntries(lane, entry)));
 
     NavigableMap<Integer, Ranges> uncommitted = new TreeMap<>();
     List<SalvagePlan.OwnerRead> reads = new ArrayList<>();
     for (int partition = 0; partition < layout.partitions(); partition++) {
-      uncommitted.put(partition, unknownOf(tail, owned.of(partition)));
+      Ranges staysFinal = leftToStore(tail).within(standingAlone.of(partition));
+      uncommitted.put(partition, unknownOf(tail, owned.of(partition)).without(staysFinal));
       reads.addAll(readsOf(partition, fromOwners));
     }
     List<Integer> holders = tail.lane.nextHolders(tail.cut);
@@ -217,8 +227,9 @@ final class LossPlan {
         new SalvagePlan(
             lane,
             kept,
+            kept > 0 && tail.cut.source().isEmpty(),
             LaneEnding.firstTerm(lane, sinceMicros, holders.get(0)),
-            lostEntry,
+            lostEntries,
             isClosed ? Micros.NEVER : resumeAtMicros,
             reads,
             tail.lane.beyond(tail.cut),
@@ -260,6 +271,15 @@ final class LossPlan {
   /** The times of which the lane may have had events that owners with those times do not have. */
   private Ranges unknownOf(Tail tail, Ranges ownedTimes) {
     return tail.lane.isRolledBack() ? Ranges.of(tail.times) : recent(tail).without(ownedTimes);
+  }
+
+  /**
+   * The unknown times that windows in the cold store may stand for, unless the lane has gone back.
+   */
+  private Ranges leftToStore(Tail tail) {
+    return tail.lane.isRolledBack()
+        ? Ranges.NONE
+        : unknownOf(tail, ownedEverywhere).within(Micros.BEGINNING, remains.coldEndMicros());
   }
 
   private long highest(ToLongFunction<Report> micros) {

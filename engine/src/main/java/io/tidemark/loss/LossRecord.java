@@ -37,7 +37,8 @@ public record LossRecord(
     IncompleteWindows incomplete,
     long unknownFromMicros,
     long storedBeforeMicros,
-    KnownChanges changes) {
+    KnownChanges changes,
+    ColdWindows cold) {
 
   static final LossRecord NOTHING = inherited(Stream.of(), Stream.of(), IncompleteWindows.NONE);
 
@@ -57,7 +58,8 @@ public record LossRecord(
         incomplete,
         Micros.NEVER,
         Micros.BEGINNING,
-        KnownChanges.NONE);
+        KnownChanges.NONE,
+        ColdWindows.NONE);
   }
 
   static LossRecord read(WireReader in) {
@@ -70,7 +72,8 @@ public record LossRecord(
         IncompleteWindows.read(in),
         Micros.read(in),
         Micros.read(in),
-        KnownChanges.read(in));
+        KnownChanges.read(in),
+        ColdWindows.read(in));
   }
 
   private static NavigableMap<Integer, Long> readParticipants(WireReader in) {
@@ -91,7 +94,7 @@ public record LossRecord(
         .list(participants.entrySet(), (to, one) -> to.varint(one.getKey()).int64(one.getValue()))
         .list(endings, (to, ending) -> ending.writeTo(to))
         .list(lost, (to, entries) -> entries.writeTo(to));
-    return changes.writeTo(
-        incomplete.writeTo(out).int64(unknownFromMicros).int64(storedBeforeMicros));
+    incomplete.writeTo(out).int64(unknownFromMicros).int64(storedBeforeMicros);
+    return cold.writeTo(changes.writeTo(out));
   }
 }

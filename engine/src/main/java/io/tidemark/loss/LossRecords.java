@@ -6,6 +6,7 @@ import io.tidemark.host.Disk;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -124,6 +125,13 @@ public record LossRecords(LossRecord inherited, List<LossRecord> agreed) {
   /** Where the {@code earliest} of the lost entries' events lay. */
   public Ranges missingFromLanes() {
     return LostEntries.times(lostEntries());
+  }
+
+  /** Where a partition's windows in the cold store ended, when a record last counted them. */
+  public long coldBeforeMicros(int partition) {
+    return agreed.stream()
+        .flatMapToLong(record -> record.cold().endOf(partition).stream())
+        .reduce(Micros.BEGINNING, (earlier, later) -> later);
   }
 
   /** Oldest first. */

@@ -8,8 +8,14 @@ import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.owner.Owner;
+import io.tidemark.wire.WireReader;
+import java.util.function.Function;
 
-/** The parts of a node from which a record is made. */
+/**
+ * The parts of a node from which a record is made.
+ *
+ * @param description decodes what the cold store says of the cluster
+ */
 public record NodeParts(
     Host host,
     Clock clock,
@@ -18,4 +24,5 @@ public record NodeParts(
     FencedLanes lanes,
     ChangeLog changes,
     ClusterProgress progress,
-    Owner owner) {}
+    Owner owner,
+    Function<WireReader, RecordsNotice> description) {}

@@ -1,6 +1,7 @@
 package io.tidemark.loss;
 
 import io.tidemark.batch.SavedBatch;
+import io.tidemark.history.Boundary;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
@@ -34,6 +35,7 @@ final class Participant {
   private static final class Promise {
     final Ballot ballot;
     final long token;
+    final ColdReads coldReads;
     final List<Calls.Group> gatherings = new ArrayList<>();
 
     /** For each lane that it was asked to gather, the last entry once that is done. */
@@ -44,7 +46,8 @@ final class Participant {
     /** Whether something that was reported, here or elsewhere, has turned out not to be there. */
     boolean broken;
 
-    Promise(Ballot ballot, long token) {
+    Promise(Ballot ballot, long token, ColdReads coldReads) {
+      this.coldReads = coldReads;
       this.ballot = ballot;
       this.token = token;
     }
@@ -105,7 +108,8 @@ final class Participant {
     } else {
       LOG.warn("An operator has accepted a loss. This node saves no event until that is recorded.");
       current.ifPresent(old -> old.gatherings.forEach(Calls.Group::close));
-      var promise = new Promise(ballot, host.random().nextLong());
+      current.ifPresent(old -> old.coldReads.close());
+      var promise = new Promise(ballot, host.random().nextLong(), new ColdReads(host));
       current = Optional.of(promise);
       store.freeze(ballot);
       node.owner().freeze();
@@ -132,6 +136,7 @@ final class Participant {
             IntStream.range(0, host.layout().cluster().size())
                 .mapToObj(node.lanes()::evidence)
                 .toList(),
+            IntStream.range(0, host.layout().cluster().size()).mapToObj(this::edgesOf).toList(),
             owned().orElseThrow(),
             node.changes().known(),
             node.progress().storedBeforeMicros(),
@@ -142,6 +147,15 @@ final class Participant {
               promise.report = Optional.of(report);
               answer(caller, report::writeTo);
             });
+  }
+
+  private List<Boundary> edgesOf(int lane) {
+    boolean hasCopy = IntStream.of(node.journal().lanes()).anyMatch(written -> written == lane);
+    return hasCopy ? node.journal().log(lane).edges() : List.of();
+  }
+
+  Optional<String> coldProblem() {
+    return current.flatMap(promise -> promise.coldReads.problem());
   }
 
   /** Empty until the owners have taken all that they were fed. */
@@ -173,9 +187,21 @@ final class Participant {
     Calls.Group reads = calls.group(fail);
     promise.gatherings.add(reads);
     String path = LossState.stagedPath(promise.ballot.id(), plan.lane());
+    var cold = new ColdEntries(promise.coldReads, node.history(), plan.lane());
     Consumer<SkipPoint> start =
-        kept -> new Gathering(host, store.staging(), reads, plan, tokens, kept, path, done).start();
-    node.journal().log(plan.lane()).pointAt(plan.kept(), kept -> kept.ifPresentOrElse(start, fail));
+        kept ->
+            new Gathering(host, store.staging(), reads, cold, plan, tokens, kept, path, done)
+                .start();
+    if (plan.needsColdStore() && node.history().coldStore().isEmpty()) {
+      LOG.error("The loss can't be recorded until this node has the setting cold, as others have.");
+      fail.run();
+    } else if (plan.isKeptCold()) {
+      cold.pointAt(plan.kept(), start);
+    } else {
+      node.journal()
+          .log(plan.lane())
+          .pointAt(plan.kept(), kept -> kept.ifPresentOrElse(start, fail));
+    }
   }
 
   private void readOwner(Caller caller, WireReader in) {

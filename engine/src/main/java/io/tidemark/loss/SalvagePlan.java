@@ -7,12 +7,12 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * What goes into the entries that begin a lane's next generation.
  *
- * @param lost the entry that stands for the part of the lane which only archives still have
+ * @param isKeptCold whether only the cold store has the entry {@code kept}
+ * @param lost the entries that stand for the parts of the lane which only archives still have
  * @param resumeAtMicros the last entry's frontier
  * @param uncommitted the times of which events are taken from entries that no copy knows to be
  *     committed. A deposed leader may have such events in windows that are final without them
@@ -21,8 +21,9 @@ import java.util.Optional;
 record SalvagePlan(
     int lane,
     long kept,
+    boolean isKeptCold,
     long term,
-    Optional<MissingEntries> lost,
+    List<MissingEntries> lost,
     long resumeAtMicros,
     List<OwnerRead> ownerReads,
     List<LaneRemains.Leftover> leftovers,
@@ -40,8 +41,9 @@ record SalvagePlan(
     return new SalvagePlan(
         in.natural(),
         in.varint(),
+        in.bool(),
         in.varint(),
-        in.list(MissingEntries::read).stream().findFirst(),
+        in.list(MissingEntries::read),
         Micros.read(in),
         in.list(one -> new OwnerRead(one.natural(), one.natural(), Range.read(one), one.bool())),
         in.list(
@@ -53,8 +55,9 @@ record SalvagePlan(
   WireWriter writeTo(WireWriter out) {
     out.varint(lane)
         .varint(kept)
+        .bool(isKeptCold)
         .varint(term)
-        .list(lost.stream().toList(), (to, entries) -> entries.writeTo(to))
+        .list(lost, (to, entries) -> entries.writeTo(to))
         .int64(resumeAtMicros)
         .list(
             ownerReads,
@@ -70,5 +73,9 @@ record SalvagePlan(
                     .varint(one.upTo())
                     .bool(one.isCommitted()));
     return uncommitted.writeTo(out).int64(proposalsFromMicros);
+  }
+
+  boolean needsColdStore() {
+    return isKeptCold || leftovers.stream().anyMatch(one -> one.node() == LaneRemains.COLD_STORE);
   }
 }

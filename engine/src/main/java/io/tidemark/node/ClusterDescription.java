@@ -8,6 +8,7 @@ import io.tidemark.history.SeriesKind;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.loss.LossRecord;
 import io.tidemark.loss.LossRecords;
+import io.tidemark.loss.RecordsNotice;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -22,6 +23,11 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
 
   public static ClusterDescription read(WireReader in) {
     return new ClusterDescription(in.string(), Layout.read(in), LossRecords.read(in));
+  }
+
+  /** What its writer would tell a peer. */
+  RecordsNotice asNotice() {
+    return new RecordsNotice(losses, layout.history());
   }
 
   @Override
@@ -55,7 +61,7 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
             .filter(ending -> ending.lane() == series.number())
             .forEach(ending -> cuts.add(new Epoch.Cut(ending.sinceMicros(), ending.kept())));
       } else if (!record.endings().isEmpty()) {
-        cuts.add(new Epoch.Cut(timeOf(record), archivesUntilMicros(record)));
+        cuts.add(new Epoch.Cut(timeOf(record), archiveUntilMicros(record, series.number())));
       }
     }
     return new Epoch(cuts);
@@ -63,17 +69,19 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
 
   /**
    * A stored window had all its events when it became final, so it is better than one that is
-   * computed from what is left. It must go only if the ended lanes can take events for it again.
+   * computed from what is left. So all stay that the record has counted. Owners compute later ones,
+   * so an upload that has come since must go. If the record was made without the store, a window
+   * goes only if the ended lanes can take events for it again.
    */
-  private long archivesUntilMicros(LossRecord record) {
+  private long archiveUntilMicros(LossRecord record, int partition) {
     long resumedAtMicros =
         record.endings().stream()
             .mapToLong(ending -> ending.start().boundary().frontierMicros())
             .min()
             .orElseThrow();
-    return Math.min(
-        Micros.NEVER,
-        Math.max(record.unknownFromMicros(), layout.settings().windowOf(resumedAtMicros)));
+    long countedMicros =
+        record.cold().endOf(partition).orElse(layout.settings().windowOf(resumedAtMicros));
+    return Math.min(Micros.NEVER, Math.max(record.unknownFromMicros(), countedMicros));
   }
 
   private static long timeOf(LossRecord record) {

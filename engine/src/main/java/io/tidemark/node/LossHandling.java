@@ -90,7 +90,8 @@ final class LossHandling {
                     silent,
                     stranded.isEmpty() ? 0 : host.layout().holdersPerLane() - heard.size())
                 .or(() -> listConflict(heard.keySet()))
-                .or(() -> clockConflict(seen)),
+                .or(() -> clockConflict(seen))
+                .or(agreement::coldProblem),
             agreement.records());
     if (loss.allows(word)) {
       if (isNewWord) {

@@ -5,15 +5,24 @@ import io.tidemark.history.Ranges;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.time.Micros;
+import java.util.function.IntToLongFunction;
 
 /**
  * All that an owner knows of the losses that operators have accepted.
  *
  * @param missingFromLanes feeds step over lost entries, whose events had an {@code earliest} in
  *     these times. Archives may still have those events
+ * @param coldBeforeMicros for each partition, where its windows in the cold store ended at the last
+ *     loss. They may have events that no lane has
  */
-public record AcceptedLosses(IncompleteWindows incomplete, Ranges missingFromLanes) {
+public record AcceptedLosses(
+    IncompleteWindows incomplete, Ranges missingFromLanes, IntToLongFunction coldBeforeMicros) {
   public static final AcceptedLosses NONE = new AcceptedLosses(IncompleteWindows.NONE, Ranges.NONE);
+
+  /** For a cluster without a cold store. */
+  AcceptedLosses(IncompleteWindows incomplete, Ranges missingFromLanes) {
+    this(incomplete, missingFromLanes, partition -> Micros.BEGINNING);
+  }
 
   /**
    * The windows that are final with events that no lane has. They can be copied, but not computed.
@@ -29,6 +38,7 @@ public record AcceptedLosses(IncompleteWindows incomplete, Ranges missingFromLan
 
   /** As they bear on a shard that has all events before that time. */
   AcceptedLosses from(long timeMicros) {
-    return new AcceptedLosses(incomplete, missingFromLanes.within(timeMicros, Micros.NEVER));
+    return new AcceptedLosses(
+        incomplete, missingFromLanes.within(timeMicros, Micros.NEVER), coldBeforeMicros);
   }
 }

@@ -96,7 +96,7 @@ final class PartitionGroup extends ShardGroup {
   @Override
   void beforeFeeding() {
     AcceptedLosses losses = context.losses();
-    if (!losses.missingFromLanes().isEmpty()) {
+    if (!losses.missingFromLanes().isEmpty() || !losses.incomplete().isEmpty()) {
       tellAll(shard -> shard.allowFor(losses));
     }
   }

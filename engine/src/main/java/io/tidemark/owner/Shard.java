@@ -322,6 +322,7 @@ final class Shard {
 
   /**
    * Its feeds will step over lost entries, so it must not compute the finals that rest on those.
+   * Nor those that the cold store had at a loss, since it might have fewer events for them.
    */
   void allowFor(AcceptedLosses losses) {
     AcceptedLosses ahead = losses.from(fedBeforeMicros);
@@ -330,6 +331,10 @@ final class Shard {
           .missEventsBefore(
               ahead.missingFromLanes().end(),
               ahead.onlyInArchives(context.partition, context.settings).end());
+      long coldBeforeMicros = losses.coldBeforeMicros().applyAsLong(context.partition);
+      if (coldBeforeMicros > fedBeforeMicros) {
+        open.state().missEventsBefore(Micros.BEGINNING, coldBeforeMicros);
+      }
     }
   }
 

@@ -69,7 +69,8 @@ class LossRecordsTest {
         window(1),
         Micros.NEVER,
         Micros.BEGINNING,
-        KnownChanges.NONE);
+        KnownChanges.NONE,
+        ColdWindows.NONE);
   }
 
   private static IncompleteWindows window(int second) {

@@ -22,11 +22,14 @@ import java.util.stream.Stream;
 
 /** What is left of one lane on the nodes that have answered, and whether it can go on with that. */
 public final class LaneRemains {
+  /** Stands for a node's number where a copy is the cold store's. It is the last to be read. */
+  public static final int COLD_STORE = Integer.MAX_VALUE;
+
   /**
    * Where a lane is ended.
    *
    * @param kept the last entry that stays
-   * @param source a node that has that entry, unless none is kept
+   * @param source a node that has that entry, unless none is kept or only the cold store has it
    * @param fromMicros no later entry had an event with an earlier {@code earliest}
    * @param isExact whether that is the very frontier of the kept entry, and not just a lower bound
    */
@@ -79,7 +82,8 @@ public final class LaneRemains {
         seen.stream()
             .filter(entry -> entry.generation() == configuration.generation())
             .anyMatch(entry -> !best.covers(new LogPosition(entry.term(), entry.number())));
-    if (lacksOne && membership.configuration().exists() && !isStranded()) {
+    boolean endsBeforeStore = best.number() < copy(COLD_STORE).committed();
+    if ((lacksOne || endsBeforeStore) && membership.configuration().exists() && !isStranded()) {
       StoredLane furthest =
           configuration.voters().stream()
               .map(this::copy)
@@ -108,7 +112,8 @@ public final class LaneRemains {
       // A lane is founded only with all of its holders, since any may know of an earlier life.
       boolean lacksHolder =
           configuration.voters().stream().anyMatch(node -> named.contains(node) || isGone(node));
-      return isJoining() ? lacksHolder && !isGone(lane) : lacksHolder || named.isEmpty();
+      return copy(COLD_STORE).committed() > 0
+          || (isJoining() ? lacksHolder && !isGone(lane) : lacksHolder || named.isEmpty());
     }
     return !configuration.isQuorum(node -> !isGone(node))
         || isRolledBack()
@@ -156,13 +161,18 @@ public final class LaneRemains {
             .filter(node -> copy(node).present().contains(kept - 1))
             .min(
                 Comparator.comparing((Integer node) -> !configuration.hasVoter(node))
+                    .thenComparing(node -> node == COLD_STORE)
                     .thenComparing(node -> -copy(node).present().size()))
             .orElseThrow();
     if (kept < limit || !isRolledBack()) {
       fromMicros = Math.min(fromMicros, withTimes(Range.at(kept)).fromMicros());
     }
     boolean isExact = !isRolledBack() && copy(source).committed() == kept;
-    return new Cut(kept, OptionalInt.of(source), fromMicros, isExact);
+    return new Cut(
+        kept,
+        source == COLD_STORE ? OptionalInt.empty() : OptionalInt.of(source),
+        fromMicros,
+        isExact);
   }
 
   /** Whatever the copies have beyond a cut. An entry in which they agree is named only once. */

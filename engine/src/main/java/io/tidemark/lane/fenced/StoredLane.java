@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.history.Boundary;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.time.Micros;
@@ -46,6 +47,23 @@ public record StoredLane(
         LogPosition.START,
         LogPosition.START,
         List.of());
+  }
+
+  /** The cold store's copy. It has no vote, so its terms don't matter. */
+  public static StoredLane inColdStore(
+      int lane, long removed, Boundary committed, long last, List<MissingEntries> holes) {
+    return new StoredLane(
+        lane,
+        LaneMembership.NONE,
+        false,
+        false,
+        0,
+        removed,
+        committed.position(),
+        committed.frontierMicros(),
+        new LogPosition(0, last),
+        LogPosition.START,
+        holes);
   }
 
   public static StoredLane read(WireReader in) {

@@ -1,0 +1,144 @@
+package io.tidemark.loss;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.history.Boundary;
+import io.tidemark.history.ClusterTimes;
+import io.tidemark.history.ColdCopy;
+import io.tidemark.history.ColdStore;
+import io.tidemark.history.Coverage;
+import io.tidemark.history.Ranges;
+import io.tidemark.history.SeriesId;
+import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.fenced.StoredLane;
+import io.tidemark.membership.KnownChanges;
+import io.tidemark.time.Micros;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Makes the {@link ColdReport}, once all nodes have reported. It only reads, so a full store will
+ * do. An upload that ends later is superseded by the record.
+ */
+final class ColdSurvey {
+  private final NodeParts node;
+  private final Layout layout;
+  private final ColdReads reads;
+  private final NavigableMap<Integer, StoredLane> lanes = new TreeMap<>();
+  private final NavigableMap<Integer, Ranges> windows = new TreeMap<>();
+  private ClusterTimes times = ClusterTimes.UNKNOWN;
+
+  ColdSurvey(NodeParts node, ColdReads reads) {
+    this.node = node;
+    this.reads = reads;
+    layout = node.host().layout();
+  }
+
+  /** Calls back with the store's description of the cluster, if it has one. */
+  void start(Collection<Report> reports, Consumer<Optional<RecordsNotice>> done) {
+    ColdStore store = node.history().coldStore().orElseThrow();
+    // A description is written before the manifests that vouch for it, so it is read after them.
+    Runnable describeIfComplete =
+        () -> {
+          if (lanes.size() == layout.cluster().size() && windows.size() == layout.partitions()) {
+            reads.read(() -> store.description(node.description()), done);
+          }
+        };
+    IntStream.range(0, layout.cluster().size())
+        .forEach(
+            lane -> {
+              List<Boundary> edges =
+                  reports.stream()
+                      .flatMap(report -> report.edgesOf(lane).stream())
+                      .distinct()
+                      .toList();
+              read(
+                  SeriesId.lane(lane),
+                  copy -> asDisk(lane, copy, edges),
+                  lanes,
+                  describeIfComplete);
+            });
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      read(SeriesId.archive(partition), ColdSurvey::windowsOf, windows, describeIfComplete);
+    }
+  }
+
+  /** {@code changes} are those of the description, unless they are not this cluster's any more. */
+  ColdReport report(Optional<List<Proposal>> changes) {
+    return new ColdReport(
+        List.copyOf(lanes.values()),
+        new ColdWindows(new PartitionTimes(windows), times.startedMicros()),
+        changes
+            .map(accepted -> new KnownChanges(accepted, times.describedBeforeMicros(), List.of()))
+            .orElse(KnownChanges.NONE));
+  }
+
+  private <T> void read(
+      SeriesId id, Function<ColdCopy, T> summary, Map<Integer, T> into, Runnable next) {
+    Supplier<ColdCopy> newest = node.history().coldCopy(id);
+    reads.read(
+        () -> {
+          ColdCopy copy = newest.get();
+          return Map.entry(copy.clusterTimes(), summary.apply(copy));
+        },
+        found -> {
+          times = times.and(found.getKey());
+          into.put(id.number(), found.getValue());
+          next.run();
+        });
+  }
+
+  private static Ranges windowsOf(ColdCopy archive) {
+    Coverage coverage = archive.coverage();
+    return coverage.present().with(Micros.BEGINNING, coverage.removed().position());
+  }
+
+  /** Entries that may be of another chain than the disks' count as if they were not committed. */
+  private static StoredLane asDisk(int lane, ColdCopy copy, List<Boundary> edges) {
+    Coverage coverage = copy.coverage();
+    Boundary end = endOfSharedChain(copy, edges);
+    List<MissingEntries> holes =
+        coverage.gapSpans().stream()
+            .filter(hole -> hole.end().position() <= end.position())
+            .map(
+                hole ->
+                    new MissingEntries(
+                        hole.start().position(),
+                        hole.end().position(),
+                        hole.start().frontierMicros(),
+                        hole.end().reachMicros()))
+            .toList();
+    return StoredLane.inColdStore(
+        lane, coverage.removed().position(), end, coverage.end().position(), holes);
+  }
+
+  /**
+   * The store has another chain if all of the lane's disks once went back unnoticed. It then counts
+   * only up to the last place at which it has the hash that a disk has.
+   */
+  private static Boundary endOfSharedChain(ColdCopy copy, List<Boundary> edges) {
+    Coverage coverage = copy.coverage();
+    List<Boundary> newestFirst =
+        edges.stream()
+            .filter(edge -> edge.hash().isKnown() && coverage.has(edge.position() - 1))
+            .sorted(Comparator.comparingLong(Boundary::position).reversed())
+            .toList();
+    boolean hasParted = false;
+    for (Boundary edge : newestFirst) {
+      if (!copy.boundaryAt(edge.position()).hash().contradicts(edge.hash())) {
+        return hasParted ? edge : coverage.end();
+      }
+      hasParted = true;
+    }
+    return hasParted ? coverage.removed() : coverage.end();
+  }
+}

@@ -1,0 +1,179 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.history.Boundary;
+import io.tidemark.history.Catalogs;
+import io.tidemark.history.ColdStatus;
+import io.tidemark.history.ColdStore;
+import io.tidemark.history.SeriesId;
+import io.tidemark.host.Counters;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.loss.LossRecord;
+import io.tidemark.node.ClusterDescription;
+import io.tidemark.node.DiskLoss;
+import io.tidemark.node.Node;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.SimulatedStore.Trouble;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** An accepted loss counts the cold store as one more disk that has survived. */
+@Tag("slow")
+class LossWithColdStoreTest extends LossStories {
+  private static final Map<String, String> SETTINGS =
+      Map.of("horizon", "2s", "cold", "file:/simulated", "keep_local", "1h");
+
+  @BeforeEach
+  void bootWithAStore() {
+    boot(4, Journal.SEGMENT_BYTES, SizeLimit::usual, SETTINGS);
+  }
+
+  @Test
+  void storedWindowsStayFinalAndStoredEntriesStayThoughAllTheirDisksAreLost() throws IOException {
+    int lane = laneOnOwnersOfKey();
+    long window = save(lane, "stored", 7);
+    uploadAll();
+    Boundary stored = storedEnd(SeriesId.lane(lane));
+
+    loseAndAccept(ownersOfKey());
+
+    assertFinalOnAllOwners(window, 7);
+    assertThat(endingOf(lane).kept()).isGreaterThanOrEqualTo(stored.position());
+    assertThatNewEventsBecomeFinal(lane);
+    assertThatUploadsGoOn();
+  }
+
+  /** Lanes and archives reach the store at different moments, and so do two archives. */
+  @Test
+  void aStoredWindowStaysFinalThoughTheStoreHasNeitherItsEntriesNorTheOtherPartitions() {
+    uploadAll();
+    Map<String, byte[]> earlier = new TreeMap<>(world.store().objects());
+    world.runFor(2 * SECOND);
+    long window = save(laneOnOwnersOfKey(), "stored", 7);
+    uploadAll();
+    world.machines().forEach(SimulatedMachine::crash);
+    String archive = "/" + SeriesId.archive(world.layout().partitionOf(KEY)) + "/";
+    world.store().objects().keySet().removeIf(name -> !name.contains(archive));
+    world.store().objects().putAll(earlier);
+    world.machine(strangerToKey()).start();
+
+    loseAndAccept(ownersOfKey());
+
+    assertFinalOnAllOwners(window, 7);
+    assertThatNewEventsBecomeFinal(0);
+    assertThat(consider(0, Set.of(), DiskLoss.Declaration.DRY_RUN).needsRecord()).isFalse();
+  }
+
+  @Test
+  void theRecordWaitsForAStoreThatIsDownAndSaysSo() {
+    long window = save(laneOnOwnersOfKey(), "stored", 7);
+    uploadAll();
+    world.store().suffer(Trouble.DOWN);
+
+    loseAndTell(ownersOfKey());
+    world.runFor(20 * SECOND);
+
+    assertThat(records().list()).isEmpty();
+    assertThat(consider(0, Set.of(), DiskLoss.Declaration.DRY_RUN).blocker())
+        .get()
+        .asString()
+        .contains("The simulated store does not answer");
+    world.store().suffer(Trouble.FULL);
+    world.runFor(15 * SECOND);
+    awaitWhole();
+    assertFinalOnAllOwners(window, 7);
+  }
+
+  @Test
+  void backupsGoOnFromTheEndOfTheStoreAndLearnOfTheLossesSince() {
+    world.runFor(2 * SECOND);
+    List<SimulatedDisk> backups =
+        world.machines().stream().map(one -> one.disk().snapshot()).toList();
+    loseAndAccept(ownersOfKey());
+    LossRecord first = records().list().get(0);
+    awaitEndOfLoss();
+    long window = save(0, "after the backups", 7);
+    uploadAll();
+
+    world.machines().forEach(SimulatedMachine::crash);
+    for (int node = 0; node < nodes.length; node++) {
+      world.machine(node).disk().restoreFiles(backups.get(node));
+    }
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(5 * SECOND);
+    runTheCommand(Set.of(), 9);
+    awaitWhole();
+
+    assertThat(records().list()).hasSize(2).startsWith(first);
+    assertFinalOnAllOwners(window, 7);
+    assertThatNewEventsBecomeFinal(0);
+    assertThatUploadsGoOn();
+  }
+
+  /** The store takes a manifest of a lost node only after the record was made without it. */
+  @Test
+  void anUploadThatEndsAfterTheRecordIsSuperseded() throws IOException {
+    uploadAll();
+    SeriesId archive = SeriesId.archive(world.layout().partitionOf(KEY));
+    Boundary counted = storedEnd(archive);
+    Map<String, byte[]> earlier = new TreeMap<>(world.store().objects());
+    world.runFor(2 * SECOND);
+    long window = save(laneOnOwnersOfKey(), "late", 7);
+    uploadAll();
+    Map<String, byte[]> later = new TreeMap<>(world.store().objects());
+    world.machines().forEach(SimulatedMachine::crash);
+    world.store().objects().clear();
+    world.store().objects().putAll(earlier);
+    world.store().suffer(Trouble.FULL);
+    world.machine(strangerToKey()).start();
+
+    loseAndAccept(ownersOfKey());
+    world.store().objects().putAll(later);
+    world.store().suffer(Trouble.NONE);
+
+    assertThat(storedEnd(archive).position()).isBetween(counted.position(), window);
+    assertIncomplete(window, 0);
+    assertThatUploadsGoOn();
+  }
+
+  private void uploadAll() {
+    world.runFor(4 * SECOND);
+    for (int turn = 0; turn < 3; turn++) {
+      Arrays.stream(nodes).forEach(Node::hurryUploads);
+      world.runFor(SECOND);
+    }
+  }
+
+  private Boundary storedEnd(SeriesId series) throws IOException {
+    var store = new ColdStore(world.store(), new Counters(), 0).enter(nodes[0].identity());
+    var cluster = new ClusterDescription("", world.layout(), records());
+    return Catalogs.in(store, cluster).open(series).coverage().end();
+  }
+
+  private void assertFinalOnAllOwners(long window, long sum) {
+    for (int owner : ownersOfKey()) {
+      assertThat(finalSum(window, owner)).isEqualTo(sum);
+    }
+  }
+
+  private void assertThatUploadsGoOn() {
+    long nowMicros = world.nowMicros();
+    world.runFor(30 * SECOND);
+    for (Node node : nodes) {
+      ColdStatus status = node.status().cold().orElseThrow();
+      assertThat(status.problems()).isEmpty();
+      assertThat(status.storedBeforeMicros()).isGreaterThan(nowMicros);
+    }
+  }
+}
