@@ -381,6 +381,48 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Effect"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/sql:
+    post:
+      operationId: runStatements
+      x-right: administer
+      summary: Add fields, and make and drop views. All statements take effect, or none. The answer comes once they are in force on every node.
+      description: 400 has the `line` and `column` of a fault. After 503 they may still take effect.
+      parameters:
+        - {name: Idempotency-Key, in: header, schema: {type: string}, description: "The same statements under the same key take effect only once, whichever nodes are asked."}
+      requestBody:
+        required: true
+        content: {text/plain: {schema: {type: string, example: ALTER TABLE events ADD COLUMN card STRING}}}
+      responses:
+        "200":
+          description: All fields and views.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [fields, views]
+                properties:
+                  fields: {$ref: "#/components/schemas/Fields"}
+                  views: {$ref: "#/components/schemas/Views"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/fields:
+    get:
+      operationId: listFields
+      x-right: read
+      summary: The added fields, in the order in which they were added.
+      responses:
+        "200": {description: The fields., content: {application/json: {schema: {$ref: "#/components/schemas/Fields"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/views:
+    get:
+      operationId: listViews
+      x-right: read
+      summary: The views, in the order in which they were made.
+      responses:
+        "200": {description: The views., content: {application/json: {schema: {$ref: "#/components/schemas/Views"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/members/gone:
     post:
       operationId: declareGone
@@ -670,7 +712,7 @@ components:
       description: It needs `sent` or its own stamp. With neither it is `malformed`, since a resend could count twice. A member that is null is absent.
       required: [id, key, kind]
       anyOf: [{required: [sent]}, {required: [earliest, latest]}]
-      additionalProperties: false
+      additionalProperties: {type: [string, integer, "null"], description: "A field that `ALTER TABLE` has added. Any other member makes the event `malformed`."}
       dependentRequired: {earliest: [latest], latest: [earliest]}
       properties:
         id: {$ref: "#/components/schemas/Name"}
@@ -681,6 +723,19 @@ components:
         sent: {oneOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}], description: "The time of the first attempt, the same on every resend. It must be within a horizon of the present."}
         earliest: {oneOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]}
         latest: {oneOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]}
+
+    Fields:
+      type: array
+      items: {type: object, required: [name, type], properties: {name: {type: string}, type: {enum: [STRING, BIGINT]}}}
+    Views:
+      type: array
+      items:
+        type: object
+        required: [name, sql, since]
+        properties:
+          name: {type: string}
+          sql: {type: string}
+          since: {$ref: "#/components/schemas/Time", description: Events with earlier midpoints are left out.}
 
     Receipt:
       type: object
@@ -697,7 +752,9 @@ components:
     CountedEvent:
       type: object
       required: [id, key, kind, earliest, latest, window]
+      additionalProperties: {type: [string, integer], description: An added field.}
       properties:
+        fields: {type: object, additionalProperties: {type: [string, integer]}, description: "The added fields that are named `window`, `status`, `complete_before`, `pairs` or `fields`."}
         complete_before: {$ref: "#/components/schemas/CompleteBefore"}
         id: {$ref: "#/components/schemas/Name"}
         key: {$ref: "#/components/schemas/Key"}
@@ -924,6 +981,8 @@ components:
         code: {type: string, description: "Stable: a receipt's code, or one such as `not-found`, `too-large` or `not-an-owner`."}
         detail: {type: string}
         field: {type: string, description: The parameter at fault.}
+        line: {type: integer, description: "Of a fault in SQL, counted from 1."}
+        column: {type: integer}
         looked_from: {$ref: "#/components/schemas/Time", description: "In a look-up's 404: copies that are stamped earlier were not searched."}
         final: {type: boolean, description: "In a look-up's 404: every frontier is over a horizon past `sent`, so no copy with that `sent` will ever be saved."}
         retry: {type: boolean, description: "Whether the same call may succeed later, or at another node."}

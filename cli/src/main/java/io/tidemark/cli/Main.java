@@ -19,6 +19,7 @@ import io.tidemark.cli.use.PairsCommand;
 import io.tidemark.cli.use.ReplayCommand;
 import io.tidemark.cli.use.RestoreCommand;
 import io.tidemark.cli.use.SendCommand;
+import io.tidemark.cli.use.SqlCommand;
 import io.tidemark.cli.use.StatusCommand;
 import io.tidemark.cli.use.TailCommand;
 import io.tidemark.server.runtime.SetupException;
@@ -55,6 +56,7 @@ public final class Main {
           FaultCommand.class,
           MembersCommand.class,
           ConfigureCommand.class,
+          SqlCommand.class,
           AdoptCommand.class,
           RestoreCommand.class,
           AuditCommand.class,

@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.binary.Frame;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Schema;
 import java.util.concurrent.Semaphore;
 
 /** Starts each batch's {@link BatchDelivery}, and bounds the bytes that have not settled. */
@@ -68,6 +69,10 @@ final class BatchProducer {
   /** Any thread may call it, with room reserved for the run. */
   void deliver(Destination to, byte[] run, int count, BatchListener listener) {
     loop.execute(() -> limiter.join(new BatchDelivery(this, to, run, count, listener)));
+  }
+
+  Schema schema() {
+    return nodes.layout().schema();
   }
 
   ClientLoop loop() {

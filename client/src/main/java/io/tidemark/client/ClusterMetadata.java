@@ -188,8 +188,37 @@ final class ClusterMetadata {
     }
   }
 
-  private void describe(NodeConnection connection) {
-    connection
+  /**
+   * Asks those nodes for the layout. It is done when most have answered, or after some seconds, and
+   * fails if none has.
+   */
+  CompletableFuture<Layout> askNow(int[] nodes) {
+    CompletableFuture<Layout> newest = new CompletableFuture<>();
+    int[] answers = {0};
+    for (int node : nodes) {
+      describe(forReading(node).connection())
+          .thenRun(
+              () -> {
+                if (2 * ++answers[0] > nodes.length) {
+                  newest.complete(layout);
+                }
+              });
+    }
+    loop.schedule(
+        REFRESH_PERIOD_MICROS / 2,
+        () -> {
+          if (answers[0] > 0) {
+            newest.complete(layout);
+          } else {
+            newest.completeExceptionally(
+                new TidemarkException("No node has said which fields the cluster has."));
+          }
+        });
+    return newest;
+  }
+
+  private CompletableFuture<Void> describe(NodeConnection connection) {
+    return connection
         .call(Frame.DESCRIBE, new WireWriter(), ClusterDirectory::read)
         .thenAccept(this::adopt);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.event.AddedFields;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Kind;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class EventAccumulator {
   private static final int FULL_BYTES = 128 << 10;
 
-  /** More than any event without a {@link #nameFault} can take. */
+  /** More than any event without a {@link #nameFault} can take, apart from added fields. */
   private static final int MAX_EVENT_BYTES = 640;
 
   private final BatchProducer producer;
@@ -33,26 +34,35 @@ final class EventAccumulator {
 
   CompletableFuture<Receipt> add(Event event) {
     String fault = nameFault(event);
+    fault = fault != null || event.fields().isEmpty() ? fault : producer.schema().fault(event);
     if (fault != null) {
       return refuse(Refusal.MALFORMED, fault);
     }
     if (event.kind() == Kind.SIGNAL && event.amount() != 0) {
       return refuse(Refusal.MALFORMED, "A signal has no amount. Give 0.");
     }
-    if (!producer.reserve(MAX_EVENT_BYTES)) {
+    int mostBytes =
+        MAX_EVENT_BYTES
+            + (event.fields().isEmpty() ? 0 : AddedFields.encode(event.fields()).length);
+    if (!event.fields().isEmpty() && mostBytes > producer.maxBatchBytes()) {
+      return refuse(
+          Refusal.MALFORMED, "The event's fields are too large for maxBytesInFlight. Raise that.");
+    }
+    if (!producer.reserve(mostBytes)) {
       return refuse(
           Refusal.OVERLOADED,
           "Too much is in flight, and a callback can't wait for room. Send from another thread.");
     }
     // Whole milliseconds, so that neighbours in a batch share one value on the wire.
     return append(
-        event.sent() != null ? event : event.withSent(System.currentTimeMillis() * Micros.MILLI));
+        event.sent() != null ? event : event.withSent(System.currentTimeMillis() * Micros.MILLI),
+        mostBytes);
   }
 
-  private synchronized CompletableFuture<Receipt> append(Event event) {
+  private synchronized CompletableFuture<Receipt> append(Event event, int reservedBytes) {
     int before = run.size();
     run.add(event);
-    producer.release(MAX_EVENT_BYTES - (run.size() - before));
+    producer.release(reservedBytes - (run.size() - before));
     CompletableFuture<Receipt> future = new CompletableFuture<>();
     futures.add(future);
     if (run.size() >= FULL_BYTES) {

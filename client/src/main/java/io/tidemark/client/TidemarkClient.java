@@ -4,6 +4,8 @@ import static io.tidemark.client.TidemarkException.CLOSED;
 
 import io.tidemark.binary.Frame;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Schema;
+import io.tidemark.event.AddedField;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.event.Names;
@@ -114,6 +116,37 @@ public final class TidemarkClient implements AutoCloseable {
   /** The newest layout that this client has heard of. It follows changes by itself. */
   public Layout layout() {
     return nodes.layout();
+  }
+
+  /**
+   * The cluster's fields and views, asked for now. {@link #layout} has them too, but may be a
+   * moment behind.
+   */
+  public CompletableFuture<Schema> fetchSchema() {
+    return onLoop(() -> nodes.askNow(layout().holders(homeNode()))).thenApply(Layout::schema);
+  }
+
+  /**
+   * A field that {@code ALTER TABLE} has added, for {@link Event#with} and {@link Event#get}. If
+   * this client has not heard of it, it blocks to ask the cluster, unless called on the client's
+   * own thread.
+   *
+   * @throws TidemarkException if there is no such field, or no node answers
+   */
+  public AddedField field(String name) {
+    Optional<AddedField> known = layout().schema().field(name);
+    if (known.isEmpty() && !loop.isCurrent()) {
+      try {
+        known = fetchSchema().join().field(name);
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof TidemarkException failure ? failure : e;
+      }
+    }
+    return known.orElseThrow(
+        () ->
+            new TidemarkException(
+                "Events have no field '%s'. Add it with ALTER TABLE events ADD COLUMN."
+                    .formatted(name)));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tidemark.connect;
 
 import io.tidemark.cluster.KeyHash;
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
@@ -9,6 +10,7 @@ import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -32,18 +34,29 @@ final class EventRecords {
   static final List<String> ALWAYS_READ =
       List.of("id", "key", "kind", "amount", "sent", "earliest", "latest");
 
+  /** A record that a newer schema may make an event. */
+  static final class UnknownMember extends DataException {
+    UnknownMember(String detail) {
+      super(Refusal.MALFORMED.code() + ": " + detail);
+    }
+  }
+
   private EventRecords() {}
 
   /** Throws a {@link DataException} for the dead-letter topic if the record is no event. */
   static Event toEvent(
-      SinkRecord record, Settings settings, List<String> ignored, FilingTime time) {
-    return read(record, settings, ignored::contains, time);
+      SinkRecord record, Settings settings, Schema schema, List<String> ignored, FilingTime time) {
+    return read(record, settings, schema, ignored::contains, time);
   }
 
   private static Event read(
-      SinkRecord record, Settings settings, Predicate<String> ignored, FilingTime time) {
+      SinkRecord record,
+      Settings settings,
+      Schema schema,
+      Predicate<String> ignored,
+      FilingTime time) {
     Map<Object, Object> whole = members(record.value());
-    Map<Object, Object> value = without(ignored, whole);
+    Map<Object, Object> value = without(ignored, whole, schema);
     requireUncutNumbers(RecordBytes.check(record, value, ignored), value);
     Kind kind = kind(text(value, "kind"), settings);
     Long amount = number(value, "amount");
@@ -68,7 +81,22 @@ final class EventRecords {
         amount == null ? 0 : amount,
         device,
         sent,
-        stamp);
+        stamp,
+        addedFields(value, schema));
+  }
+
+  private static List<@Nullable Object> addedFields(Map<Object, Object> value, Schema schema) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (var field : schema.fields()) {
+      Object given = value.get(field.name());
+      Object read = asNumber(given) != null ? asNumber(given) : given;
+      String fault = field.fault(read);
+      if (fault != null) {
+        throw malformed(fault);
+      }
+      values.add(read);
+    }
+    return values;
   }
 
   /**
@@ -77,7 +105,8 @@ final class EventRecords {
    */
   static @Nullable Event underLoosestSettings(SinkRecord record, Settings settings) {
     try {
-      return read(record, settings, name -> !ALWAYS_READ.contains(name), FilingTime.ARRIVAL);
+      return read(
+          record, settings, Schema.EMPTY, name -> !ALWAYS_READ.contains(name), FilingTime.ARRIVAL);
     } catch (DataException stillMalformed) {
       return null;
     }
@@ -107,12 +136,14 @@ final class EventRecords {
     return value;
   }
 
-  private static Map<Object, Object> without(Predicate<String> ignored, Map<Object, Object> whole) {
+  private static Map<Object, Object> without(
+      Predicate<String> ignored, Map<Object, Object> whole, Schema schema) {
     Map<Object, Object> members = new HashMap<>(whole);
     members.keySet().removeIf(name -> ignored.test(String.valueOf(name)));
     for (Object name : members.keySet()) {
-      if (!Event.MEMBERS.contains(String.valueOf(name))) {
-        throw malformed(
+      if (!Event.MEMBERS.contains(String.valueOf(name))
+          && schema.field(String.valueOf(name)).isEmpty()) {
+        throw new UnknownMember(
             "An event has no member '%s'. To leave it out, list it in %s."
                 .formatted(name, ConnectorOptions.IGNORE));
       }

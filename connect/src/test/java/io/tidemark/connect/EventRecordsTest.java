@@ -87,7 +87,11 @@ class EventRecordsTest {
 
     assertThat(
             EventRecords.toEvent(
-                record, Settings.DEFAULTS, List.of(), ConnectorOptions.time(defaults)))
+                record,
+                Settings.DEFAULTS,
+                io.tidemark.cluster.Schema.EMPTY,
+                List.of(),
+                ConnectorOptions.time(defaults)))
         .isEqualTo(byArrival(record, List.of()).withStamp(stamp));
   }
 
@@ -141,7 +145,8 @@ class EventRecordsTest {
   }
 
   private static Event byArrival(SinkRecord record, List<String> ignored) {
-    return EventRecords.toEvent(record, Settings.DEFAULTS, ignored, FilingTime.ARRIVAL);
+    return EventRecords.toEvent(
+        record, Settings.DEFAULTS, io.tidemark.cluster.Schema.EMPTY, ignored, FilingTime.ARRIVAL);
   }
 
   @ParameterizedTest

@@ -376,7 +376,12 @@ abstract class TaskFixture {
   }
 
   Event eventOf(SinkRecord record, List<String> ignored) {
-    return EventRecords.toEvent(record, client().layout().settings(), ignored, FilingTime.ARRIVAL);
+    return EventRecords.toEvent(
+        record,
+        client().layout().settings(),
+        client().layout().schema(),
+        ignored,
+        FilingTime.ARRIVAL);
   }
 
   boolean mayCommit(EventsTask sink, Map<TopicPartition, OffsetAndMetadata> all) {

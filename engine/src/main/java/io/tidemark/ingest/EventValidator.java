@@ -1,8 +1,10 @@
 package io.tidemark.ingest;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.AddedFields;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
+import io.tidemark.event.Field;
 import io.tidemark.event.IdCodec;
 import io.tidemark.event.Names;
 import io.tidemark.event.Receipt;
@@ -10,6 +12,7 @@ import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -24,11 +27,13 @@ final class EventValidator {
   static final int MAX_DETAILED_REFUSALS = 1_000;
 
   private final Settings settings;
+  private final List<Field> fields;
   private final Map<String, Receipt.Refused> shared = new HashMap<>();
   private int detailedRefusals;
 
-  EventValidator(Settings settings) {
+  EventValidator(Settings settings, List<Field> fields) {
     this.settings = settings;
+    this.fields = fields;
   }
 
   Receipt.@Nullable Refused judgeForm(EventCursor event) {
@@ -66,7 +71,20 @@ final class EventValidator {
               + " attempt in microseconds since the Unix epoch, as from `date +%%s000000`, and keep"
               + " it the same on every resend.");
     }
-    return null;
+    return event.fieldsLength() == 0 ? null : judgeFields(event);
+  }
+
+  private Receipt.@Nullable Refused judgeFields(EventCursor event) {
+    int position =
+        AddedFields.firstFault(event.array(), event.fieldsOffset(), event.fieldsLength(), fields);
+    if (position == fields.size()) {
+      // Its producer may have heard of a new field before this node has.
+      return refuse(
+          Refusal.UNAVAILABLE,
+          "The event has more added fields than the %d that this node knows of. Send to another node.",
+          position);
+    }
+    return position < 0 ? null : badName(fields.get(position).name(), fields.get(position).rule());
   }
 
   /**

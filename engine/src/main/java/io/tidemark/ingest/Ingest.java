@@ -164,7 +164,7 @@ public final class Ingest {
       Clock.@Nullable Reading now,
       @Nullable Stamp stamp,
       boolean saves) {
-    EventValidator rules = new EventValidator(host.layout().settings());
+    EventValidator rules = newValidator();
     long frontier = promisedMicros();
     EventCursor event = events.cursor();
     for (int position = 0; event.next(); position++) {
@@ -211,7 +211,7 @@ public final class Ingest {
     if (shuttingDown) {
       return SHUTTING_DOWN;
     }
-    EventValidator rules = new EventValidator(host.layout().settings());
+    EventValidator rules = newValidator();
     byte[] spelled = name.getBytes(StandardCharsets.UTF_8);
     if (!Names.isId(spelled, 0, spelled.length)) {
       return rules.badName("name", Names.ID_RULE);
@@ -403,6 +403,10 @@ public final class Ingest {
     return refused == null && earliest < frontier
         ? rules.frontierPassed("earliest", earliest, frontier)
         : refused;
+  }
+
+  private EventValidator newValidator() {
+    return new EventValidator(host.layout().settings(), host.layout().schema().fields());
   }
 
   private static int count(EventBatch events) {

@@ -44,7 +44,7 @@ public final class ChangeLog {
 
   private static final ChangeOutcome STALLED =
       new ChangeOutcome.Unknown(
-          "Finals are stalled or held back, and the members change only once they go on. Ask again.");
+          "Finals are stalled or held back, and the cluster changes only once they go on. Ask again.");
 
   /**
    * What a node has made of the proposals that its feeds have brought.
@@ -283,7 +283,7 @@ public final class ChangeLog {
     if (layout.version() > before) {
       host.adopt(layout);
       for (Proposal accepted : layout.history().subList(before, layout.version())) {
-        LOG.info("The members have changed: {}.", accepted.change().describe(layout.cluster()));
+        LOG.info("The cluster has changed: {}.", accepted.change().describe(layout.cluster()));
       }
       saveIfDue();
     }

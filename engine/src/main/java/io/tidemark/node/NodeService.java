@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Schema;
 import io.tidemark.event.EventBatch;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
@@ -49,6 +50,18 @@ public interface NodeService {
    * alike, or after some seconds if finals are stalled.
    */
   void propose(MemberChange change, Consumer<ChangeOutcome> done);
+
+  /**
+   * Says whether that schema has all statements that have been answered. False if this node can't
+   * tell within a second, as when it is cut off.
+   */
+  void confirmNewest(Schema schema, Consumer<Boolean> done);
+
+  /**
+   * Calls back once no node would confirm an older schema than this one's, and its views have
+   * begun. That takes a few seconds at most: it does not wait for the end of a longer window.
+   */
+  void awaitInForce(Runnable done);
 
   /**
    * Takes the operator's word that most clocks were right to jump.

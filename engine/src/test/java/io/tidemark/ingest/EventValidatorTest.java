@@ -59,7 +59,7 @@ class EventValidatorTest {
 
   @Test
   void aBatchOfBadEventsGetsOnlySoManyWordedRefusals() {
-    EventValidator rules = new EventValidator(Settings.DEFAULTS);
+    EventValidator rules = new EventValidator(Settings.DEFAULTS, List.of());
 
     List<Receipt.Refused> refusals =
         LongStream.range(0, 5_000)
@@ -116,7 +116,7 @@ class EventValidatorTest {
     run.add(event);
     EventCursor cursor = new EventCursor(run.toBytes());
     cursor.next();
-    EventValidator rules = new EventValidator(Settings.DEFAULTS);
+    EventValidator rules = new EventValidator(Settings.DEFAULTS, List.of());
     Receipt.Refused refused = rules.judgeForm(cursor);
     if (refused == null) {
       refused =

@@ -135,7 +135,7 @@ class SectionsTest {
 
   private static LaneEntry inColumns(List<Event> events) {
     EntryContent content = new EntryContent(PARTITIONS);
-    events.forEach(event -> content.events().add(partitionOf(event), event, List.of()));
+    events.forEach(event -> content.events().add(partitionOf(event), event));
     return new LaneEntry(content.writeTo(LaneEntry.header(0, 0, 0)).toBytes());
   }
 

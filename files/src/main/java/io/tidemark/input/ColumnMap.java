@@ -134,7 +134,7 @@ final class ColumnMap {
   }
 
   static String unknownFault(List<String> headers) {
-    return ("Events have no %s; their members are %s. Rename with --column NAME=HEADER, or leave"
+    return ("Events have no %s; their members are %s, and those that ALTER TABLE has added. Rename with --column NAME=HEADER, or leave"
             + " out with --ignore %s.")
         .formatted(
             quoted(headers, " or "),

@@ -10,8 +10,7 @@ public sealed interface InputRow {
 
   @Nullable String id();
 
-  /** {@code fields} has a String, a Long or null for each added field. */
-  record Sound(long line, Event event, @Nullable Object[] fields) implements InputRow {
+  record Sound(long line, Event event) implements InputRow {
     @Override
     public String id() {
       return event.id();

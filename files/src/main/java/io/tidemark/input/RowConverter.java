@@ -6,6 +6,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventDraft;
 import io.tidemark.event.Field;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,6 @@ final class RowConverter {
   private static final int SENT = Event.MEMBERS.indexOf("sent");
   private static final int EARLIEST = Event.MEMBERS.indexOf("earliest");
   private static final int LATEST = Event.MEMBERS.indexOf("latest");
-
-  /** What the decoder puts in place of bytes that are not UTF-8. */
-  private static final char REPLACEMENT = 0xFFFD;
 
   private final ColumnMap columns;
   private final InputMapping mapping;
@@ -45,7 +43,7 @@ final class RowConverter {
       String fault = draft.fault(settings.authorizationKind(), settings.signalKind());
       return fault != null
           ? new InputRow.Faulty(row.line(), draft.id(), fault)
-          : new InputRow.Sound(row.line(), draft.toEvent(settings.signalKind()), fieldValues(row));
+          : new InputRow.Sound(row.line(), withFields(draft.toEvent(settings.signalKind()), row));
     } catch (BadCell e) {
       return new InputRow.Faulty(row.line(), id(row, number), String.valueOf(e.getMessage()));
     }
@@ -81,7 +79,10 @@ final class RowConverter {
         latest);
   }
 
-  private @Nullable Object[] fieldValues(RawRow row) throws BadCell {
+  private Event withFields(Event event, RawRow row) throws BadCell {
+    if (fields.isEmpty()) {
+      return event;
+    }
     @Nullable Object[] values = new Object[fields.size()];
     for (int i = 0; i < values.length; i++) {
       Field field = fields.get(i);
@@ -92,7 +93,7 @@ final class RowConverter {
         values[i] = CellNumbers.integer(field.name(), text);
       }
     }
-    return values;
+    return event.withFields(Arrays.asList(values));
   }
 
   private @Nullable String id(RawRow row, long number) {
@@ -127,17 +128,11 @@ final class RowConverter {
     for (int i = 0; i < text.length(); i++) {
       ascii &= (char) (text.charAt(i) - 1) < 0x7F;
     }
-    if (!ascii && text.codePoints().anyMatch(RowConverter::isBroken)) {
+    if (!ascii && !Field.isWhole(text)) {
       throw new BadCell(column, text, "That is not UTF-8 text. Save the input as UTF-8.");
     } else if ((ascii ? text.length() : text.getBytes(UTF_8).length) > Field.MAX_TEXT_BYTES) {
       throw new BadCell(column, text, "It may have at most " + Field.MAX_TEXT_BYTES + " bytes.");
     }
     return text;
-  }
-
-  private static boolean isBroken(int codePoint) {
-    return codePoint == 0
-        || codePoint == REPLACEMENT
-        || Character.getType(codePoint) == Character.SURROGATE;
   }
 }

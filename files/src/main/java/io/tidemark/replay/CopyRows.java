@@ -44,7 +44,7 @@ final class CopyRows {
     Shuffle.beginGroup(out).text(event.id()).text(event.key()).flag(event.kind() == Kind.SIGNAL);
     Shuffle.endGroup(out).number(event.savedStamp().earliest()).number(event.savedStamp().latest());
     out.number(event.amount()).text(Objects.requireNonNullElse(event.device(), ""));
-    for (Object value : copy.fields()) {
+    for (Object value : event.fields()) {
       out.flag(value != null);
       if (value != null) {
         writeValue(value, out);
@@ -110,7 +110,7 @@ final class CopyRows {
     row[ViewCatalog.AMOUNT] = isSignal ? null : amount;
     row[ViewCatalog.DEVICE] = "".equals(device) ? null : device;
     for (int column = ViewCatalog.FIRST_FIELD; column < row.length; column++) {
-      row[column] = in.flag() ? read(column, in) : null;
+      row[column] = in.tail().remaining() > 0 && in.flag() ? read(column, in) : null;
     }
   }
 

@@ -80,7 +80,8 @@ final class Codecs {
   static FuzzTarget savedBatch() {
     EventColumns sample = new EventColumns();
     Stamp stamp = new Stamp(SeedSamples.WINDOW, SeedSamples.WINDOW + 9);
-    sample.add(Event.authorization("evt_1", "shop 1", -5).withStamp(stamp), List.of("EUR", 7L));
+    sample.add(
+        Event.authorization("evt_1", "shop 1", -5).withStamp(stamp).withFields(List.of("EUR", 7L)));
     sample.add(Event.authorization("00ff", "shop 22", 900).withDevice("d").withStamp(stamp));
     sample.add(Event.signal("s:1", "shop 1").withStamp(new Stamp(1, 2)));
     return wire(

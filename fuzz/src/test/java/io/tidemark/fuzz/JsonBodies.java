@@ -3,7 +3,9 @@ package io.tidemark.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Field;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.server.http.call.Problem;
@@ -21,6 +23,17 @@ import java.util.stream.Stream;
 final class JsonBodies implements FuzzTarget {
   private static final Receipts SAVED = new Receipts(new Receipt.Saved(new Stamp(1, 2)), Map.of());
 
+  private static final Schema SCHEMA =
+      new Schema(
+          1,
+          List.of(
+              new Field("card", Field.Type.STRING),
+              new Field("i", Field.Type.BIGINT),
+              new Field("earliest_known_country", Field.Type.STRING)),
+          List.of(),
+          0,
+          0);
+
   /** A body's array may be longer than it is. This must not complete a body that broke off. */
   private static final byte[] BEYOND = "1\"}]".getBytes(UTF_8);
 
@@ -35,7 +48,7 @@ final class JsonBodies implements FuzzTarget {
   }
 
   private static PostedEvents of(byte[] body, int length) {
-    return new PostedEvents(body, length, Settings.DEFAULTS, bytes -> {});
+    return new PostedEvents(body, length, Settings.DEFAULTS, SCHEMA, bytes -> {});
   }
 
   private static String outcome(Supplier<PostedEvents> parser) {
@@ -52,6 +65,8 @@ final class JsonBodies implements FuzzTarget {
   @Override
   public List<byte[]> seeds() {
     return Stream.of(
+            "[{'i':-7,'id':'a','key':'m','kind':'signal','card':'c\\u00e9','sent':1},{'id':'b','key':'m','kind':'signal','earliest_known_country':'','card':null},{'id':'c','key':'m','kind':'signal'}]",
+            "[{'id':'a','key':'m','kind':'signal','card':'a\\nb'},{'id':'b','key':'m','kind':'signal','i':100000000000},{'id':'c','key':'m','kind':'signal','i':null,'i':1},{'id':'d','key':'m','kind':'signal','card':5}]",
             "[{'id':'a1','key':'m','kind':'authorization','amount':-1250,'sent':1800000000000000}]",
             "[{'id': '00ff', 'key': 'Caf\\u00e9 \\ud83d\\ude00\\/', 'kind': 'signal', 'device': null,"
                 + " 'sent': 0}, {'kind': 'signal', 'key': 'Caf\u00e9', 'id': 'b', 'device': 'd\\\\\\''}]",

@@ -1,6 +1,7 @@
 package io.tidemark.batch;
 
 import io.tidemark.cluster.PartitionRange;
+import io.tidemark.event.AddedFields;
 import io.tidemark.event.Event;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;

@@ -1,5 +1,6 @@
 package io.tidemark.batch;
 
+import io.tidemark.event.AddedFields;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventBatch;
 import io.tidemark.event.EventCursor;
@@ -134,18 +135,13 @@ public final class EventColumns {
 
   /** Adds an event that has a stamp. */
   public void add(Event event) {
-    add(0, event, List.of());
+    add(0, event);
   }
 
-  /** Each added field is a String, a Long or null. */
-  public void add(Event event, List<? extends @Nullable Object> addedFields) {
-    add(0, event, addedFields);
-  }
-
-  public void add(int partition, Event event, List<? extends @Nullable Object> addedFields) {
+  public void add(int partition, Event event) {
     Stamp stamp = event.savedStamp();
-    if (!addedFields.isEmpty()) {
-      fields.add(AddedFields.encode(addedFields));
+    if (!event.fields().isEmpty()) {
+      fields.add(AddedFields.encode(event.fields()));
     }
     byte[] id = WireWriter.utf8(event.id());
     keys.add(WireWriter.utf8(event.key()));
@@ -212,6 +208,9 @@ public final class EventColumns {
     IdSpelling.add(
         event.flags() & EventFlags.ID_FORM, bytes, event.idOffset(), event.idLength(), ids);
     devices.add(bytes, event.deviceOffset(), event.deviceLength());
+    if (event.fieldsLength() > 0) {
+      fields.add(bytes, event.fieldsOffset(), event.fieldsLength());
+    }
     endRow(
         partition, event.flags() & EventFlags.SIGNAL, earliestMicros, latestMicros, event.amount());
   }
@@ -275,7 +274,8 @@ public final class EventColumns {
         amounts[row],
         devices.length(row) == 0 ? null : devices.text(row),
         null,
-        new Stamp(earliest[row], latest[row]));
+        new Stamp(earliest[row], latest[row]),
+        fieldsOf(row));
   }
 
   public List<Event> toEvents() {
@@ -284,7 +284,7 @@ public final class EventColumns {
 
   /** The added fields, up to the last that is not absent. */
   public List<@Nullable Object> fieldsOf(int row) {
-    return AddedFields.decode(fields, row);
+    return AddedFields.decode(fields.bytes(), fields.start(row), fields.length(row));
   }
 
   /** Whether two rows are copies of one event. */

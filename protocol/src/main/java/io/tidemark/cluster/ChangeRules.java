@@ -28,6 +28,8 @@ final class ChangeRules {
           .or(() -> survivesLess(layout, leave));
     } else if (change instanceof MemberChange.Configure configure) {
       return toConfigure(layout.tables(), configure.values());
+    } else if (change instanceof MemberChange.Define define) {
+      return layout.schema().objection(define);
     } else if (change instanceof MemberChange.Settle settle) {
       return layout.movingFrom().isPresent() && settle.version() == layout.version()
           ? Optional.empty()

@@ -6,6 +6,7 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +37,7 @@ public final class Layout {
   private final Cluster founding;
   private final List<Proposal> history;
   private final LayoutTables tables;
+  private final Schema schema;
   private final @Nullable Layout movingFrom;
   private final Cluster cluster;
   private final int[][] nodesByRegion;
@@ -53,14 +55,19 @@ public final class Layout {
 
   /** The layout of a new cluster. */
   public Layout(Cluster founding) {
-    this(founding, List.of(), LayoutTables.found(founding), null);
+    this(founding, List.of(), LayoutTables.found(founding), Schema.EMPTY, null);
   }
 
   private Layout(
-      Cluster founding, List<Proposal> history, LayoutTables tables, @Nullable Layout movingFrom) {
+      Cluster founding,
+      List<Proposal> history,
+      LayoutTables tables,
+      Schema schema,
+      @Nullable Layout movingFrom) {
     this.founding = founding;
     this.history = history;
     this.tables = tables;
+    this.schema = schema;
     this.movingFrom = movingFrom;
     cluster = tables.cluster();
     nodesByRegion = LayoutTables.activeByRegion(cluster, tables.members());
@@ -75,6 +82,28 @@ public final class Layout {
     lanesHeld = invert(tables.holders());
     partitionsOwned = invert(tables.owners());
     relays = placement().hasHubs() ? new HubRelays(this) : new FeederRelays(this, tables.rows());
+  }
+
+  /** Statements move nothing, so even thousands of them are quickly gone through at a start. */
+  private Layout(Layout before, List<Proposal> history, Schema schema) {
+    this.history = history;
+    this.schema = schema;
+    founding = before.founding;
+    tables = before.tables;
+    movingFrom = before.movingFrom;
+    cluster = before.cluster;
+    members = before.members;
+    nodesByRegion = before.nodesByRegion;
+    activeCount = before.activeCount;
+    standIns = before.standIns;
+    paths = before.paths;
+    feeders = before.feeders;
+    fedAfterMicros = before.fedAfterMicros;
+    columns = before.columns;
+    rowsOfNode = before.rowsOfNode;
+    lanesHeld = before.lanesHeld;
+    partitionsOwned = before.partitionsOwned;
+    relays = before.relays;
   }
 
   /** Why this layout would reject the change, in words for an operator. */
@@ -100,12 +129,17 @@ public final class Layout {
     List<Proposal> longer = new ArrayList<>(history);
     longer.add(proposal);
     if (proposal.change() instanceof MemberChange.Settle) {
-      return new Layout(founding, List.copyOf(longer), tables, null);
+      return new Layout(founding, List.copyOf(longer), tables, schema, null);
+    } else if (proposal.change() instanceof MemberChange.Define define) {
+      return new Layout(
+          this,
+          Collections.unmodifiableList(longer),
+          schema.after(define, proposal.timeMicros(), settings()));
     }
     LayoutTables next = Rebalancer.apply(tables, proposal);
     boolean beginsMove =
         proposal.change() instanceof MemberChange.Configure && !next.hasSameCopiesAs(tables);
-    return new Layout(founding, List.copyOf(longer), next, beginsMove ? this : movingFrom);
+    return new Layout(founding, List.copyOf(longer), next, schema, beginsMove ? this : movingFrom);
   }
 
   /** Whether another node's {@link #history} is the start of this one, or goes on from it. */
@@ -199,6 +233,16 @@ public final class Layout {
 
   public Settings settings() {
     return cluster.settings();
+  }
+
+  /** The added fields and the views. */
+  public Schema schema() {
+    return schema;
+  }
+
+  /** Whether any change but statements has been accepted. */
+  public boolean isRearranged() {
+    return version() > schema.version();
   }
 
   public Placement placement() {

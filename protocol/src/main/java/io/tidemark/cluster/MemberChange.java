@@ -1,5 +1,6 @@
 package io.tidemark.cluster;
 
+import io.tidemark.event.Field;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -9,9 +10,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * A change to a running cluster. Operators ask for {@link Join}, {@link Leave} and {@link
- * Configure}; the nodes themselves follow with {@link Activate}, {@link Retire} and {@link Settle}
- * when the work is done.
+ * A change to a running cluster. Operators ask for {@link Join}, {@link Leave}, {@link Configure}
+ * and {@link Define}; the nodes themselves follow with {@link Activate}, {@link Retire} and {@link
+ * Settle} when the work is done.
  *
  * <p>A new kind needs its bytes here, a rule in {@link ChangeRules} and an effect in {@link
  * Layout#after}. Lanes, feeds, disks and clients carry all kinds alike.
@@ -78,6 +79,28 @@ public sealed interface MemberChange {
   /** Says that every lane and partition has moved to where that version of the layout has it. */
   record Settle(int version) implements MemberChange {}
 
+  /**
+   * All that one script of SQL changes in the {@link Schema}.
+   *
+   * @param schemaVersion that of the schema which it was compiled against. No other accepts it
+   * @param request lets a repeated call be recognized. 0 if its caller gave no key
+   * @param clockMicros the time by the proposer's clock, or 0. Its views begin after that
+   * @param dropped the views whose state goes, also those that it makes anew
+   * @param views one that is still there after the drops keeps its state, and takes the new HAVING
+   */
+  record Define(
+      int schemaVersion,
+      long request,
+      long clockMicros,
+      List<Field> added,
+      List<String> dropped,
+      List<CompiledView> views)
+      implements MemberChange {
+    public Define forRequest(long request) {
+      return new Define(schemaVersion, request, clockMicros, added, dropped, views);
+    }
+  }
+
   /** In words, for a log. {@code cluster} must have all the nodes that it names. */
   default String describe(Cluster cluster) {
     if (this instanceof Join join) {
@@ -88,6 +111,10 @@ public sealed interface MemberChange {
       return leave.nodes().stream().map(cluster::name).toList() + " leaving";
     } else if (this instanceof Configure configure) {
       return configure.values() + " configured";
+    } else if (this instanceof Define define) {
+      return "fields %s added, views %s dropped and %s defined"
+          .formatted(
+              define.added().stream().map(Field::name).toList(), define.dropped(), define.views());
     } else if (this instanceof Settle) {
       return "holders and owners have moved";
     }
@@ -104,6 +131,14 @@ public sealed interface MemberChange {
       return writeNodes(out.int8(2), leave.nodes());
     } else if (this instanceof Configure configure) {
       return ClusterCodec.writeMap(out.int8(4), configure.values());
+    } else if (this instanceof Define define) {
+      return out.int8(6)
+          .varint(define.schemaVersion())
+          .int64(define.request())
+          .int64(define.clockMicros())
+          .list(define.added(), (to, one) -> to.string(one.name()).varint(one.type().ordinal()))
+          .list(define.dropped(), WireWriter::string)
+          .list(define.views(), (to, one) -> one.writeTo(to));
     } else if (this instanceof Settle settle) {
       return out.int8(5).varint(settle.version());
     }
@@ -120,6 +155,14 @@ public sealed interface MemberChange {
       case 3 -> new Retire(in.list(one -> new ClosedLane(one.natural(), one.int64())));
       case 4 -> new Configure(ClusterCodec.readMap(in));
       case 5 -> new Settle(in.natural());
+      case 6 ->
+          new Define(
+              in.natural(),
+              in.int64(),
+              in.int64(),
+              in.list(one -> new Field(one.string(), one.oneOf(Field.Type.values()))),
+              in.list(WireReader::string),
+              in.list(CompiledView::read));
       default -> throw new MalformedException("There is no change of type " + type + ".");
     };
   }

@@ -3,12 +3,17 @@ package io.tidemark.event;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.time.Stamp;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One copy of an event. {@code device}, {@code sent} and {@code stamp} may be null; a saved copy
  * always has a stamp. A signal's amount is 0.
+ *
+ * @param fields a String, a Long or null for each added field, in the order in which they were
+ *     added. Nulls at the end are left out
  */
 public record Event(
     String id,
@@ -17,7 +22,8 @@ public record Event(
     long amount,
     @Nullable String device,
     @Nullable Long sent,
-    @Nullable Stamp stamp) {
+    @Nullable Stamp stamp,
+    List<@Nullable Object> fields) {
   /** What an event may have, by the names that JSON, CSV and Kafka records use. */
   public static final List<String> MEMBERS =
       List.of("id", "key", "kind", "amount", "device", "sent", "earliest", "latest");
@@ -30,6 +36,22 @@ public record Event(
 
   /** Amounts are below this in size. */
   public static final long AMOUNT_LIMIT = 100_000_000_000L;
+
+  public Event {
+    fields = AddedFields.normal(fields);
+  }
+
+  /** Without added fields. */
+  public Event(
+      String id,
+      String key,
+      Kind kind,
+      long amount,
+      @Nullable String device,
+      @Nullable Long sent,
+      @Nullable Stamp stamp) {
+    this(id, key, kind, amount, device, sent, stamp, Collections.emptyList());
+  }
 
   /** Whether it can be an id. Such a name can also be a key or a device: see {@link Names}. */
   public static boolean isName(String name) {
@@ -50,14 +72,43 @@ public record Event(
   }
 
   public Event withDevice(String device) {
-    return new Event(id, key, kind, amount, device, sent, stamp);
+    return new Event(id, key, kind, amount, device, sent, stamp, fields);
   }
 
   public Event withSent(long sent) {
-    return new Event(id, key, kind, amount, device, sent, stamp);
+    return new Event(id, key, kind, amount, device, sent, stamp, fields);
   }
 
   public Event withStamp(Stamp stamp) {
-    return new Event(id, key, kind, amount, device, sent, stamp);
+    return new Event(id, key, kind, amount, device, sent, stamp, fields);
+  }
+
+  /** With a String or an integer for an added field, or with none if that is null. */
+  public Event with(AddedField field, @Nullable Object value) {
+    List<@Nullable Object> values = new ArrayList<>(fields);
+    while (values.size() <= field.position()) {
+      values.add(null);
+    }
+    values.set(field.position(), value);
+    return withFields(values);
+  }
+
+  /** A String or a Long, or null if it is absent. */
+  public @Nullable Object get(AddedField field) {
+    return field.position() < fields.size() ? fields.get(field.position()) : null;
+  }
+
+  public Event withFields(List<? extends @Nullable Object> values) {
+    return new Event(
+        id, key, kind, amount, device, sent, stamp, Collections.unmodifiableList(values));
+  }
+
+  /** Roughly what its added fields take on the heap. They take less when they are encoded. */
+  public int fieldsMemoryBytes() {
+    int bytes = 0;
+    for (Object value : fields) {
+      bytes += value instanceof String text ? 48 + 3 * text.length() : value == null ? 4 : 24;
+    }
+    return bytes;
   }
 }

@@ -21,6 +21,8 @@ public final class EventCursor {
   private int idLength;
   private int deviceOffset;
   private int deviceLength;
+  private int fieldsOffset;
+  private int fieldsLength;
 
   public EventCursor(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -40,6 +42,12 @@ public final class EventCursor {
       return false;
     }
     flags = in.int8();
+    fieldsLength = 0;
+    if (flags == EventFlags.FIELDS_MARK) {
+      fieldsLength = in.count();
+      fieldsOffset = in.skip(fieldsLength);
+      flags = in.int8();
+    }
     if ((flags & EventFlags.NEW_STAMP) != 0) {
       earliest = in.int64();
       latest = earliest + in.zigzag();
@@ -87,7 +95,8 @@ public final class EventCursor {
         amount,
         hasDevice() ? text(deviceOffset, deviceLength) : null,
         hasSent() ? sent : null,
-        hasStamp() ? new Stamp(earliest, latest) : null);
+        hasStamp() ? new Stamp(earliest, latest) : null,
+        AddedFields.decode(array(), fieldsOffset, fieldsLength));
   }
 
   private String text(int offset, int length) {
@@ -176,5 +185,15 @@ public final class EventCursor {
 
   public int deviceLength() {
     return deviceLength;
+  }
+
+  /** Of the {@link AddedFields}. */
+  public int fieldsOffset() {
+    return fieldsOffset;
+  }
+
+  /** 0 if it has none. */
+  public int fieldsLength() {
+    return fieldsLength;
   }
 }

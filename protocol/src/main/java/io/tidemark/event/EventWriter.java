@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
  * Writes a run of events as rows: the format of producers' batches.
  *
  * <pre>
- * flags  [earliest:int64 width:zigzag]  [sent:int64]  key id [device] [amount:zigzag]
+ * [C0 fields:bytes]  flags  [earliest:int64 width:zigzag]  [sent:int64]  key id [device] [amount:zigzag]
  * </pre>
  *
  * A stamp or a {@code sent} that repeats the one before is left out. The first event of a run
  * always spells them out, so runs can be joined end to end without being read.
  */
 public final class EventWriter {
+  private static final byte[] NO_FIELDS = {};
+
   private final WireWriter out;
   private final byte[] packedId = new byte[IdCodec.ROOM_BYTES];
   private final RowParts parts = new RowParts();
@@ -41,6 +43,7 @@ public final class EventWriter {
     parts.latest = stamp == null ? 0 : stamp.latest();
     parts.hasSent = event.sent() != null;
     parts.sent = event.sent() == null ? 0 : event.sent();
+    parts.fields.set(event.fields().isEmpty() ? NO_FIELDS : AddedFields.encode(event.fields()));
     add(
         event.kind(),
         WireWriter.utf8(event.key()),
@@ -55,6 +58,7 @@ public final class EventWriter {
     parts.hasStamp = false;
     parts.hasSent = true;
     parts.sent = sent;
+    parts.fields.length = 0;
     add(kind, key, id, device, amount);
   }
 
@@ -75,6 +79,7 @@ public final class EventWriter {
   public void add(RowParts event) {
     RowParts.Text id = event.id;
     int form = IdCodec.pack(id.bytes, id.offset, id.length, packedId, 0);
+    writeFields(event.fields.bytes, event.fields.offset, event.fields.length);
     head(
         form
             | (event.isSignal ? EventFlags.SIGNAL : 0)
@@ -98,18 +103,20 @@ public final class EventWriter {
     }
   }
 
+  private void writeFields(byte[] bytes, int offset, int length) {
+    if (length > 0) {
+      out.int8(EventFlags.FIELDS_MARK);
+      write(bytes, offset, length);
+    }
+  }
+
   private void write(byte[] name, int offset, int length) {
     out.varint(length).raw(name, offset, length);
   }
 
-  /** Copies a body, and any saved events behind it that share its stamp. They count as one. */
-  public void addStretch(int flags, long earliest, long latest, byte[] bytes, int from, int to) {
-    head((flags & EventFlags.OF_BODY) | EventFlags.STAMPED, earliest, latest, 0);
-    out.raw(bytes, from, to - from);
-  }
-
   /** Copies the cursor's event as it is, for a resend. */
   public void add(EventCursor event) {
+    writeFields(event.array(), event.fieldsOffset(), event.fieldsLength());
     head(
         event.flags() & ~(EventFlags.NEW_STAMP | EventFlags.NEW_SENT),
         event.earliest(),

@@ -1,5 +1,9 @@
 package io.tidemark.event;
 
+import io.tidemark.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
 /** A column of the table {@code events}. Its values are Strings or Longs, and null is absent. */
 public record Field(String name, Type type) {
   public enum Type {
@@ -9,4 +13,46 @@ public record Field(String name, Type type) {
 
   /** The most UTF-8 that a string may have. An integer has the limit of an amount. */
   public static final int MAX_TEXT_BYTES = 256;
+
+  public static boolean isInteger(long value) {
+    return value > -Event.AMOUNT_LIMIT && value < Event.AMOUNT_LIMIT;
+  }
+
+  /** Whether the bytes can be the value of a string. */
+  public static boolean isText(byte[] bytes, int offset, int length) {
+    return length == 0
+        || Names.isKey(bytes, offset, length)
+        || (length <= MAX_TEXT_BYTES
+            && isWhole(new String(bytes, offset, length, StandardCharsets.UTF_8)));
+  }
+
+  /** Broken text is refused, since decoders would make one value of many. */
+  public static boolean isWhole(String text) {
+    for (int i = 0, next; i < text.length(); i += Character.charCount(next)) {
+      next = text.codePointAt(i);
+      if (next == 0 || Names.isBroken(next)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Why this field can't have the value, or null. */
+  public @Nullable String fault(@Nullable Object value) {
+    boolean fits =
+        type == Type.BIGINT
+            ? value instanceof Long number && isInteger(number)
+            : value instanceof String text
+                && text.length() <= MAX_TEXT_BYTES
+                && isWhole(text)
+                && WireWriter.utf8(text).length <= MAX_TEXT_BYTES;
+    return value == null || fits ? null : "'" + name + "' must be " + rule() + ".";
+  }
+
+  /** What a value must be. */
+  public String rule() {
+    return type == Type.BIGINT
+        ? "an integer below 10^11 in size"
+        : "a string of up to 256 bytes of UTF-8, without U+0000 or U+FFFD";
+  }
 }

@@ -45,7 +45,7 @@ public final class Names {
         return "'%s' has the control character U+%04X. Leave it out.".formatted(field, next);
       } else if (next > '~') {
         ascii = false;
-        if (next == REPLACEMENT || Character.getType(next) == Character.SURROGATE) {
+        if (isBroken(next)) {
           return "'%s' has U+%04X, which shows broken text. Give UTF-8.".formatted(field, next);
         }
       }
@@ -54,6 +54,10 @@ public final class Names {
     return bytes == 0 || bytes > Event.MAX_KEY_BYTES
         ? "'%s' has %d bytes; it must have 1 to %d.".formatted(field, bytes, Event.MAX_KEY_BYTES)
         : null;
+  }
+
+  static boolean isBroken(int codePoint) {
+    return codePoint == REPLACEMENT || Character.getType(codePoint) == Character.SURROGATE;
   }
 
   public static boolean isId(byte[] bytes, int offset, int length) {

@@ -25,6 +25,10 @@ public final class RowParts {
   public final Text id = new Text();
   public final Text key = new Text();
   public final Text device = new Text();
+
+  /** As {@link AddedFields} has them. */
+  public final Text fields = new Text();
+
   public boolean isSignal;
   public boolean hasDevice;
   public boolean hasSent;

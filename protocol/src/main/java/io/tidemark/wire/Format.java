@@ -35,10 +35,12 @@ public enum Format {
   LANE_ENTRY(Scope.REPLICATED, 1, 2),
   /** Saved events in columns, within entries and feeds. */
   BATCH(Scope.REPLICATED, 1, 1),
+  /** What a view is compiled to. */
+  VIEW_PLAN(Scope.REPLICATED, 1, 1),
   HISTORY_FILE(Scope.REPLICATED, 1, 1),
   ARCHIVE_RECORD(Scope.REPLICATED, 1, 2),
 
-  EVENTS(Scope.EVERYWHERE, 1, 1),
+  EVENTS(Scope.EVERYWHERE, 1, 2),
   RESULTS(Scope.EVERYWHERE, 1, 1),
   /** The names of the settings. A build refuses a name that it does not know. */
   SETTINGS(Scope.EVERYWHERE, 1, 2),

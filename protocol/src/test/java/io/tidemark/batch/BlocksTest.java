@@ -1,7 +1,6 @@
 package io.tidemark.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.PartitionRange;
@@ -42,7 +41,7 @@ class BlocksTest {
       EventColumns all = new EventColumns();
       int variety = 1 + random.nextInt(6);
       for (int left = 1 + random.nextInt(round % 40 == 0 ? 3_000 : 40); left > 0; left--) {
-        all.add(random.nextInt(5, section.end()), anyEvent(variety), anyFields(variety));
+        all.add(random.nextInt(5, section.end()), anyEvent(variety).withFields(anyFields(variety)));
       }
       WireWriter out = new WireWriter(0);
       order.sort(all, section.first(), section.end());
@@ -69,7 +68,7 @@ class BlocksTest {
   void rowsAreGatheredWhetherOrNotTheyLieTogether() {
     EventColumns all = new EventColumns();
     for (int row = 0; row < 300; row++) {
-      all.add(anyEvent(1 + row / 50), anyFields(1 + row / 50));
+      all.add(anyEvent(1 + row / 50).withFields(anyFields(1 + row / 50)));
     }
     int[] chosen = IntStream.range(0, all.count()).filter(row -> random.nextInt(6) > 0).toArray();
     EventColumns gathered = new EventColumns();
@@ -139,15 +138,15 @@ class BlocksTest {
   void fieldsBreakTiesAfterTheDeviceWithAbsentOnesFirst() {
     Event event = Event.signal("s", "m").withStamp(new Stamp(1, 2));
     EventColumns copies = new EventColumns();
-    copies.add(event, Arrays.asList(null, null));
-    copies.add(event, Arrays.asList(null, -7L));
-    copies.add(event, Arrays.asList(null, 3L));
-    copies.add(event, List.of(""));
-    copies.add(event, List.of("aa"));
-    copies.add(event, List.of("aa", 0L));
-    copies.add(event, List.of("b"));
-    copies.add(event, List.of("\uff21"));
-    copies.add(event, List.of("\ud83d\ude00"));
+    copies.add(event.withFields(Arrays.asList(null, null)));
+    copies.add(event.withFields(Arrays.asList(null, -7L)));
+    copies.add(event.withFields(Arrays.asList(null, 3L)));
+    copies.add(event.withFields(List.of("")));
+    copies.add(event.withFields(List.of("aa")));
+    copies.add(event.withFields(List.of("aa", 0L)));
+    copies.add(event.withFields(List.of("b")));
+    copies.add(event.withFields(List.of("\uff21")));
+    copies.add(event.withFields(List.of("\ud83d\ude00")));
     copies.add(event.withDevice("d"));
     EventColumns read = SavedBatch.of(copies).toColumns();
 
@@ -159,8 +158,6 @@ class BlocksTest {
             .isEqualTo(Integer.compare(one, other));
       }
     }
-    assertThatThrownBy(() -> copies.add(event, List.of("x".repeat(257))))
-        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test
@@ -205,7 +202,7 @@ class BlocksTest {
   }
 
   private static List<Object> describe(EventColumns columns, int row) {
-    return List.of(columns.partition(row), columns.event(row), columns.fieldsOf(row));
+    return List.of(columns.partition(row), columns.event(row));
   }
 
   private static EventCursor first(byte[] rows) {

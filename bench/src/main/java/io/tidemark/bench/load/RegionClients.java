@@ -31,7 +31,7 @@ public record RegionClients(LoadPart part, TidemarkClient sender, TidemarkClient
      */
     static int nodeFor(Layout layout, int node, int tick) {
       int[] inRegion = layout.nodesIn(regionFor(layout.cluster(), node % Workload.REGIONS));
-      int place = node / Workload.REGIONS + (layout.version() == 0 ? 0 : tick);
+      int place = node / Workload.REGIONS + (layout.isRearranged() ? tick : 0);
       return inRegion.length == 0 ? node : inRegion[place % inRegion.length];
     }
 

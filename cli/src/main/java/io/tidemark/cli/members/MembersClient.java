@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -13,6 +15,8 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
@@ -111,6 +115,29 @@ public final class MembersClient {
   /** Fails by {@link Unavailable} if the first node that answers can't do it now. */
   JsonNode post(String path, JsonNode body) {
     return anyNode(url -> posting(url, path, body), false);
+  }
+
+  /**
+   * Runs statements, and says what it waits for. It tries until a node answers, and they take
+   * effect only once.
+   */
+  public JsonNode runSql(byte[] script, PrintWriter progress) {
+    String key = UUID.randomUUID().toString();
+    ObjectNode outcome = JSON.createObjectNode();
+    Function<String, HttpRequest.Builder> posting =
+        url ->
+            request(url, "/v1/sql")
+                .timeout(CHANGE_TIMEOUT)
+                .header("Content-Type", "application/sql")
+                .header("Idempotency-Key", key)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(script));
+    new RetryLoop(progress)
+        .until(
+            () -> {
+              outcome.setAll((ObjectNode) anyNode(posting, false));
+              return Optional.empty();
+            });
+    return outcome;
   }
 
   /** Calls all these nodes at once. Those that can't be reached are left out of the answers. */

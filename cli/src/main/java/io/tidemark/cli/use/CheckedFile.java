@@ -1,5 +1,6 @@
 package io.tidemark.cli.use;
 
+import io.tidemark.event.AddedFields;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.input.InputRow;
@@ -31,7 +32,6 @@ final class CheckedFile {
   }
 
   private static final long SORT_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
-  private static final Object[] NO_FIELDS = {};
 
   private final ExternalSorter byIdentity;
   private final ExternalSorter byFirstCopy;
@@ -107,6 +107,8 @@ final class CheckedFile {
       return "amount";
     } else if (!Objects.equals(a.device(), b.device())) {
       return "device";
+    } else if (!a.fields().equals(b.fields())) {
+      return "value in an added field";
     }
     return Objects.equals(a.stamp(), b.stamp()) ? null : "time";
   }
@@ -115,7 +117,10 @@ final class CheckedFile {
     Event event = row.event();
     SortKey out = new SortKey().text(event.id()).text(event.key());
     out.flag(event.kind() == Kind.SIGNAL).number(number).number(row.line());
-    out.tail().zigzag(event.amount()).optional(event.device());
+    out.tail()
+        .zigzag(event.amount())
+        .optional(event.device())
+        .bytes(AddedFields.encode(event.fields()));
     out.flag(event.sent() != null);
     if (event.sent() != null) {
       out.number(event.sent());
@@ -135,9 +140,19 @@ final class CheckedFile {
     long line = in.number();
     long amount = in.tail().zigzag();
     String device = in.tail().optional();
+    byte[] fields = in.tail().bytes();
     Long sent = in.flag() ? in.number() : null;
     Stamp stamp = in.flag() ? new Stamp(in.number(), in.number()) : null;
-    Event event = new Event(id, key, kind, amount, device, sent, stamp);
-    return new Row(number, repeats, new InputRow.Sound(line, event, NO_FIELDS));
+    Event event =
+        new Event(
+            id,
+            key,
+            kind,
+            amount,
+            device,
+            sent,
+            stamp,
+            AddedFields.decode(fields, 0, fields.length));
+    return new Row(number, repeats, new InputRow.Sound(line, event));
   }
 }

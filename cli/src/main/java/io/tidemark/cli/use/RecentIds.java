@@ -2,6 +2,7 @@ package io.tidemark.cli.use;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidemark.event.AddedFields;
 import io.tidemark.event.Event;
 import io.tidemark.time.Stamp;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -77,6 +78,7 @@ final class RecentIds {
             .hashStream()
             .putLong(event.amount())
             .putString(Objects.requireNonNullElse(event.device(), ""))
+            .putByteArray(AddedFields.encode(event.fields()))
             .putLong(stamp.earliest())
             .putLong(stamp.latest())
             .getAsLong();

@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Sends events, and resends them to other nodes until each is saved or refused.",
       "The input is CSV with a header, JSON objects or a JSON array. The columns are id, key, kind"
-          + " and amount (in cents), and if you like device, sent, earliest and latest. Any other"
+          + " and amount (in cents), and if you like device, sent, earliest, latest and the added fields. Any other"
           + " is an error, unless an option names it.",
       "A file is checked first. If a row is malformed, or rows share an id and differ, nothing is"
           + " sent. From a pipe, each row is sent or refused as it comes.",
@@ -92,7 +92,7 @@ public final class SendCommand implements Callable<Integer> {
   private boolean sendFile(
       InputStream in, InputMapping mapping, TidemarkClient client, SendReport report)
       throws IOException {
-    var rows = new SendableRows(in, mapping, client.layout().settings(), false);
+    var rows = new SendableRows(in, mapping, client.layout(), false);
     try (ScratchFolder scratch = input.newScratchFolder()) {
       var checked = new CheckedFile(scratch.path());
       var progress = new ProgressLogger(options.err());
@@ -122,7 +122,7 @@ public final class SendCommand implements Callable<Integer> {
       InputStream in, InputMapping mapping, TidemarkClient client, SendReport report)
       throws IOException {
     Settings settings = client.layout().settings();
-    var rows = new SendableRows(in, mapping, settings, true);
+    var rows = new SendableRows(in, mapping, client.layout(), true);
     var recent = new RecentIds(2 * settings.horizonMicros());
     Rows asTheyCome =
         () -> {

@@ -1,5 +1,6 @@
 package io.tidemark.cli.use;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Names;
@@ -14,7 +15,6 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +25,14 @@ final class SendableRows {
   private final Settings settings;
   private final boolean live;
 
-  SendableRows(InputStream in, InputMapping mapping, Settings settings, boolean live)
+  SendableRows(InputStream in, InputMapping mapping, Layout layout, boolean live)
       throws IOException {
-    this.settings = settings;
+    this.settings = layout.settings();
     this.live = live;
     Set<Mode> modes =
         live ? Set.of(Mode.REFUSE_UNKNOWN_COLUMNS, Mode.LIVE) : Set.of(Mode.REFUSE_UNKNOWN_COLUMNS);
     try {
-      reader = new EventReader(in, mapping, settings, List.of(), modes);
+      reader = new EventReader(in, mapping, settings, layout.schema().fields(), modes);
     } catch (IllegalArgumentException e) {
       throw nothingSent(e);
     }

@@ -28,7 +28,7 @@ class EntryDecoderTest {
       for (int i = 0; i < count; i++) {
         int partition = random.nextBoolean() ? 7 : random.nextInt(40);
         Event event = anyEvent();
-        content.events().add(partition, event, i % 50 == 9 ? List.of("EUR") : List.of());
+        content.events().add(partition, event.withFields(i % 50 == 9 ? List.of("EUR") : List.of()));
         written.computeIfAbsent(partition, first -> new ArrayList<>()).add(event);
       }
       written.values().forEach(events -> events.sort(Comparator.comparing(Event::kind)));

@@ -190,7 +190,7 @@ final class FileTamperer {
       for (int row = 0; row < events.count(); row++) {
         Event event = events.event(row);
         for (Event put : event.id().equals(id) ? replacement.apply(event) : List.of(event)) {
-          content.events().add(events.partition(row), put, List.of());
+          content.events().add(events.partition(row), put);
         }
       }
       WireWriter out =

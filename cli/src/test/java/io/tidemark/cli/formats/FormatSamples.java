@@ -8,6 +8,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
@@ -27,6 +28,7 @@ import io.tidemark.server.http.read.StreamIdSample;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import io.tidemark.views.sql.SqlChange;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.Format.Scope;
 import io.tidemark.wire.WireWriter;
@@ -53,6 +55,7 @@ final class FormatSamples {
       case CLIENT_PROTOCOL -> versionsOf(Scope.EVERYWHERE);
       case EVENTS -> hex(events().toBytes());
       case BATCH -> hex(SavedBatch.of(columns()).writeTo(new WireWriter()).toBytes());
+      case VIEW_PLAN -> hex(viewPlan());
       case RESULTS -> hex(result());
       case LANE_ENTRY -> hex(entry());
       case KEY_HASH ->
@@ -122,8 +125,22 @@ final class FormatSamples {
     var columns = new EventColumns();
     columns.addRows(events().batch());
     Event wide = Event.signal("a:b", "\u00e9".repeat(70)).withStamp(new Stamp(WINDOW, WINDOW));
-    columns.add(wide, Arrays.asList("EUR", null, -7L));
+    columns.add(wide.withFields(Arrays.asList("EUR", null, -7L)));
     return columns;
+  }
+
+  private static byte[] viewPlan() {
+    String script =
+"""
+ALTER TABLE events ADD COLUMN card STRING;
+CREATE VIEW v AS SELECT card, COUNT(*) AS n, COUNT(DISTINCT key) FILTER (WHERE device IS NULL) AS shops
+FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' MINUTE))
+WHERE card NOT IN ('b', 'a', NULL) OR amount BETWEEN -5 AND 7 AND id = key AND id <> 'x'
+GROUP BY card, window_start, window_end HAVING n > 3 AND SUM(amount) < -9 OR shops >= 2""";
+    return SqlChange.compile(script, Schema.EMPTY, Settings.DEFAULTS, WINDOW)
+        .orElseThrow()
+        .writeTo(new WireWriter())
+        .toBytes();
   }
 
   private static byte[] result() {

@@ -22,6 +22,7 @@ import io.tidemark.server.http.operate.AdminCalls;
 import io.tidemark.server.http.operate.FoundCall;
 import io.tidemark.server.http.operate.MemberCalls;
 import io.tidemark.server.http.operate.Metrics;
+import io.tidemark.server.http.operate.SqlCalls;
 import io.tidemark.server.http.operate.StatusCalls;
 import io.tidemark.server.http.operate.TimeToFinal;
 import io.tidemark.server.http.operate.WebFiles;
@@ -85,6 +86,7 @@ public final class HttpApi {
     StatusCalls status = new StatusCalls(node, engine, timeToFinal);
     AdminCalls admin = new AdminCalls(node);
     MemberCalls members = new MemberCalls(node, engine);
+    SqlCalls sql = new SqlCalls(engine);
     return List.of(
         HttpRoute.of("POST /v1/events", SEND, ingest::events).withLargeBody(),
         HttpRoute.of("PUT /v1/holds/{name}", HOLD, ingest::placeHold),
@@ -117,6 +119,9 @@ public final class HttpApi {
         HttpRoute.of("POST /v1/members/remove", ADMINISTER, members::remove),
         HttpRoute.of("POST /v1/members/gone", ADMINISTER, members::declareGone),
         HttpRoute.of("POST /v1/configure", ADMINISTER, members::configure),
+        HttpRoute.of("POST /v1/sql", ADMINISTER, sql::run).withLargeBody(),
+        HttpRoute.of("GET /v1/fields", READ, sql::fields),
+        HttpRoute.of("GET /v1/views", READ, sql::views),
         HttpRoute.of("PUT /v1/nodes/{name}/address", ADMINISTER, admin::move),
         HttpRoute.of("POST /v1/nodes/{name}/faults/{fault}", ADMINISTER, admin::passOn),
         HttpRoute.of("POST /v1/clock/accept", ADMINISTER, status::acceptClockJump),

@@ -84,7 +84,7 @@ record NodeIdentity(Layout layout, int cluster, int losses, int self, NodeEntry 
               shared, name, known, listing, newer -> newer.cluster().size() > founders);
     } else if (saved.isEmpty() && !file.removed().isEmpty()) {
       String listing = "the removed nodes " + file.removed();
-      known = awaitChangedLayout(shared, name, known, listing, newer -> newer.version() > 0);
+      known = awaitChangedLayout(shared, name, known, listing, Layout::isRearranged);
     } else if (layout.cluster().size() < file.nodes().size()) {
       // The peers that this layout names may all have left, so those in the file are asked too.
       known = askPeers(shared, name, known).orElse(known);

@@ -9,7 +9,6 @@ import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.time.Stamp;
 import java.lang.reflect.Proxy;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A joining node's lane has had two entries, and is then begun again with the same term. */
@@ -59,7 +58,7 @@ class RewrittenHistoryTest {
   private static LaneEntry entry(long frontierMicros, Event... events) {
     EntryContent content = new EntryContent(1);
     for (Event event : events) {
-      content.events().add(0, event, List.of());
+      content.events().add(0, event);
     }
     return new LaneEntry(content.writeTo(LaneEntry.header(frontierMicros, 0, 0)).toBytes());
   }

@@ -1,9 +1,12 @@
 package io.tidemark.views.sql;
 
+import static io.tidemark.event.AddedFields.MAX_FIELDS;
+
 import io.tidemark.event.Field;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.parser.impl.Token;
 
@@ -11,16 +14,17 @@ import org.apache.calcite.sql.parser.impl.Token;
 public final class SqlScript {
   public static final int MAX_LENGTH = 1 << 20;
 
-  private static final int MAX_FIELDS = 64;
   private static final int MAX_VIEWS = 256;
   private static final List<String> TIME_COLUMNS =
       List.of("sent", "earliest", "latest", "event_time", "window_start", "window_end");
 
   private final SqlTokens in;
   private final ViewLimits limits;
+  private final Consumer<String> dropped;
   private ViewCatalog catalog;
 
-  private SqlScript(String text, ViewCatalog catalog, ViewLimits limits) {
+  private SqlScript(String text, ViewCatalog catalog, ViewLimits limits, Consumer<String> dropped) {
+    this.dropped = dropped;
     in = new SqlTokens(text);
     this.catalog = catalog;
     this.limits = limits;
@@ -32,10 +36,16 @@ public final class SqlScript {
    * @throws SqlFault at the first that is wrong
    */
   public static ViewCatalog apply(String text, ViewCatalog before, ViewLimits limits) {
+    return apply(text, before, limits, name -> {});
+  }
+
+  /** The same, and tells of each view that is dropped on the way. */
+  static ViewCatalog apply(
+      String text, ViewCatalog before, ViewLimits limits, Consumer<String> dropped) {
     if (text.length() > MAX_LENGTH) {
       throw new SqlFault(1, 1, "Statements may have " + MAX_LENGTH + " characters in all.");
     }
-    return new SqlScript(text.replaceFirst("^\\uFEFF", ""), before, limits).run();
+    return new SqlScript(text.replaceFirst("^\\uFEFF", ""), before, limits, dropped).run();
   }
 
   private ViewCatalog run() {
@@ -113,5 +123,6 @@ public final class SqlScript {
       throw new SqlFault(at, "There is no view '" + name + "'. " + SqlForms.DROP);
     }
     catalog = catalog.withoutView(name);
+    dropped.accept(name);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipts;
@@ -130,6 +131,19 @@ public final class EngineGateway {
     return await((service, done) -> service.propose(change, done));
   }
 
+  public CompletableFuture<Boolean> confirmNewest(Schema schema) {
+    return await((service, done) -> service.confirmNewest(schema, done));
+  }
+
+  /** Gives this node's present schema, once that is in force on all nodes. */
+  public CompletableFuture<Schema> schemaInForce() {
+    return await(
+        (service, done) -> {
+          Schema schema = layout().schema();
+          service.awaitInForce(() -> done.accept(schema));
+        });
+  }
+
   public CompletableFuture<DiskLoss> considerGone(
       Set<Integer> nodes, DiskLoss.Declaration word, DiskLoss.Telling telling) {
     return await((service, done) -> service.considerGone(nodes, word, telling, done));
@@ -212,7 +226,7 @@ public final class EngineGateway {
     if (answer instanceof Answer.PairPage page) {
       return (page.hasEvents() ? 1_280L : 256L) * page.pairs().size();
     } else if (answer instanceof Answer.Events list) {
-      return 512L * list.events().size();
+      return list.events().stream().mapToLong(event -> 512 + event.fieldsMemoryBytes()).sum();
     } else if (answer instanceof Answer.Page page) {
       return page.block().memoryBytes();
     }

@@ -19,11 +19,14 @@ public final class Problem extends RuntimeException {
 
   private record Absence(long lookedFromMicros, Status status) {}
 
+  private record Place(int line, int column) {}
+
   private final int status;
   private final String code;
   private final Map<String, String> headers = new LinkedHashMap<>();
   private @Nullable String field;
   private @Nullable Absence absence;
+  private @Nullable Place place;
 
   public Problem(int status, String code, String detail) {
     super(detail, null, false, false);
@@ -95,6 +98,12 @@ public final class Problem extends RuntimeException {
     return this;
   }
 
+  /** Where in the body's text the fault is, counted from 1. */
+  public Problem at(int line, int column) {
+    place = new Place(line, column);
+    return this;
+  }
+
   public ObjectNode toJson() {
     ObjectNode json =
         Json.object()
@@ -111,6 +120,9 @@ public final class Problem extends RuntimeException {
     if (absence != null) {
       json.put("looked_from", absence.lookedFromMicros())
           .put("final", absence.status() == Status.FINAL);
+    }
+    if (place != null) {
+      json.put("line", place.line()).put("column", place.column());
     }
     return field == null ? json : json.put("field", field);
   }

@@ -2,12 +2,16 @@ package io.tidemark.server.http.ingest;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.AddedField;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventDraft;
+import io.tidemark.event.Field;
 import io.tidemark.event.Names;
 import io.tidemark.server.http.call.NameValidator;
 import java.io.IOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,8 @@ final class EventFields {
   private static final int MAX_NUMBER_LENGTH = String.valueOf(Long.MIN_VALUE).length();
 
   private final Settings settings;
+  private final Schema schema;
+  private final @Nullable Object[] added;
   private @Nullable String id;
   private @Nullable String key;
   private @Nullable String kind;
@@ -31,13 +37,20 @@ final class EventFields {
   /** A bit for each of {@link Event#MEMBERS} that has been read. */
   private int seen;
 
-  private EventFields(Settings settings) {
+  /** The same for the added fields. */
+  private long seenAdded;
+
+  private boolean faultIsUnknownMember;
+
+  private EventFields(Settings settings, Schema schema) {
+    this.schema = schema;
+    added = new Object[schema.fields().size()];
     this.settings = settings;
   }
 
   /** Reads the value that the parser is at, to its end, whatever it is. */
-  static EventFields read(JsonParser in, Settings settings) throws IOException {
-    EventFields fields = new EventFields(settings);
+  static EventFields read(JsonParser in, Settings settings, Schema schema) throws IOException {
+    EventFields fields = new EventFields(settings, schema);
     if (in.currentToken() != JsonToken.START_OBJECT) {
       fields.fault = "An event must be a JSON object with 'id', 'key' and 'kind'.";
       in.skipChildren();
@@ -62,9 +75,14 @@ final class EventFields {
         : draft().fault(settings.authorizationKind(), settings.signalKind());
   }
 
+  /** Whether a newer schema might find no fault. */
+  boolean faultIsUnknownMember() {
+    return faultIsUnknownMember;
+  }
+
   /** Only for fields without a {@link #fault}. */
   Event toEvent() {
-    return draft().toEvent(settings.signalKind());
+    return draft().toEvent(settings.signalKind()).withFields(Arrays.asList(added));
   }
 
   private EventDraft draft() {
@@ -74,9 +92,7 @@ final class EventFields {
   private void readField(JsonParser in, String field) throws IOException {
     int index = Event.MEMBERS.indexOf(field);
     if (index < 0) {
-      note(
-          "An event has no member '%s'. Leave it out; the members are %s."
-              .formatted(NameValidator.shortened(field), String.join(", ", Event.MEMBERS)));
+      readAdded(in, field);
       return;
     } else if ((seen & 1 << index) != 0) {
       note("'" + field + "' is given more than once.");
@@ -95,6 +111,28 @@ final class EventFields {
       case "earliest" -> earliest = number(in, field, "microseconds");
       case "latest" -> latest = number(in, field, "microseconds");
       default -> throw new IllegalStateException("No reader for the member " + field + ".");
+    }
+  }
+
+  private void readAdded(JsonParser in, String name) throws IOException {
+    AddedField known = schema.field(name).orElse(null);
+    if (known == null) {
+      if (fault == null) {
+        faultIsUnknownMember = true;
+        fault =
+            "An event has no member '%s'. Leave it out; the members are %s, and those that ALTER TABLE has added."
+                .formatted(NameValidator.shortened(name), String.join(", ", Event.MEMBERS));
+      }
+      return;
+    } else if ((seenAdded & 1L << known.position()) != 0) {
+      note("'" + name + "' is given more than once.");
+    }
+    seenAdded |= 1L << known.position();
+    if (in.currentToken() != JsonToken.VALUE_NULL) {
+      Object value =
+          known.field().type() == Field.Type.STRING ? string(in, name) : number(in, name, "units");
+      note(known.field().fault(value));
+      added[known.position()] = value;
     }
   }
 

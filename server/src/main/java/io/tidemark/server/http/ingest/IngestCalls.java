@@ -64,12 +64,17 @@ public final class IngestCalls {
         call.body().array(),
         call.body().length(),
         engine.settings(),
+        engine.layout().schema(),
         bytes -> call.lease().take(Resource.REQUEST_BYTES, bytes));
   }
 
   private CompletableFuture<List<Receipts>> submit(PostedEvents batch, HttpCall call) {
     int bodyBytes = call.body().length();
-    engine.counters().add(Refusal.MALFORMED, batch.malformedCount());
+    CompletableFuture<Void> judged =
+        (batch.hasUnknownMembers()
+                ? engine.confirmNewest(batch.schema())
+                : CompletableFuture.completedFuture(true))
+            .thenAccept(isNewest -> batch.settleRefusals(isNewest, engine.counters()));
     List<Receipts> receipts = new ArrayList<>();
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
     for (EventWriter run : batch.runs()) {
@@ -84,7 +89,7 @@ public final class IngestCalls {
                     }
                   });
     }
-    return done.thenApply(last -> receipts);
+    return done.thenCombine(judged, (last, settled) -> receipts);
   }
 
   /** A producer that has gone gets no receipts, so it must send the whole batch again anyway. */

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.Field;
 import io.tidemark.event.Names;
 import io.tidemark.event.RowParts;
 import io.tidemark.wire.LittleEndian;
 import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -28,6 +30,7 @@ final class PlainEventReader {
   private static final int EARLIEST = Event.MEMBERS.indexOf("earliest");
   private static final int LATEST = Event.MEMBERS.indexOf("latest");
   private static final int START = Event.MEMBERS.size();
+  private static final int FIRST_ADDED = START + 1;
   private static final int NEEDED = 1 << ID | 1 << KEY | 1 << KIND;
 
   /** Each member's name in quotes, its first eight bytes, and a mask of those that it has. */
@@ -56,19 +59,22 @@ final class PlainEventReader {
   private final RowParts event = new RowParts();
   private final RowParts.Text kind = new RowParts.Text();
   private final long[] numbers = new long[NAMES.length];
+  private final PlainFields added;
   private int at;
 
   /**
    * A producer writes all its events alike. So after each member, and at the start, this remembers
    * the bytes that last led to the next value, such as {@code , "key": }, and whose value that was.
    */
-  private final Lead[] leads = new Lead[START + 1];
+  private final Lead[] leads;
 
   /** Up to 16 bytes, as two words and their masks. */
   private record Lead(
       long first, long firstMask, long second, long secondMask, int length, int member) {}
 
-  PlainEventReader(byte[] body, int length, Settings settings) {
+  PlainEventReader(byte[] body, int length, Settings settings, List<Field> fields) {
+    added = new PlainFields(fields);
+    leads = new Lead[FIRST_ADDED + fields.size()];
     this.body = body;
     end = length;
     authorizationKind = plainKind(settings.authorizationKind());
@@ -128,8 +134,20 @@ final class PlainEventReader {
   private boolean readMembers() {
     int seen = 0;
     int given = 0;
+    long seenAdded = 0;
+    long givenAdded = 0;
     int member = START;
     while ((member = readLead(member)) >= 0) {
+      if (member >= FIRST_ADDED) {
+        long bit = 1L << (member - FIRST_ADDED);
+        boolean isNull = peek() == 'n' && take(NULL);
+        if ((seenAdded & bit) != 0 || !(isNull || readAdded(member - FIRST_ADDED))) {
+          return false;
+        }
+        seenAdded |= bit;
+        givenAdded |= isNull ? 0 : bit;
+        continue;
+      }
       if ((seen & 1 << member) != 0) {
         return false;
       }
@@ -140,6 +158,10 @@ final class PlainEventReader {
         return false;
       }
       given |= 1 << member;
+    }
+    event.fields.length = 0;
+    if (givenAdded != 0) {
+      added.encode(givenAdded, event.fields);
     }
     return take('}') && (given & NEEDED) == NEEDED && finish(given);
   }
@@ -202,7 +224,7 @@ final class PlainEventReader {
     return Arrays.equals(body, kind.offset, kind.offset + kind.length, name, 0, name.length);
   }
 
-  /** Its place in {@link Event#MEMBERS}, or -1. */
+  /** Its place in {@link Event#MEMBERS}, or that of an added field after those, or -1. */
   private int readName() {
     skipSpace();
     long word = LittleEndian.getLongOrLess(body, at);
@@ -213,6 +235,11 @@ final class PlainEventReader {
         }
         at += NAMES[member].length;
         return member;
+      }
+    }
+    for (int position = 0; position < added.names.length; position++) {
+      if (take(added.names[position])) {
+        return FIRST_ADDED + position;
       }
     }
     return -1;
@@ -230,10 +257,20 @@ final class PlainEventReader {
       return readString(event.id) && Names.isId(body, event.id.offset, event.id.length);
     } else if (member == KEY || member == DEVICE) {
       RowParts.Text name = member == KEY ? event.key : event.device;
-      return (readString(name) || (peek() == '\\' && readEscaped(name)))
-          && Names.isKey(name.bytes, name.offset, name.length);
+      return readText(name) && Names.isKey(name.bytes, name.offset, name.length);
     }
-    return member == KIND ? readString(kind) : readNumber(member);
+    return member == KIND ? readString(kind) : readNumber(numbers, member);
+  }
+
+  private boolean readAdded(int position) {
+    RowParts.Text text = added.texts[position];
+    return added.isText[position]
+        ? readText(text) && (text.length == 0 || Names.isKey(text.bytes, text.offset, text.length))
+        : readNumber(added.integers, position) && Field.isInteger(added.integers[position]);
+  }
+
+  private boolean readText(RowParts.Text into) {
+    return readString(into) || (peek() == '\\' && readEscaped(into));
   }
 
   /** If it fails, it is at a backslash within the string, or else at the end of the body. */
@@ -290,7 +327,7 @@ final class PlainEventReader {
     return peek() == '"' && take('"');
   }
 
-  private boolean readNumber(int member) {
+  private boolean readNumber(long[] into, int index) {
     boolean negative = peek() == '-';
     int start = negative ? at + 1 : at;
     long value = 0;
@@ -304,7 +341,7 @@ final class PlainEventReader {
       }
     }
     at = Math.min(next, end);
-    numbers[member] = negative ? -value : value;
+    into[index] = negative ? -value : value;
     return at > start && at - start <= MAX_DIGITS && (body[start] != '0' || at - start == 1);
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import io.tidemark.batch.ByteColumn;
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
@@ -11,12 +12,14 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.event.RowParts;
+import io.tidemark.host.Counters;
 import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
 import io.tidemark.server.http.call.NameValidator;
 import io.tidemark.server.http.call.Problem;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +52,13 @@ public final class PostedEvents {
 
   private static final int FEW_UNUSUAL = 16;
 
+  private static final Receipt MEMBER_MAY_BE_NEW =
+      new Receipt.Refused(
+          Refusal.UNAVAILABLE,
+          "The event has a member that this node does not know, and the node may have missed an ALTER TABLE. Send to another node.");
+
   private final Settings settings;
+  private final Schema schema;
   private final LongConsumer charge;
   private final byte[] body;
   private final int length;
@@ -58,6 +67,7 @@ public final class PostedEvents {
   private final ByteColumn ids = new ByteColumn();
 
   private final Map<Integer, Receipt> malformed = new HashMap<>();
+  private final BitSet withUnknownMember = new BitSet();
   private final List<EventWriter> runs = new ArrayList<>();
   private long neededBytes;
   private long chargedBytes;
@@ -67,10 +77,12 @@ public final class PostedEvents {
    *
    * @param charge is told of the memory that the events and their receipts take, and may throw
    */
-  public PostedEvents(byte[] body, int length, Settings settings, LongConsumer charge) {
+  public PostedEvents(
+      byte[] body, int length, Settings settings, Schema schema, LongConsumer charge) {
     this.body = body;
     this.length = length;
     this.settings = settings;
+    this.schema = schema;
     this.charge = charge;
   }
 
@@ -86,7 +98,7 @@ public final class PostedEvents {
   /** False if the body is not valid JSON, or not an array of plain events, or mostly such. */
   private boolean readPlainly(boolean takesUnusual) {
     startOver();
-    PlainEventReader in = new PlainEventReader(body, length, settings);
+    PlainEventReader in = new PlainEventReader(body, length, settings, schema.fields());
     if (!in.take('[')) {
       return false;
     }
@@ -97,7 +109,7 @@ public final class PostedEvents {
         requireRoom();
         run().add(event);
         ids.add(body, event.id.offset - 1, event.id.length + 2);
-        charge(EVENT_BYTES);
+        charge(EVENT_BYTES + event.fields.length);
       } else if (!takesUnusual
           || ++unusual > FEW_UNUSUAL + ids.count() / UNUSUAL_ONE_IN
           || !readUnusual(in)) {
@@ -114,7 +126,7 @@ public final class PostedEvents {
     }
     try (JsonParser element = Json.FACTORY.createParser(body, start, in.position() - start)) {
       element.nextToken();
-      add(EventFields.read(element, settings));
+      add(EventFields.read(element, settings, schema));
       return element.nextToken() == null;
     } catch (IOException broken) {
       // A reading of the whole body says where.
@@ -162,6 +174,7 @@ public final class PostedEvents {
   private void startOver() {
     ids.truncate(0);
     malformed.clear();
+    withUnknownMember.clear();
     runs.clear();
     neededBytes = 0;
   }
@@ -174,7 +187,7 @@ public final class PostedEvents {
             null, "The body must be a JSON array of events. Put even a single one in [ ].");
       }
       while (in.nextToken() != JsonToken.END_ARRAY) {
-        add(EventFields.read(in, settings));
+        add(EventFields.read(in, settings, schema));
       }
       if (in.nextToken() != null) {
         throw Problem.malformed(null, "The body goes on after its array. Nothing was saved.");
@@ -187,8 +200,11 @@ public final class PostedEvents {
     String fault = fields.fault();
     if (fault != null) {
       malformed.put(ids.count(), new Receipt.Refused(Refusal.MALFORMED, fault));
+      withUnknownMember.set(ids.count(), fields.faultIsUnknownMember());
     } else {
-      run().add(fields.toEvent());
+      Event event = fields.toEvent();
+      run().add(event);
+      charge(event.fieldsMemoryBytes());
     }
     String id = fields.id();
     byte[] echoed =
@@ -224,8 +240,22 @@ public final class PostedEvents {
     return runs;
   }
 
-  int malformedCount() {
-    return malformed.size();
+  Schema schema() {
+    return schema;
+  }
+
+  boolean hasUnknownMembers() {
+    return !withUnknownMember.isEmpty();
+  }
+
+  /** Counts the refusals made here. An unknown member is malformed only under the newest schema. */
+  void settleRefusals(boolean schemaIsNewest, Counters counters) {
+    int doubtful = schemaIsNewest ? 0 : withUnknownMember.cardinality();
+    if (doubtful > 0) {
+      withUnknownMember.stream().forEach(position -> malformed.put(position, MEMBER_MAY_BE_NEW));
+      counters.add(Refusal.UNAVAILABLE, doubtful);
+    }
+    counters.add(Refusal.MALFORMED, (long) malformed.size() - doubtful);
   }
 
   /** Puts the receipts of the runs, and the refusals made here, back in the producer's order. */

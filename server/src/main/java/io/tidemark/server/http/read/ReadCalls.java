@@ -301,20 +301,7 @@ public final class ReadCalls {
   }
 
   private ObjectNode toJson(Event event) {
-    ObjectNode json =
-        Json.object()
-            .put("id", event.id())
-            .put("key", event.key())
-            .put("kind", settings.nameOf(event.kind()));
-    if (event.kind() == Kind.AUTHORIZATION) {
-      json.put("amount", event.amount());
-    }
-    if (event.device() != null) {
-      json.put("device", event.device());
-    }
-    return json.put("earliest", event.savedStamp().earliest())
-        .put("latest", event.savedStamp().latest())
-        .put("window", event.savedStamp().window(settings.windowMicros()));
+    return EventJson.of(event, engine.layout());
   }
 
   private static String nameOf(Grade grade) {

@@ -1,0 +1,116 @@
+package io.tidemark.node;
+
+import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Schema;
+import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
+import io.tidemark.membership.ChangeLog;
+import io.tidemark.time.Stamp;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Makes statements take effect on all nodes before they are answered, without waiting for a node
+ * that is down. A node relies on its schema only while it has judged all changes up to a few
+ * seconds ago: its lease. So an answer need only wait until each other node has the change, or has
+ * lost its lease.
+ *
+ * <p>Only refusals rest on this: no saved event and no result does. Use it on the node's loop.
+ */
+final class SchemaLease {
+  static final long LEASE_MICROS = 3 * Timing.REFRESH_MICROS;
+
+  private final Host host;
+  private final Clock clock;
+  private final ChangeLog changes;
+  private final ClusterSurvey survey;
+  private List<Consumer<Boolean>> waiting = new ArrayList<>();
+  private boolean asking;
+
+  SchemaLease(Host host, Clock clock, ChangeLog changes, ClusterSurvey survey) {
+    this.host = host;
+    this.clock = clock;
+    this.changes = changes;
+    this.survey = survey;
+  }
+
+  /** See {@link NodeService#confirmNewest}. */
+  void confirmNewest(Schema schema, Consumer<Boolean> done) {
+    Consumer<Boolean> unlessChanged =
+        sure -> done.accept(sure && schema.version() == host.layout().schema().version());
+    Stamp now = clock.trusted();
+    if (now != null && changes.knownBeforeMicros() > now.latest() - LEASE_MICROS) {
+      unlessChanged.accept(true);
+    } else {
+      waiting.add(unlessChanged);
+      askHolders();
+    }
+  }
+
+  /** A hold or a stall ends every node's lease, and typing errors should still be called that. */
+  private void askHolders() {
+    if (asking || waiting.isEmpty()) {
+      return;
+    }
+    List<Consumer<Boolean>> asked = waiting;
+    waiting = new ArrayList<>();
+    asking = true;
+    int[] holders = host.layout().holders(host.self());
+    survey.ask(
+        holders,
+        2 * Timing.ROUND_TRIP_MICROS,
+        seen -> {
+          boolean sure =
+              2 * seen.size() > holders.length
+                  && versions(seen).allMatch(theirs -> theirs <= host.layout().version());
+          asking = false;
+          asked.forEach(done -> done.accept(sure));
+          askHolders();
+        });
+  }
+
+  /** See {@link NodeService#awaitInForce}. */
+  void awaitInForce(Runnable done) {
+    check(host.layout(), host.loop().nowMicros() + LEASE_MICROS, done);
+  }
+
+  private void check(Layout layout, long leasesEndMicros, Runnable done) {
+    Runnable again =
+        () ->
+            host.loop()
+                .schedule(Timing.HEARTBEAT_MICROS, () -> check(layout, leasesEndMicros, done));
+    long leftMicros = leasesEndMicros - host.loop().nowMicros();
+    if (leftMicros <= 0) {
+      done.run();
+    } else if (!haveBegun(layout.schema())) {
+      again.run();
+    } else {
+      survey.all(
+          seen -> {
+            if (versions(seen).filter(theirs -> theirs >= layout.version()).count()
+                >= host.layout().members().length) {
+              done.run();
+            } else {
+              again.run();
+            }
+          });
+    }
+  }
+
+  /** Whether an event that is stamped now enters each of the views. */
+  private boolean haveBegun(Schema schema) {
+    long passedMicros =
+        Math.max(
+            changes.knownBeforeMicros(),
+            clock.passedMicros() - host.layout().settings().maxUncertaintyMicros() / 2);
+    return schema.views().stream().allMatch(view -> view.newest().fromMicros() <= passedMicros);
+  }
+
+  private static IntStream versions(Collection<PeerStatus> seen) {
+    return seen.stream().mapToInt(one -> one.copies().layoutVersion());
+  }
+}

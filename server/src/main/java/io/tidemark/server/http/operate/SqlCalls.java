@@ -1,0 +1,178 @@
+package io.tidemark.server.http.operate;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.cluster.ChangeOutcome;
+import io.tidemark.cluster.KeyHash;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Schema;
+import io.tidemark.event.Refusal;
+import io.tidemark.server.http.call.EngineGateway;
+import io.tidemark.server.http.call.HttpCall;
+import io.tidemark.server.http.call.HttpReply;
+import io.tidemark.server.http.call.Json;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.views.sql.SqlChange;
+import io.tidemark.views.sql.SqlFault;
+import io.tidemark.views.sql.SqlScript;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Runs statements, and lists the fields and views that they have made. */
+public final class SqlCalls {
+  /** The parser recurses deeply, and a node's other threads may have small stacks. */
+  private static final long STACK_BYTES = 8 << 20;
+
+  /** Its one thread is there only while statements come. */
+  private static final Executor COMPILER =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          job -> {
+            Thread thread = new Thread(null, job, "sql", STACK_BYTES);
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  /**
+   * @param request 0 if the call has no {@code Idempotency-Key}
+   */
+  private record Script(HttpCall call, String text, long request) {}
+
+  private final EngineGateway engine;
+
+  public SqlCalls(EngineGateway engine) {
+    this.engine = engine;
+  }
+
+  public CompletableFuture<HttpReply> views(HttpCall call) {
+    return HttpReply.json(viewsOf(engine.layout().schema())).now();
+  }
+
+  public CompletableFuture<HttpReply> fields(HttpCall call) {
+    return HttpReply.json(fieldsOf(engine.layout().schema())).now();
+  }
+
+  public CompletableFuture<HttpReply> run(HttpCall call) {
+    if (call.body().length() > SqlScript.MAX_LENGTH) {
+      throw Problem.tooLarge(
+          "Statements may have " + SqlScript.MAX_LENGTH + " bytes in all. Run fewer at a time.");
+    }
+    String text = new String(call.body().array(), 0, call.body().length(), StandardCharsets.UTF_8);
+    if (text.indexOf(0xFFFD) >= 0) {
+      throw Problem.malformed(null, "The body must be SQL, as text in UTF-8.");
+    }
+    String key = call.header("Idempotency-Key");
+    return save(new Script(call, text, key == null ? 0 : KeyHash.hash(key + "\n" + text) | 1))
+        .thenCompose(saved -> engine.schemaInForce())
+        .thenApply(
+            schema -> {
+              ObjectNode json = Json.object();
+              json.set("fields", fieldsOf(schema));
+              json.set("views", viewsOf(schema));
+              return HttpReply.json(json);
+            });
+  }
+
+  /**
+   * Of scripts that were compiled against one schema, one is accepted, and the others start over.
+   */
+  private CompletableFuture<Void> save(Script script) {
+    Layout layout = engine.layout();
+    if (script.request() != 0
+        && layout.history().stream()
+            .anyMatch(
+                one ->
+                    one.change() instanceof MemberChange.Define done
+                        && done.request() == script.request())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return engine
+        .confirmNewest(layout.schema())
+        .thenCompose(
+            isNewest ->
+                isNewest
+                    ? compileAndPropose(script, layout)
+                    : startOverOr(
+                        script,
+                        layout,
+                        Problem.refused(
+                            Refusal.UNAVAILABLE,
+                            "This node may not know of the newest statements. Ask another node.")));
+  }
+
+  private CompletableFuture<Void> compileAndPropose(Script script, Layout layout) {
+    return engine
+        .call(service -> service.readLatest().orElse(0))
+        .thenApplyAsync(nowMicros -> compile(script, layout, nowMicros), COMPILER)
+        .thenCompose(
+            change ->
+                change
+                    .map(engine::propose)
+                    .orElseGet(
+                        () ->
+                            CompletableFuture.completedFuture(new ChangeOutcome.Accepted(layout))))
+        .thenCompose(
+            outcome -> {
+              if (outcome instanceof ChangeOutcome.Rejected rejected) {
+                return startOverOr(script, layout, ChangeProposals.objection(rejected.detail()));
+              } else if (outcome instanceof ChangeOutcome.Unknown unknown) {
+                throw Problem.refused(
+                    Refusal.UNAVAILABLE,
+                    unknown.detail()
+                        + " The statements may still take effect. Under one Idempotency-Key they do so only once.");
+              }
+              return CompletableFuture.completedFuture(null);
+            });
+  }
+
+  private CompletableFuture<Void> startOverOr(Script script, Layout compiledFor, Problem problem) {
+    if (engine.layout().schema().version() == compiledFor.schema().version()) {
+      throw problem;
+    }
+    return save(script);
+  }
+
+  private static Optional<MemberChange.Define> compile(
+      Script script, Layout layout, long nowMicros) {
+    if (script.call().isOver()) {
+      throw Problem.refused(Refusal.UNAVAILABLE, "The caller has gone.");
+    }
+    try {
+      return SqlChange.compile(script.text(), layout.schema(), layout.settings(), nowMicros)
+          .map(change -> change.forRequest(script.request()));
+    } catch (SqlFault fault) {
+      throw Problem.malformed(null, String.valueOf(fault.getMessage()))
+          .at(fault.line(), fault.column());
+    }
+  }
+
+  private static ArrayNode fieldsOf(Schema schema) {
+    ArrayNode list = Json.object().arrayNode();
+    schema
+        .fields()
+        .forEach(
+            field -> list.addObject().put("name", field.name()).put("type", field.type().name()));
+    return list;
+  }
+
+  private static ArrayNode viewsOf(Schema schema) {
+    ArrayNode list = Json.object().arrayNode();
+    for (Schema.SavedView view : schema.views()) {
+      list.addObject()
+          .put("name", view.name())
+          .put("sql", view.newest().view().sql())
+          .put("since", view.sinceMicros());
+    }
+    return list;
+  }
+}

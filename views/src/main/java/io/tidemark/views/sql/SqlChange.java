@@ -1,0 +1,91 @@
+package io.tidemark.views.sql;
+
+import io.tidemark.cluster.CompiledView;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Schema;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Field;
+import io.tidemark.time.Micros;
+import io.tidemark.views.AlertRule;
+import io.tidemark.views.View;
+import io.tidemark.views.ViewCatalog;
+import io.tidemark.views.ViewCodec;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Compiles a script for a cluster into one change, so that all of it takes effect, or none. */
+public final class SqlChange {
+  private static final long MAX_SIZE_MICROS = 24 * 3_600 * Micros.SECOND;
+
+  private SqlChange() {}
+
+  /**
+   * It may take a second, so it is not for a node's loop.
+   *
+   * @param clockMicros the present, or 0
+   * @return empty if the script changes nothing
+   * @throws SqlFault at the first statement that is wrong
+   */
+  public static Optional<MemberChange.Define> compile(
+      String text, Schema schema, Settings settings, long clockMicros) {
+    List<View> old =
+        schema.views().stream().map(saved -> ViewCodec.decode(saved.newest().view())).toList();
+    Set<String> everDropped = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    ViewCatalog after =
+        SqlScript.apply(
+            text,
+            new ViewCatalog(schema.fields(), old),
+            new ViewLimits(settings.windowMicros(), MAX_SIZE_MICROS),
+            everDropped::add);
+    List<Field> added = after.fields().subList(schema.fields().size(), after.fields().size());
+    List<String> dropped =
+        old.stream()
+            .filter(
+                view ->
+                    everDropped.contains(view.name())
+                        || after.views().stream().noneMatch(next -> keepsState(view, next)))
+            .map(View::name)
+            .toList();
+    List<CompiledView> views =
+        after.views().stream()
+            .filter(view -> everDropped.contains(view.name()) || !hasSaved(schema, view))
+            .map(ViewCodec::encode)
+            .toList();
+    if (added.isEmpty() && dropped.isEmpty() && views.isEmpty()) {
+      return Optional.empty();
+    }
+    var change = new MemberChange.Define(schema.version(), 0, clockMicros, added, dropped, views);
+    // Its proposer looks for it among the accepted ones, so it must equal what is read back.
+    return Optional.of(
+        (MemberChange.Define)
+            MemberChange.read(new WireReader(change.writeTo(new WireWriter()).toBytes())));
+  }
+
+  private static boolean hasSaved(Schema schema, View view) {
+    return schema.views().stream()
+        .anyMatch(saved -> saved.newest().view().sql().equals(view.sql()));
+  }
+
+  private static boolean keepsState(View old, View next) {
+    return old.name().equalsIgnoreCase(next.name())
+        && withoutHaving(old).equals(withoutHaving(next));
+  }
+
+  private static CompiledView withoutHaving(View view) {
+    return ViewCodec.encode(
+        new View(
+            "",
+            "",
+            view.hop(),
+            view.where(),
+            view.keyColumns(),
+            view.aggregates().subList(0, view.valueNames().size()),
+            view.valueNames(),
+            AlertRule.never(),
+            Set.of()));
+  }
+}

@@ -1,0 +1,120 @@
+package io.tidemark.views.sql;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.cluster.Schema;
+import io.tidemark.cluster.Settings;
+import io.tidemark.views.LiveView;
+import io.tidemark.views.LiveViews;
+import io.tidemark.views.ViewCatalog;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SqlChangeTest {
+  private static final String CARD = "ALTER TABLE events ADD COLUMN card STRING;";
+
+  private final LiveViews live = new LiveViews();
+  private Layout layout = new Layout(Cluster.standard(1, Settings.DEFAULTS));
+
+  @Test
+  void aViewIsReadBackAsItWasCompiled() {
+    String script =
+        CARD
+            + view(
+                "card IN ('b', 'a', NULL) OR NOT (amount BETWEEN -5 AND 7 AND device IS NULL)",
+                "n > 3 AND SUM(amount) FILTER (WHERE key <> 'x') <= -9 OR COUNT(DISTINCT key) >= 2");
+    run(script, 5 * SECOND + 1);
+
+    Layout read = Layout.read(new WireReader(layout.writeTo(new WireWriter()).toBytes()));
+
+    assertThat(read.schema()).isEqualTo(layout.schema());
+    assertThat(live.of(read.schema()).get(0).newest())
+        .isEqualTo(
+            SqlScript.apply(script, ViewCatalog.EMPTY, new ViewLimits(1, Long.MAX_VALUE))
+                .views()
+                .get(0));
+    assertThat(only().sinceMicros()).isEqualTo(6 * SECOND);
+  }
+
+  @Test
+  void theDeepestConditionIsReadBack() {
+    run(CARD + view("NOT ".repeat(950) + "card IS NOT NULL", "n > 1"), 0);
+
+    assertThat(only().newest().takes(new Object[] {"i", "k", "signal", null, null, "c"})).isTrue();
+  }
+
+  @Test
+  void onlyANewHavingKeepsTheState() {
+    run(CARD + view("amount > 0", "n > 1"), 0);
+    run(view("amount > 0", "SUM(amount) > 5"), 7 * SECOND);
+    assertThat(List.of(only().id(), only().sinceMicros())).containsExactly(1L, SECOND);
+    assertThat(only().at(8 * SECOND).sql()).endsWith("n > 1");
+    assertThat(only().at(9 * SECOND).sql()).endsWith("> 5");
+
+    run(view("amount > 1", "n > 1"), 9 * SECOND);
+    assertThat(List.of(only().id(), only().sinceMicros())).containsExactly(2L, 10 * SECOND);
+    assertThat(
+            SqlChange.compile(view("amount > 1", "n > 1"), layout.schema(), layout.settings(), 0))
+        .isEmpty();
+
+    run("DROP VIEW V;" + view("amount > 1", "n > 1"), 11 * SECOND);
+    assertThat(List.of(only().id(), only().sinceMicros())).containsExactly(3L, 12 * SECOND);
+    run("DROP VIEW v", 12 * SECOND);
+    assertThat(live.of(layout.schema())).isEmpty();
+  }
+
+  @Test
+  void aViewBeginsAfterTheClockOfAHeldLaneButWithinAHorizon() {
+    String script = CARD + view("amount > 0", "n > 1");
+    for (long[] times : new long[][] {{4, 5}, {9_999, 31}}) {
+      var change = SqlChange.compile(script, layout.schema(), layout.settings(), times[0] * SECOND);
+      Schema schema = layout.after(new Proposal(0, 1, change.orElseThrow())).schema();
+      assertThat(schema.views().get(0).sinceMicros()).isEqualTo(times[1] * SECOND);
+    }
+  }
+
+  @Test
+  void ofTwoScriptsForOneSchemaTheLaterIsRejected() {
+    MemberChange later = compile("ALTER TABLE events ADD COLUMN score BIGINT");
+    run(CARD, 0);
+
+    assertThat(layout.objection(later)).contains(Schema.OVERTAKEN);
+  }
+
+  @Test
+  void limitsAreStated() {
+    assertThatThrownBy(
+            () -> compile(CARD + view("amount > 0", "n > 1").replace("'1' SECOND", "'25' HOURS")))
+        .isInstanceOf(SqlFault.class)
+        .hasMessageContaining("at most");
+    String padded = "/*" + " ".repeat(Schema.MAX_CHANGE_BYTES) + "*/ amount > 0";
+    assertThat(layout.objection(compile(CARD + view(padded, "n > 1"))).orElseThrow())
+        .contains("the limit is 262144");
+  }
+
+  private static String view(String where, String having) {
+    return "CREATE OR REPLACE VIEW v AS SELECT card, COUNT(*) AS n FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)) WHERE %s GROUP BY card, window_start, window_end HAVING %s;"
+        .formatted(where, having);
+  }
+
+  private MemberChange compile(String script) {
+    return SqlChange.compile(script, layout.schema(), layout.settings(), 0).orElseThrow();
+  }
+
+  private void run(String script, long timeMicros) {
+    layout = layout.after(new Proposal(timeMicros, 1, compile(script)));
+  }
+
+  private LiveView only() {
+    assertThat(live.of(layout.schema())).hasSize(1);
+    return live.of(layout.schema()).get(0);
+  }
+}
