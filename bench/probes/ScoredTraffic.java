@@ -70,6 +70,7 @@ final class ScoredTraffic {
   private final Map<Cell, Long> savedCents = new ConcurrentHashMap<>();
   private final Set<Map.Entry<Cell, Long>> finalCents = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Times> staleness = new AtomicReference<>(new Times());
+  private final Set<Long> windowsWithResends = ConcurrentHashMap.newKeySet();
   private final long began = now();
 
   ScoredTraffic(ClientConfig config, int hotPerSecond) throws IOException {
@@ -99,6 +100,7 @@ final class ScoredTraffic {
   private void produce() {
     int nodes = producer.layout().cluster().size();
     for (long sent = 0; ; LockSupport.parkNanos(5_000_000)) {
+      long sentAt = now();
       for (long due = (now() - began) * perSecond / SECOND; sent < due; sent++) {
         String key = drawKey();
         long cents = sent % 2 * (sent % 9_973);
@@ -110,6 +112,7 @@ final class ScoredTraffic {
             .send((int) (sent / 2 % nodes), event)
             .thenAccept(
                 receipt -> {
+                  noteIfSlow(sentAt);
                   if (cents > 0 && isChecked(key) && receipt instanceof Receipt.Saved saved) {
                     savedCents.merge(new Cell(key, saved.stamp().window(SECOND)), cents, Long::sum);
                   }
@@ -151,6 +154,16 @@ final class ScoredTraffic {
       }
     }
     staleness.get().add(now() - oldestLacking);
+  }
+
+  /** An event that was sent again may count in another window than its receipt names. */
+  private void noteIfSlow(long sentAt) {
+    long now = System.currentTimeMillis() * 1_000;
+    for (long time = sentAt - SECOND;
+        now - sentAt > SECOND / 2 && time < now + 2 * SECOND;
+        time += SECOND) {
+      windowsWithResends.add(time / SECOND * SECOND);
+    }
   }
 
   Times takeStaleness() {
@@ -196,8 +209,8 @@ final class ScoredTraffic {
     }
   }
 
-  /** An event that was sent twice may count in an earlier window than its receipt names. */
   boolean finalsWereRight() {
+    finalCents.removeIf(read -> windowsWithResends.contains(read.getKey().window()));
     long wrong =
         finalCents.stream()
             .filter(read -> !read.getValue().equals(savedCents.getOrDefault(read.getKey(), 0L)))

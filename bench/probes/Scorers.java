@@ -34,6 +34,7 @@ public final class Scorers {
   private static final long SECOND = 1_000_000;
   private static final int SECONDS = Integer.getInteger("seconds", 10);
   private static final int FLOOD_READS = 2_000;
+  private static final int FLOOD_RESULTS = 500_000;
 
   private final List<JsonNode> nodes = new ArrayList<>();
   private final List<URI> nearNodes = new ArrayList<>();
@@ -73,7 +74,7 @@ public final class Scorers {
     int keys = Integer.parseInt(words[2]);
     int last = Integer.parseInt(words[3]);
     double gapMicros = floods ? 0 : 1e6 * keys / Integer.parseInt(words[1]);
-    int mostOpen = floods ? FLOOD_READS : 50_000;
+    int mostOpen = floods ? Math.min(FLOOD_READS, FLOOD_RESULTS / keys / last) : 50_000;
     Semaphore room = new Semaphore(mostOpen);
     ScoredTraffic.Times took = new ScoredTraffic.Times();
     AtomicInteger failed = new AtomicInteger();

@@ -156,6 +156,11 @@ public final class Join {
     }
   }
 
+  /** The highest {@code latest} of the key's authorizations; {@code BEGINNING} if it has none. */
+  public long lastLatest(int key) {
+    return Math.max(Micros.BEGINNING, spans[key * WIDTH + TO] - withinMicros);
+  }
+
   public PairCounts of(int key) {
     int at = key * WIDTH;
     return sums[at + 2] == 0

@@ -40,6 +40,14 @@ public interface Host {
   /** A new queue for blocking work, whose results come back on {@code replyOn}. */
   Worker worker(String name, Loop replyOn);
 
+  /**
+   * For a worker's job that answers a read. It runs the result between its steps and after the
+   * last, which waits for as long as reads are over their share of the cores.
+   */
+  default Runnable beginRead() {
+    return () -> {};
+  }
+
   ClockSource clock();
 
   /** For {@link #loop} only. It differs at each start, so it can make ids for this run. */

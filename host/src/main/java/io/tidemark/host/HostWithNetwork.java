@@ -63,6 +63,11 @@ public record HostWithNetwork(Host real, Network network) implements Host {
   }
 
   @Override
+  public Runnable beginRead() {
+    return real.beginRead();
+  }
+
+  @Override
   public ClockSource clock() {
     return real.clock();
   }

@@ -89,6 +89,11 @@ public record PacedHost(Host real, Loop loop) implements Host {
   }
 
   @Override
+  public Runnable beginRead() {
+    return real.beginRead();
+  }
+
+  @Override
   public ClockSource clock() {
     return real.clock();
   }

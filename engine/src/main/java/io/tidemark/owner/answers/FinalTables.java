@@ -4,12 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Timing;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.owner.state.PartitionView;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.WindowView;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultBlock;
 import io.tidemark.window.HashedResults;
+import io.tidemark.window.KeyNames;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class FinalTables {
   /** The table of a larger block is made by a job, since it takes over a millisecond. */
   private static final int MOST_BYTES_ON_LOOP = 512 << 10;
+
+  /** What a table takes, with the shortest keys. */
+  private static final int MOST_TIMES_ITS_BLOCK = 3;
 
   private static final class Kept {
     final HashedResults table;
@@ -55,7 +66,7 @@ final class FinalTables {
     WindowFinals finals =
         view == null ? WindowFinals.none(state.partition(), window) : requireNonNull(view.finals());
     if (finals.oneBlock().isEmpty()
-        || finals.sizeBytes() > Math.min(MOST_BYTES_ON_LOOP, limitBytes() / 3)) {
+        || finals.sizeBytes() > Math.min(MOST_BYTES_ON_LOOP, limitBytes() / MOST_TIMES_ITS_BLOCK)) {
       return null;
     }
     HashedResults table = new HashedResults(finals.oneBlock().get(), context.host.tableHash());
@@ -63,8 +74,48 @@ final class FinalTables {
     return table;
   }
 
+  KeyNames namesOf(List<String> keys) {
+    return new KeyNames(keys, context.host.tableHash());
+  }
+
+  /** For a job that reads those keys, in windows up to that one. */
+  Maker maker(long newestWindow, List<String> keys) {
+    return new Maker(KeyFilter.only(keys), isRecent(newestWindow) ? roomBytes() : 0);
+  }
+
+  /** Makes tables in a job. Those that it makes first get the room. */
+  final class Maker {
+    final KeyFilter wanted;
+    private final Map<Long, HashedResults> made = new TreeMap<>();
+    private long roomBytes;
+
+    private Maker(KeyFilter wanted, long roomBytes) {
+      this.wanted = wanted;
+      this.roomBytes = roomBytes;
+    }
+
+    /** It has all the window's keys if there is room to keep it, and otherwise the wanted ones. */
+    HashedResults tableOf(WindowFinals finals, Archive archive) throws DamagedException {
+      Optional<ResultBlock> all =
+          finals.filter(archive, KeyFilter.ALL, roomBytes / MOST_TIMES_ITS_BLOCK);
+      if (all.isEmpty()) {
+        return new HashedResults(
+            finals.filter(archive, wanted, Long.MAX_VALUE).orElseThrow(), archive.hash());
+      }
+      HashedResults table = new HashedResults(all.get(), archive.hash());
+      made.put(finals.window(), table);
+      roomBytes -= table.memoryBytes();
+      return table;
+    }
+
+    /** On the loop, once the job is over. */
+    void keepAll() {
+      made.forEach(FinalTables.this::keep);
+    }
+  }
+
   /** The oldest windows give way, since fewer reads reach back to them. */
-  void keep(long window, HashedResults table) {
+  private void keep(long window, HashedResults table) {
     if (byWindow.putIfAbsent(window, new Kept(table)) == null) {
       account.add(table.memoryBytes());
     }
@@ -74,14 +125,14 @@ final class FinalTables {
     sweepLater();
   }
 
-  boolean isRecent(long window) {
+  private boolean isRecent(long window) {
     return window
         >= state.finalBeforeMicros()
             - state.settings().horizonMicros()
             - state.settings().windowMicros();
   }
 
-  long roomBytes() {
+  private long roomBytes() {
     return limitBytes() - account.bytes();
   }
 

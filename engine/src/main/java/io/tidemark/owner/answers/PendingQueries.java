@@ -122,8 +122,8 @@ public final class PendingQueries {
     changes = new ChangeAnswers(this, state, context.loop, self, incarnation);
 
     tables = new FinalTables(context, state);
-    keys = new KeyAnswers(this, state, self);
-    totals = new TotalsAnswers(this, state, tables, context.host);
+    keys = new KeyAnswers(this, state, tables, context.loop, self);
+    totals = new TotalsAnswers(this, state, tables, self);
     events = new EventAnswers(this, state);
     lists = new EventLists(this, state, context.loop);
   }
@@ -171,7 +171,7 @@ public final class PendingQueries {
     version.release();
   }
 
-  private void enqueue(PendingQuery pending) {
+  void enqueue(PendingQuery pending) {
     stopSleeping(pending);
     pending.queue = queueOf(pending, lineFor(pending));
     pending.queue.waiting.add(pending);
@@ -581,7 +581,8 @@ public final class PendingQueries {
       ShardJobs.Reading<T> reading,
       Consumer<T> done) {
     boolean isLong = isInLongTurn(pending, LongTurn.Stage.BEGINNING);
-    StepLimit steps = new StepLimit(List.of(pending), isLong ? StepLimit.NONE : SHORT_JOB_EVENTS);
+    StepLimit steps =
+        new StepLimit(context.host, List.of(pending), isLong ? StepLimit.NONE : SHORT_JOB_EVENTS);
     ShardJobs.Reading<Runnable> job =
         steps.around(reading, done, () -> putOffAsLong(pending, ifLong));
     if (isLong) {
@@ -603,7 +604,7 @@ public final class PendingQueries {
     Runnable again = () -> sharing.stream().filter(each -> !each.hasEnded()).forEach(this::enqueue);
     jobs.tryToRead(
         sharing.get(0).readsCold ? ShardJobs.Line.COLD : ShardJobs.Line.SEARCH,
-        new StepLimit(sharing, StepLimit.NONE).around(reading, done, () -> {}),
+        new StepLimit(context.host, sharing, StepLimit.NONE).around(reading, done, () -> {}),
         ending(
             queue,
             outcome -> {
@@ -620,7 +621,8 @@ public final class PendingQueries {
     start(
         pending,
         line,
-        new StepLimit(List.of(pending), StepLimit.NONE).around(reading, done, () -> {}),
+        new StepLimit(context.host, List.of(pending), StepLimit.NONE)
+            .around(reading, done, () -> {}),
         () -> {});
   }
 

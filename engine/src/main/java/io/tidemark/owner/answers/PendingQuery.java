@@ -56,6 +56,9 @@ public final class PendingQuery {
   /** What a search that it shared with other look-ups has shown. Null until it has been in one. */
   @Nullable SharedSearch searched;
 
+  /** What a count that it shared has come to, until its next turn. */
+  SharedCounts.@Nullable Counted counted;
+
   /** It has started again since {@code keep} removed the earlier windows. */
   long knownRemovedBeforeMicros = Long.MIN_VALUE;
 

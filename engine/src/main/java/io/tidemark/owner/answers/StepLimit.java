@@ -1,18 +1,24 @@
 package io.tidemark.owner.answers;
 
+import io.tidemark.host.Host;
 import io.tidemark.owner.state.ShardJobs;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Stops a job between two pages, once its readers have gone or it has read too many events. */
+/**
+ * Paces a job between two pages, and stops it there once its readers have gone or it has read too
+ * many events.
+ */
 final class StepLimit {
   static final long NONE = Long.MAX_VALUE;
 
+  private final Host host;
   private final List<PendingQuery> readers;
   private long eventsLeft;
   private volatile boolean stopped;
 
-  StepLimit(List<PendingQuery> readers, long events) {
+  StepLimit(Host host, List<PendingQuery> readers, long events) {
+    this.host = host;
     this.readers = readers;
     this.eventsLeft = events;
   }
@@ -21,13 +27,20 @@ final class StepLimit {
   <T> ShardJobs.Reading<Runnable> around(
       ShardJobs.Reading<T> reading, Consumer<T> done, Runnable ifStopped) {
     return archive -> {
+      Runnable pace = host.beginRead();
       try {
         step(0);
-        archive.beforeEachStep(this::step);
+        archive.beforeEachStep(
+            events -> {
+              pace.run();
+              step(events);
+            });
         T value = reading.from(archive);
         return () -> done.accept(value);
       } catch (StoppedException e) {
         return ifStopped;
+      } finally {
+        pace.run();
       }
     };
   }

@@ -3,9 +3,8 @@ package io.tidemark.owner.answers;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Settings;
-import io.tidemark.host.Host;
-import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.WindowFinals;
@@ -20,12 +19,8 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.window.HashedResults;
 import io.tidemark.window.KeyNames;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,16 +46,16 @@ final class TotalsAnswers {
   private final PartitionView state;
   private final Settings settings;
   private final FinalTables tables;
-  private final TableHash hash;
+
   private final int self;
 
-  TotalsAnswers(PendingQueries pendingQueries, PartitionView state, FinalTables tables, Host host) {
+  TotalsAnswers(PendingQueries pendingQueries, PartitionView state, FinalTables tables, int self) {
     this.pendingQueries = pendingQueries;
     this.state = state;
     this.settings = state.settings();
     this.tables = tables;
-    this.hash = host.tableHash();
-    this.self = host.self();
+
+    this.self = self;
   }
 
   void answer(PendingQuery pending, Query.RecentTotals query) {
@@ -72,7 +67,7 @@ final class TotalsAnswers {
       pending.answer(PendingQueries.CATCHING_UP);
       return;
     }
-    KeyNames keys = new KeyNames(query.keys(), hash);
+    KeyNames keys = tables.namesOf(query.keys());
     ResultBlock[] blocks = new ResultBlock[query.last()];
     List<Unread> unread = new ArrayList<>();
     for (int place = 0; place < blocks.length; place++) {
@@ -127,8 +122,8 @@ final class TotalsAnswers {
     if (pendingQueries.putOffIfLong(pending, bytes, events)) {
       return;
     }
-    long roomBytes = tables.isRecent(query.window()) ? tables.roomBytes() : 0;
-    Job job = new Job(query, keys, pendingQueries.joinBytes(pending), roomBytes);
+    FinalTables.Maker maker = tables.maker(query.window(), query.keys());
+    long joinBytes = pendingQueries.joinBytes(pending);
     pendingQueries.read(
         pending,
         bytes,
@@ -137,13 +132,20 @@ final class TotalsAnswers {
           // The newest first, since those get the room for tables.
           for (int i = unread.size() - 1; i >= 0; i--) {
             Unread one = unread.get(i);
-            blocks[one.place()] = block(one.window(), one.stage(), job.totalsOf(one, archive));
+            PageScope scope = one.scope();
+            byte[] totals =
+                scope != null
+                    ? fromPages(one.window(), scope, maker.wanted, joinBytes, archive)
+                    : maker
+                        .tableOf(requireNonNull(one.finals().from(archive)), archive)
+                        .encodeTotals(keys);
+            blocks[one.place()] = block(one.window(), one.stage(), totals);
           }
-          return job.made;
+          return blocks;
         },
-        made -> {
-          made.forEach(tables::keep);
-          finish(pending, blocks);
+        all -> {
+          maker.keepAll();
+          finish(pending, all);
         });
   }
 
@@ -156,39 +158,11 @@ final class TotalsAnswers {
     pending.answer(new Answer.Blocks(self, List.of(blocks), end));
   }
 
-  /** Runs on a worker. */
-  private final class Job {
-    final Map<Long, HashedResults> made = new TreeMap<>();
-    private final KeyFilter filter;
-    private final KeyNames keys;
-    private final long joinBytes;
-    private long roomBytes;
-
-    Job(Query.RecentTotals query, KeyNames keys, long joinBytes, long roomBytes) {
-      this.filter = KeyFilter.only(query.keys());
-      this.keys = keys;
-      this.joinBytes = joinBytes;
-      this.roomBytes = roomBytes;
-    }
-
-    byte[] totalsOf(Unread one, Archive archive) throws IOException {
-      PageScope scope = one.scope();
-      if (scope != null) {
-        return new CountFromPages(settings, archive, one.window(), scope.pages(archive))
-            .ofMany(new CountFromPages.Wanted(filter, false, false), joinBytes, Long.MAX_VALUE)
-            .orElseThrow();
-      }
-      WindowFinals finals = requireNonNull(one.finals().from(archive));
-      // With the shortest keys, a table takes nearly three times its block.
-      Optional<ResultBlock> all = finals.filter(archive, KeyFilter.ALL, roomBytes / 3);
-      if (all.isEmpty()) {
-        ResultBlock wanted = finals.filter(archive, filter, Long.MAX_VALUE).orElseThrow();
-        return new HashedResults(wanted, hash).encodeTotals(keys);
-      }
-      HashedResults table = new HashedResults(all.get(), hash);
-      made.put(one.window(), table);
-      roomBytes -= table.memoryBytes();
-      return table.encodeTotals(keys);
-    }
+  private byte[] fromPages(
+      long window, PageScope scope, KeyFilter keys, long joinBytes, Archive archive)
+      throws DamagedException {
+    return new CountFromPages(settings, archive, window, scope.pages(archive))
+        .ofMany(new CountFromPages.Wanted(keys, false, false), joinBytes, Long.MAX_VALUE)
+        .orElseThrow();
   }
 }

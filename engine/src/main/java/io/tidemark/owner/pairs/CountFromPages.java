@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The slow path: counts a window's totals and pairs from its pages alone, wherever those lie,
@@ -84,18 +85,27 @@ public final class CountFromPages {
     this.join = new WindowJoin(settings, archive.hash());
   }
 
-  public OfKey of(String key, long limitBytes) throws DamagedException {
-    byte[] name = key.getBytes(StandardCharsets.UTF_8);
-    int keyHash = (int) archive.hash().of(key);
+  /**
+   * The results of some different keys, in their order. Unless {@code withTotals}, those are zero.
+   */
+  public List<OfKey> of(List<String> keys, boolean withTotals, long limitBytes)
+      throws DamagedException {
     WindowTotals totals = new WindowTotals(startMicros, endMicros, archive.hash());
-    totals.row(keyHash, name, 0, name.length);
-    tally(
-        totals,
-        (keys, i, hash) -> hash == keyHash && compareKey(keys, i, name) == 0,
-        false,
-        Long.MAX_VALUE);
+    for (String key : keys) {
+      byte[] name = key.getBytes(StandardCharsets.UTF_8);
+      totals.row((int) archive.hash().of(name, 0, name.length), name, 0, name.length);
+    }
+    if (withTotals) {
+      KeyChoice named =
+          (names, i, hash) ->
+              totals.keys().find(hash, names.bytes(), names.start(i), names.length(i)) >= 0;
+      tally(totals, named, false, Long.MAX_VALUE);
+    }
     join.countApart(totals, views, archive, limitBytes);
-    return new OfKey(totals.of(key), join.pairsOf(0), join.lastLatest());
+    return IntStream.range(0, keys.size())
+        .mapToObj(
+            row -> new OfKey(totals.of(keys.get(row)), join.pairsOf(row), join.lastLatest(row)))
+        .toList();
   }
 
   /**

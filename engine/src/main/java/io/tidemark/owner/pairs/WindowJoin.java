@@ -205,9 +205,9 @@ public final class WindowJoin {
     return join.of(row);
   }
 
-  /** The highest {@code latest} of the last count's authorizations; {@code BEGINNING} if none. */
-  long lastLatest() {
-    return Math.max(Micros.BEGINNING, ofAll.toMicros - settings.withinMicros());
+  /** As {@link Join#lastLatest}, of a row in the last count. */
+  long lastLatest(int row) {
+    return join.lastLatest(row);
   }
 
   private void addAuthorizations(

@@ -4,6 +4,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import io.tidemark.binary.Frame;
+import io.tidemark.server.runtime.CallScheduler;
 import io.tidemark.server.runtime.NodeContext;
 import java.util.Objects;
 

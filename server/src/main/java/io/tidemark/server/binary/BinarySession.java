@@ -12,6 +12,7 @@ import io.tidemark.binary.Welcome;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.LimitException;
 import io.tidemark.server.limits.Resource;
+import io.tidemark.server.runtime.CallScheduler;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Permission;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +47,13 @@ final class BinarySession extends ByteToMessageDecoder {
 
   /** The calls that wait for their turn on the node's loop, with their frames. */
   private final Queue<Runnable> unserved = new ConcurrentLinkedQueue<>();
+
+  /**
+   * The same for asks, and for what withdraws them. Only the first has a place with the scheduler.
+   */
+  private final Queue<Runnable> unservedReads = new ConcurrentLinkedQueue<>();
+
+  private final AtomicInteger readTurnsOwed = new AtomicInteger();
 
   private boolean magicRead;
   private boolean closing;
@@ -143,8 +152,16 @@ final class BinarySession extends ByteToMessageDecoder {
     BinaryCalls greeted = calls;
     if (greeted != null) {
       client.begin(whole.array());
-      unserved.add(() -> greeted.serve(type, call, whole, held));
-      scheduler.submit(greeted.caller(), this::serveNext);
+      Runnable serve = () -> greeted.serve(type, call, whole, held);
+      if (type == Frame.ASK || type == Frame.CANCEL) {
+        unservedReads.add(serve);
+        if (readTurnsOwed.getAndIncrement() == 0) {
+          queueForRead(greeted.caller());
+        }
+      } else {
+        unserved.add(serve);
+        scheduler.submit(greeted.caller(), () -> serveNext(unserved));
+      }
     } else if (type == Frame.HELLO) {
       greet(whole);
     } else {
@@ -152,8 +169,20 @@ final class BinarySession extends ByteToMessageDecoder {
     }
   }
 
-  private void serveNext() {
-    Runnable call = unserved.poll();
+  /** So a token's connections take turns too. */
+  private void queueForRead(Caller caller) {
+    scheduler.submitRead(
+        caller,
+        () -> {
+          serveNext(unservedReads);
+          if (readTurnsOwed.decrementAndGet() > 0) {
+            queueForRead(caller);
+          }
+        });
+  }
+
+  private static void serveNext(Queue<Runnable> calls) {
+    Runnable call = calls.poll();
     if (call != null) {
       call.run();
     }
@@ -248,6 +277,7 @@ final class BinarySession extends ByteToMessageDecoder {
     if (client.wasEvicted()) {
       // Their room has been given to others.
       unserved.clear();
+      unservedReads.clear();
     }
     if (calls != null) {
       scheduler.submit(calls.caller(), calls::withdrawAll);

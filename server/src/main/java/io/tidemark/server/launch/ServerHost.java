@@ -17,6 +17,7 @@ import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.HaltHandler;
 import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.PoolWorker;
+import io.tidemark.server.runtime.ReadShare;
 import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.transport.PeerSetup;
 import io.tidemark.time.Loop;
@@ -162,6 +163,11 @@ final class ServerHost implements Host {
   @Override
   public Worker worker(String name, Loop replyOn) {
     return new PoolWorker(name, shared.threads().blocking(), replyOn, halt);
+  }
+
+  @Override
+  public Runnable beginRead() {
+    return ReadShare.OF_PROCESS.begin();
   }
 
   @Override

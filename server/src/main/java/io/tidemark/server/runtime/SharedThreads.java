@@ -28,8 +28,7 @@ public final class SharedThreads implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(named("background"));
 
   public SharedThreads(int nodes) {
-    int processes = Integer.getInteger("tidemark.processes", 1);
-    int cores = Math.max(1, Runtime.getRuntime().availableProcessors() / processes);
+    int cores = Math.max(1, (int) cores());
     // A busy thread batches better than two idle ones, so there are few more than cores.
     int loops = Integer.getInteger("tidemark.loops", cores + 1);
     protocol =
@@ -41,6 +40,12 @@ public final class SharedThreads implements AutoCloseable {
     http =
         new MultiThreadIoEventLoopGroup(
             Math.min(8, (cores + 1) / 2), named("http"), Sockets.ioHandlers());
+  }
+
+  /** This process's part of the machine. */
+  static double cores() {
+    return (double) Runtime.getRuntime().availableProcessors()
+        / Integer.getInteger("tidemark.processes", 1);
   }
 
   public EventLoop nextNodeLoop() {

@@ -1,6 +1,7 @@
 package io.tidemark.server.http.call;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.server.runtime.ReadShare;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -12,14 +13,13 @@ public final class JsonExecutor {
   private static final int THREADS = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
 
   /** For jobs that hold little. One that holds a body or an answer goes through {@link #of}. */
-  public static final ThreadPoolExecutor POOL =
-      new ThreadPoolExecutor(
-          THREADS,
-          THREADS,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          new DefaultThreadFactory("http-json", true));
+  public static final ThreadPoolExecutor POOL = newPool("http-json");
+
+  /** Reads have their own, so that no event and no stream waits behind a flood of them. */
+  private static final ThreadPoolExecutor READ_POOL = newPool("http-read");
+
+  /** As {@link #POOL}, within the {@link ReadShare}. */
+  public static final Executor READS = job -> READ_POOL.execute(paced(job));
 
   private static final int SMALL_BYTES = 8 << 10;
 
@@ -27,10 +27,35 @@ public final class JsonExecutor {
 
   /** Drops a job that still waits when its call is over, since nobody pays for it any more. */
   public static Executor of(HttpCall call) {
-    return job -> {
-      POOL.execute(job);
-      call.whenOver(() -> POOL.remove(job));
+    return job -> submit(POOL, call, job);
+  }
+
+  /** The same, within the {@link ReadShare}. */
+  public static Executor forRead(HttpCall call) {
+    return job -> submit(READ_POOL, call, paced(job));
+  }
+
+  private static void submit(ThreadPoolExecutor pool, HttpCall call, Runnable job) {
+    pool.execute(job);
+    call.whenOver(() -> pool.remove(job));
+  }
+
+  private static Runnable paced(Runnable job) {
+    return () -> {
+      Runnable pace = ReadShare.OF_PROCESS.begin();
+      job.run();
+      pace.run();
     };
+  }
+
+  private static ThreadPoolExecutor newPool(String name) {
+    return new ThreadPoolExecutor(
+        THREADS,
+        THREADS,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        new DefaultThreadFactory(name, true));
   }
 
   /** Handing over a small job would cost more than doing it. */

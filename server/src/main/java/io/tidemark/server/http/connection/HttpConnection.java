@@ -32,6 +32,7 @@ import io.tidemark.server.runtime.PipelineEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -264,8 +265,9 @@ public final class HttpConnection extends ChannelDuplexHandler {
       return CompletableFuture.failedFuture(rejection);
     }
     HttpCall call = requireNonNull(admitted).call();
+    Executor inTurn = isRead() ? ReadTurns.of(context.executor(), call.caller()) : Runnable::run;
     return CompletableFuture.completedFuture(call)
-        .thenCompose(admitted.endpoint()::serve)
+        .thenComposeAsync(admitted.endpoint()::serve, inTurn)
         .thenApply(chargeForBody(call));
   }
 

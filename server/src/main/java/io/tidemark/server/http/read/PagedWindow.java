@@ -104,6 +104,6 @@ final class PagedWindow implements HttpReply.Chunks {
   }
 
   private static ResultChunks chunksOf(List<ComputedBlock> blocks) {
-    return new ResultChunks(blocks, ResultJson::writeLine);
+    return ResultChunks.forRead(blocks);
   }
 }

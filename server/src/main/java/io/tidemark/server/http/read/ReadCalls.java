@@ -87,7 +87,7 @@ public final class ReadCalls {
         .thenApply(
             blocks -> {
               call.lease().take(Resource.REPLY_BYTES, ResultChunks.workingBytes(blocks));
-              return HttpReply.stream(NDJSON, new ResultChunks(blocks, ResultJson::writeLine))
+              return HttpReply.stream(NDJSON, ResultChunks.forRead(blocks))
                   .withHeaders(WindowCollector.statusHeaders(blocks));
             })
         .exceptionallyCompose(
@@ -124,7 +124,7 @@ public final class ReadCalls {
             blocks ->
                 HttpReply.of(200, NDJSON, Json.write(4096, out -> writeTop(out, blocks, limit)))
                     .withHeaders(WindowCollector.statusHeaders(blocks)),
-            JsonExecutor.of(call));
+            JsonExecutor.forRead(call));
   }
 
   public CompletableFuture<HttpReply> pairs(HttpCall call) {
@@ -149,7 +149,7 @@ public final class ReadCalls {
     return engine
         .ask(call, query)
         .thenApplyAsync(
-            answer -> toReply((Answer.PairPage) answer, this::toJson), JsonExecutor.of(call));
+            answer -> toReply((Answer.PairPage) answer, this::toJson), JsonExecutor.forRead(call));
   }
 
   public CompletableFuture<HttpReply> event(HttpCall call) {
@@ -219,7 +219,7 @@ public final class ReadCalls {
               list.events().forEach(event -> events.add(toJson(event)));
               return HttpReply.json(json.put("next", list.next()));
             },
-            JsonExecutor.of(call));
+            JsonExecutor.forRead(call));
   }
 
   private List<ComputedBlock> blocksOf(List<Answer.Blocks> answers) {

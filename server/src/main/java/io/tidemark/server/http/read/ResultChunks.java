@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Blocks as text, a little at a time. Within a block, results go in the order of their keys. */
 final class ResultChunks implements HttpReply.Chunks {
@@ -24,13 +25,23 @@ final class ResultChunks implements HttpReply.Chunks {
   private final List<ComputedBlock> all;
   private final Iterator<ComputedBlock> blocks;
   private final Format format;
+  private final Executor threads;
   private Iterator<Result> results = Collections.emptyIterator();
   private String computedBy = "";
 
   ResultChunks(List<ComputedBlock> blocks, Format format) {
+    this(blocks, format, JsonExecutor.POOL);
+  }
+
+  private ResultChunks(List<ComputedBlock> blocks, Format format, Executor threads) {
+    this.threads = threads;
     this.all = blocks;
     this.blocks = blocks.iterator();
     this.format = format;
+  }
+
+  static ResultChunks forRead(List<ComputedBlock> blocks) {
+    return new ResultChunks(blocks, ResultJson::writeLine, JsonExecutor.READS);
   }
 
   /** What it takes on the heap, beyond the blocks themselves: one of them at a time is sorted. */
@@ -51,12 +62,12 @@ final class ResultChunks implements HttpReply.Chunks {
   public CompletableFuture<byte[]> next() {
     return isDone()
         ? CompletableFuture.completedFuture(null)
-        : CompletableFuture.supplyAsync(() -> Json.write(4096, this::writeSome), JsonExecutor.POOL);
+        : CompletableFuture.supplyAsync(() -> Json.write(4096, this::writeSome), threads);
   }
 
   @Override
   public Optional<HttpReply.Chunks> again() {
-    return Optional.of(new ResultChunks(all, format));
+    return Optional.of(new ResultChunks(all, format, threads));
   }
 
   private void writeSome(JsonGenerator out) throws IOException {

@@ -41,7 +41,7 @@ public final class TotalsCall {
             call.connectionThread())
         : filled.thenApplyAsync(
             all -> HttpReply.stream(ReadCalls.NDJSON, new Lines(engine, all.results())),
-            JsonExecutor.of(call));
+            JsonExecutor.forRead(call));
   }
 
   private static int last(HttpCall call, int keys, Settings settings) {
@@ -83,7 +83,7 @@ public final class TotalsCall {
       printed += some.size();
       return some.isEmpty()
           ? CompletableFuture.completedFuture(null)
-          : CompletableFuture.supplyAsync(() -> print(engine, some), JsonExecutor.POOL);
+          : CompletableFuture.supplyAsync(() -> print(engine, some), JsonExecutor.READS);
     }
 
     @Override

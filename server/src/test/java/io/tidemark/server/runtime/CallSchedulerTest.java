@@ -1,8 +1,7 @@
-package io.tidemark.server.binary;
+package io.tidemark.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.server.runtime.Caller;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import java.util.ArrayDeque;

@@ -1,0 +1,64 @@
+package io.tidemark.server.runtime;
+
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Holds all the threads that work for reads to a third of the process's cores, by making them
+ * sleep. There may be several for each partition, and the kernel would give each as much as the
+ * loop that finals wait for. Any thread may call it.
+ */
+public final class ReadShare {
+  /** However crowded the machine, a long read must end in time. */
+  private static final double LEAST_CORES = 0.25;
+
+  /** After a quiet time, so much work is done without any wait. */
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  public static final ReadShare OF_PROCESS =
+      new ReadShare(
+          Math.max(LEAST_CORES, SharedThreads.cores() / 3),
+          System::nanoTime,
+          ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+          LockSupport::parkNanos);
+
+  private final double cores;
+  private final LongSupplier nowNanos;
+  private final LongSupplier threadCpuNanos;
+  private final LongConsumer sleep;
+
+  /** When the share will have paid for all work so far. */
+  private long paidAtNanos = Long.MIN_VALUE;
+
+  ReadShare(double cores, LongSupplier nowNanos, LongSupplier threadCpuNanos, LongConsumer sleep) {
+    this.cores = cores;
+    this.nowNanos = nowNanos;
+    this.threadCpuNanos = threadCpuNanos;
+    this.sleep = sleep;
+  }
+
+  /** As {@link io.tidemark.host.Host#beginRead}, for the calling thread. */
+  public Runnable begin() {
+    return new Runnable() {
+      private long chargedNanos = threadCpuNanos.getAsLong();
+
+      @Override
+      public void run() {
+        long usedNanos = threadCpuNanos.getAsLong() - chargedNanos;
+        chargedNanos += usedNanos;
+        sleep.accept(charge(usedNanos));
+      }
+    };
+  }
+
+  /** Returns how long to wait. */
+  private synchronized long charge(long usedNanos) {
+    long now = nowNanos.getAsLong();
+    paidAtNanos =
+        Math.max(paidAtNanos, now - (long) (BURST_NANOS / cores)) + (long) (usedNanos / cores);
+    return Math.max(0, paidAtNanos - now);
+  }
+}

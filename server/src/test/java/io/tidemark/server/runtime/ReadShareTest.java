@@ -1,0 +1,34 @@
+package io.tidemark.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ReadShareTest {
+  private static final long MILLI = 1_000_000;
+  private long nowNanos;
+  private long cpuNanos;
+  private final ReadShare share =
+      new ReadShare(0.25, () -> nowNanos, () -> cpuNanos, nanos -> nowNanos += nanos);
+
+  @Test
+  void aBurstIsNotSlowedAndAFloodGetsItsShare() {
+    assertThat(millisToWork(100)).isEqualTo(100);
+    millisToWork(1_000);
+    assertThat(millisToWork(1_000)).isEqualTo(4_000);
+
+    nowNanos += 3_600_000 * MILLI;
+    assertThat(millisToWork(1_000)).isBetween(3_500L, 3_700L);
+  }
+
+  private long millisToWork(int millis) {
+    long began = nowNanos;
+    Runnable pace = share.begin();
+    for (int step = 0; step < millis; step++) {
+      nowNanos += MILLI;
+      cpuNanos += MILLI;
+      pace.run();
+    }
+    return (nowNanos - began) / MILLI;
+  }
+}
