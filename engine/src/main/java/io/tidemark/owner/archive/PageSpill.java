@@ -2,6 +2,7 @@ package io.tidemark.owner.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -77,6 +78,17 @@ public record PageSpill(Run listing, List<Held> pieces) {
       }
     }
     return places;
+  }
+
+  /** Writes events that all count, of any windows, for a job that will soon read them back. */
+  public static PageView writeAndClear(
+      EventPage page, ScratchFile.Writing file, List<ScratchFile.Piece> pieces) throws IOException {
+    PageView view = PageView.of(Micros.NEVER, 0, page);
+    List<Held> held = new ArrayList<>();
+    PageView written = view.at(writePages(List.of(view), file, held).get(0));
+    pieces.add(held.get(0).piece());
+    page.clear();
+    return written;
   }
 
   /** Adds the entry of a listing at which the cursor stands to its window's pages or drops. */

@@ -50,19 +50,6 @@ public final class CountFromPages {
    */
   public record Wanted(KeyFilter keys, boolean pairs, boolean zeros) {}
 
-  /**
-   * The keys that are still to be counted, in ranges that have about equally many. Range {@code i}
-   * has those after border {@code i - 1}, up to and including border {@code i}. The first range has
-   * no start, and the last no end.
-   *
-   * @param width how many ranges the next round tries to take
-   */
-  public record KeyRanges(List<byte[]> borders, int next, int width) {
-    public boolean isEmpty() {
-      return next > borders.size();
-    }
-  }
-
   /** The parts of a final block that one round has counted, in the order of their keys. */
   public record Round(List<byte[]> parts, KeyRanges rest) {}
 
@@ -99,7 +86,7 @@ public final class CountFromPages {
       KeyChoice named =
           (names, i, hash) ->
               totals.keys().find(hash, names.bytes(), names.start(i), names.length(i)) >= 0;
-      tally(totals, named, false, Long.MAX_VALUE);
+      tally(views, totals, named, false, Long.MAX_VALUE);
     }
     join.countApart(totals, views, archive, limitBytes);
     return IntStream.range(0, keys.size())
@@ -154,15 +141,16 @@ public final class CountFromPages {
         below = half;
       }
     }
-    return new KeyRanges(List.copyOf(sample.keySet()), 0, sample.size() + 1);
+    return new KeyRanges(List.copyOf(sample.keySet()), 0, sample.size() + 1, List.of());
   }
 
   /** Counts the finals of as many of the next ranges as fit, and of at least one. */
   public Round nextRound(KeyRanges ranges, long limitBytes, int partBytes) throws DamagedException {
-    List<byte[]> borders = ranges.borders;
-    byte[] after = ranges.next == 0 ? null : borders.get(ranges.next - 1);
-    for (int width = ranges.width; ; width = width * 2 / 3) {
-      int until = ranges.next + width;
+    List<byte[]> borders = ranges.borders();
+    KeyRanges.Pile pile = ranges.first(views);
+    byte[] after = ranges.next() == 0 ? null : borders.get(ranges.next() - 1);
+    for (int width = ranges.width(); ; width = width * 2 / 3) {
+      int until = Math.min(pile.until(), ranges.next() + width);
       byte[] last = until > borders.size() ? null : borders.get(until - 1);
       WindowTotals totals = new WindowTotals(startMicros, endMicros, archive.hash());
       KeyChoice inRange =
@@ -170,15 +158,15 @@ public final class CountFromPages {
               (after == null || compareKey(keys, i, after) > 0)
                   && (last == null || compareKey(keys, i, last) <= 0);
       long totalsBytes = width == 1 ? Long.MAX_VALUE : Math.max(MIN_TOTALS_BYTES, limitBytes / 2);
-      if (tally(totals, inRange, false, totalsBytes)) {
-        WindowTotals.PairWriter pairs = join.countApart(totals, views, archive, limitBytes / 2);
-        return new Round(
-            totals.encodeInParts(pairs, partBytes), new KeyRanges(borders, until, width));
+      if (tally(pile.pages(), totals, inRange, false, totalsBytes)) {
+        WindowTotals.PairWriter pairs =
+            join.countApart(totals, pile.pages(), archive, limitBytes / 2);
+        return new Round(totals.encodeInParts(pairs, partBytes), ranges.from(until, width));
       }
     }
   }
 
-  private static int compareKey(ByteColumn keys, int i, byte[] other) {
+  static int compareKey(ByteColumn keys, int i, byte[] other) {
     return Arrays.compareUnsigned(
         keys.bytes(), keys.start(i), keys.start(i + 1), other, 0, other.length);
   }
@@ -208,7 +196,7 @@ public final class CountFromPages {
                   && (wanted.keys.isAll()
                       || wanted.keys.accepts(keys.bytes(), keys.start(i), keys.length(i)));
       long totalsBytes = width == 1 ? Long.MAX_VALUE : Math.max(MIN_TOTALS_BYTES, limitBytes / 2);
-      if (tally(totals, inRange, wanted.zeros, totalsBytes)) {
+      if (tally(views, totals, inRange, wanted.zeros, totalsBytes)) {
         WindowTotals.PairWriter pairs =
             wanted.pairs
                 ? join.countApart(totals, views, archive, limitBytes / 2)
@@ -256,13 +244,14 @@ public final class CountFromPages {
   }
 
   /** Returns false, and gives up, once the totals take more than {@code limitBytes}. */
-  private boolean tally(WindowTotals totals, KeyChoice keys, boolean zeros, long limitBytes)
+  private boolean tally(
+      List<PageView> pages, WindowTotals totals, KeyChoice keys, boolean zeros, long limitBytes)
       throws DamagedException {
-    int most = views.stream().mapToInt(PageView::count).max().orElse(0);
+    int most = pages.stream().mapToInt(PageView::count).max().orElse(0);
     int[] hashes = new int[most];
     int[] chosen = new int[most];
     int[] rows = new int[most];
-    for (PageView view : views) {
+    for (PageView view : pages) {
       if (!view.overlaps(startMicros, endMicros - 1)) {
         continue;
       }

@@ -8,8 +8,10 @@ import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.owner.pairs.CountFromPages;
+import io.tidemark.owner.pairs.KeyRanges;
 import io.tidemark.owner.pairs.WindowJoin;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
@@ -31,6 +33,9 @@ final class WindowCounter {
   /** About what a join takes for each event of a usual window. */
   private static final long USUAL_EVENT_BYTES = 48;
 
+  /** However little the memory, finals of this size are counted as one block. */
+  private static final long LEAST_BLOCK_BYTES = 64 << 10;
+
   /**
    * What a job has come to.
    *
@@ -38,9 +43,8 @@ final class WindowCounter {
    * @param notBeforeMicros if above {@code BEGINNING}, nothing was counted, and the frontier must
    *     first get this far
    */
-  record Counted(
-      WindowFinals finals, CountFromPages.@Nullable KeyRanges rest, long notBeforeMicros) {
-    Counted(WindowFinals finals, CountFromPages.@Nullable KeyRanges rest) {
+  record Counted(WindowFinals finals, @Nullable KeyRanges rest, long notBeforeMicros) {
+    Counted(WindowFinals finals, @Nullable KeyRanges rest) {
       this(finals, rest, Micros.BEGINNING);
     }
   }
@@ -96,12 +100,31 @@ final class WindowCounter {
       if (reach >= frontier) {
         return new Counted(none(window), null, reach + 1);
       }
+      // Each of these rounds reads the whole window, so it gives up after a few.
+      long mostBytes = Math.min(partBytes(), Math.max(LEAST_BLOCK_BYTES, limitBytes / 8));
       Optional<byte[]> all =
           count.ofMany(
-              new CountFromPages.Wanted(KeyFilter.ALL, true, false), limitBytes, partBytes());
+              new CountFromPages.Wanted(KeyFilter.ALL, true, false), limitBytes, mostBytes);
       return all.isPresent()
           ? new Counted(WindowFinals.of(block(window, all.get())), null)
           : new Counted(none(window), count.allKeys());
+    } finally {
+      work.close();
+    }
+  }
+
+  /** As {@link KeyRanges#deal}. Empty if the disk does not take the piles. */
+  Optional<KeyRanges> deal(
+      KeyRanges rest,
+      List<PageView> views,
+      Archive archive,
+      ScratchFile scratch,
+      List<ScratchFile.Piece> pieces)
+      throws DamagedException {
+    long limitBytes = context.memory.countingBytes();
+    MemoryBudget.Account work = charge(views, limitBytes);
+    try {
+      return scratch.tryTo(file -> rest.deal(views, archive, limitBytes, file, pieces));
     } finally {
       work.close();
     }

@@ -12,6 +12,7 @@ import io.tidemark.owner.archive.PageSpill;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.owner.archive.WindowFinals;
+import io.tidemark.owner.pairs.KeyRanges;
 import io.tidemark.owner.state.WindowCounter.Counted;
 import io.tidemark.time.Micros;
 import io.tidemark.window.IndexedResults;
@@ -54,6 +55,12 @@ public final class WindowFinalizer {
 
   /** What the last job came to, if that did not finish its window. */
   private @Nullable Counted partly;
+
+  /** Where the piles of that window lie. */
+  private final List<ScratchFile.Piece> piles = new ArrayList<>();
+
+  /** A disk that has refused piles is not asked again before this. */
+  private long dealAtMicros = Long.MIN_VALUE;
 
   private boolean counting;
   private boolean storing;
@@ -178,10 +185,36 @@ public final class WindowFinalizer {
     Counted before = last != null && last.rest() != null ? last : null;
     long reach = window.endMicros + settings.maxUncertaintyMicros() / 2 + settings.withinMicros();
     PageScope scope = scopeOf(window, Math.min(reach, frontier));
+    if (before != null
+        && requireNonNull(before.rest()).isWorthDealing()
+        && !diskFull
+        && context.loop.nowMicros() >= dealAtMicros) {
+      deal(before, scope);
+      return;
+    }
     count(
         window,
         archive ->
             counter.fromPages(window.startMicros, frontier, before, scope.pages(archive), archive));
+  }
+
+  private void deal(Counted counted, PageScope scope) {
+    KeyRanges rest = requireNonNull(counted.rest());
+    List<ScratchFile.Piece> pieces = new ArrayList<>();
+    counting = true;
+    jobs.read(
+        ShardJobs.Line.COUNT,
+        archive -> counter.deal(rest, scope.pages(archive), archive, scratch, pieces),
+        dealt -> {
+          counting = false;
+          if (dealt.isPresent()) {
+            piles.addAll(pieces);
+            setPartly(new Counted(counted.finals(), dealt.get()));
+          } else {
+            dealAtMicros = context.loop.nowMicros() + Timing.GIVE_UP_MICROS;
+          }
+          onProgress.run();
+        });
   }
 
   /** No authorization of a window starts more than half of the widest stamp before it. */
@@ -216,6 +249,10 @@ public final class WindowFinalizer {
         (counted == null ? 0 : counted.finals().heapBytes())
             - (partly == null ? 0 : partly.finals().heapBytes());
     partly = counted;
+    if (counted == null || counted.rest() == null || counted.rest().piles().isEmpty()) {
+      state.unused.addAll(piles);
+      piles.clear();
+    }
   }
 
   private void setFinals(WindowState window, WindowFinals finals) {
@@ -247,6 +284,8 @@ public final class WindowFinalizer {
             state.spilled.addAll(pieces);
             setPartly(new Counted(spilled.get(), counted.rest()));
           } else {
+            // The piles may have taken the room that the parts need.
+            setPartly(new Counted(counted.finals(), requireNonNull(counted.rest()).withoutPiles()));
             retryLater();
           }
           onProgress.run();

@@ -1,0 +1,82 @@
+package io.tidemark.owner.pairs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.host.TableHash;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.ScratchFile;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+class KeyRangesTest {
+  private final Archive archive = Archive.none(new TableHash(1));
+  private long eventsRead;
+
+  @Test
+  @Tag("slow")
+  void fourTimesTheKeysAreReadLittleMoreThanFourTimesAsMuch() throws IOException {
+    archive.beforeEachStep(events -> eventsRead += events);
+    long[] read = new long[2];
+    for (int i = 0; i < 2; i++) {
+      List<PageView> pages = pages(20_000 << (2 * i));
+      byte[] atOnce = count(pages, Long.MAX_VALUE);
+      eventsRead = 0;
+      assertThat(count(pages, 256 << 10)).isEqualTo(atOnce);
+      read[i] = eventsRead;
+    }
+    assertThat(read[1]).isLessThan(6 * read[0]);
+  }
+
+  private byte[] count(List<PageView> pages, long limitBytes) throws IOException {
+    World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
+    world.boot(host -> (from, message) -> {});
+    ScratchFile scratch = new ScratchFile(world.machine(0).host().disk(), 1);
+    CountFromPages count = new CountFromPages(Settings.DEFAULTS, archive, 0, pages);
+    WireWriter finals = new WireWriter();
+    for (KeyRanges rest = count.allKeys(); !rest.isEmpty(); ) {
+      KeyRanges left = rest;
+      if (left.isWorthDealing()) {
+        rest =
+            scratch
+                .tryTo(file -> left.deal(pages, archive, limitBytes, file, new ArrayList<>()))
+                .orElseThrow();
+      } else {
+        CountFromPages.Round round = count.nextRound(left, limitBytes, 1 << 20);
+        round.parts().forEach(finals::raw);
+        rest = round.rest();
+      }
+    }
+    return finals.toBytes();
+  }
+
+  /** Two events for each key on average, some of them outside the window. */
+  private static List<PageView> pages(int keys) {
+    SplittableRandom random = new SplittableRandom(keys);
+    List<PageView> pages = new ArrayList<>();
+    while (pages.size() * EventPage.MAX_EVENTS < 2 * keys) {
+      EventPage page = new EventPage();
+      while (page.count() < EventPage.MAX_EVENTS) {
+        String id = pages.size() + "-" + page.count();
+        String key = "m" + random.nextInt(keys);
+        long earliest = random.nextLong(-200_000, 1_100_000);
+        Event event =
+            random.nextBoolean() ? Event.signal(id, key) : Event.authorization(id, key, earliest);
+        page.events.add(event.withStamp(new Stamp(earliest, earliest + 150_000)));
+      }
+      pages.add(PageView.of(0, pages.size(), page));
+    }
+    return pages;
+  }
+}
