@@ -69,6 +69,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [snapshots.md](snapshots.md) | Why does a new owner copy events from another, and not replay the lanes? |
 | [catching-up-under-load.md](catching-up-under-load.md) | Why did catching up stall a busy cluster, and when does it still? |
 | [reads-by-long-poll.md](reads-by-long-poll.md) | How does a subscriber get each final once while owners fail? |
+| [pushed-subscriptions.md](pushed-subscriptions.md) | How do thousands of subscribers get a window that crosses to their region once? |
 | [http.md](http.md) | How can a result stream resume on any node? |
 | [saying-no.md](saying-no.md) | When may a node say that an event, a window or a difference does not exist? |
 | [client-limits.md](client-limits.md) | How does a node outlive a flood of connections, streams, queries or chosen ids? |

@@ -29,8 +29,11 @@ final class NodeConnection {
   private static final long STALL_MICROS = Micros.SECOND;
 
   private record Pending<T>(Function<WireReader, T> decoder, PendingCall<T> call) {
-    Runnable decode(WireReader body) {
+    Runnable decode(WireReader body, Runnable ifLast) {
       T reply = decoder.apply(body);
+      if (call.isLast(reply)) {
+        ifLast.run();
+      }
       return () -> call.onReply(reply);
     }
   }
@@ -227,13 +230,11 @@ final class NodeConnection {
         onLayoutVersion.accept(frame.natural());
       } else if (id == Frame.CONNECTION) {
         onGreeting(type, frame);
-      } else if (pending.containsKey(id)) {
-        Runnable tell =
-            type == Frame.ERROR
-                ? rejection(pending.get(id).call(), frame)
-                : pending.get(id).decode(frame);
+      } else if (pending.containsKey(id) && type == Frame.ERROR) {
+        loop.execute(rejection(pending.get(id).call(), frame));
         pending.remove(id);
-        loop.execute(tell);
+      } else if (pending.containsKey(id)) {
+        loop.execute(pending.get(id).decode(frame, () -> pending.remove(id)));
       }
     } catch (MalformedException e) {
       close("The reply can't be read. " + e.getMessage());

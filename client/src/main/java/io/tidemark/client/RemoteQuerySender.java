@@ -1,8 +1,12 @@
 package io.tidemark.client;
 
 import io.tidemark.binary.Frame;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Mirrors;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
+import io.tidemark.query.Follow;
+import io.tidemark.query.Push;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.query.QuerySender;
@@ -14,8 +18,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
-/** Carries a query straight to its owner or, while that can't be reached, through another node. */
+/**
+ * Carries a query straight to its owner or, while that can't be reached, through another node. It
+ * sends a follow where it is told to.
+ */
 final class RemoteQuerySender implements QuerySender {
   private final ClusterMetadata nodes;
 
@@ -30,11 +39,41 @@ final class RemoteQuerySender implements QuerySender {
   public Cancellable ask(int node, Query query, long waitMicros, Consumer<Answer> reply) {
     byte[] body =
         QueryCodec.write(new WireWriter().varint(node).varint(waitMicros), query).toBytes();
-    Asked asked = new Asked(query, reply);
+    Asked<Answer> asked = new Asked<>(query, reply, answer -> answer);
     int way = wayTo(node);
     ways.put(node, way);
     asked.call = nodes.forReading(way).connection().call(Frame.ASK, body, AnswerCodec::read, asked);
     return asked;
+  }
+
+  @Override
+  public Cancellable follow(int node, Follow follow, Consumer<Push> pushes) {
+    Asked<Push> asked = new Asked<>(follow.query(), pushes, Push::refusal);
+    int way = node;
+    if (node == follow.owner()) {
+      way = wayTo(node);
+      ways.put(node, way);
+    } else if (isSoonestFarOwner(follow)) {
+      // If the mirror fails, connecting only then would cost several far round trips.
+      nodes.forReading(follow.owner()).connection();
+    }
+    byte[] body = follow.writeTo(new WireWriter()).toBytes();
+    asked.call = nodes.forReading(way).connection().call(Frame.FOLLOW, body, Push::read, asked);
+    return asked;
+  }
+
+  private boolean isSoonestFarOwner(Follow follow) {
+    Layout layout = nodes.layout();
+    int partition = follow.query().partition();
+    return Mirrors.ownersBefore(layout, nodes.region(), partition, follow.owner())
+        == IntStream.of(layout.owners(partition))
+            .filter(owner -> layout.cluster().region(owner) == nodes.region())
+            .count();
+  }
+
+  @Override
+  public boolean isReachable(int node) {
+    return nodes.forReading(node).probe();
   }
 
   @Override
@@ -75,24 +114,36 @@ final class RemoteQuerySender implements QuerySender {
         : Optional.empty();
   }
 
-  private final class Asked implements PendingCall<Answer>, Cancellable {
+  /** {@code T} is an answer or a push. */
+  private final class Asked<T> implements PendingCall<T>, Cancellable {
     private final Query query;
-    private Consumer<Answer> reply;
+    private final Function<Answer, T> asFailure;
+    private Consumer<T> reply;
     private Cancellable call = Cancellable.NOTHING;
 
-    Asked(Query query, Consumer<Answer> reply) {
+    Asked(Query query, Consumer<T> reply, Function<Answer, T> asFailure) {
       this.query = query;
       this.reply = reply;
+      this.asFailure = asFailure;
     }
 
     @Override
-    public void onReply(Answer answer) {
+    public void onReply(T answer) {
       reply.accept(answer);
     }
 
     @Override
+    public boolean isLast(T answer) {
+      return !(answer instanceof Push push) || push.isLast();
+    }
+
+    private void fail(Answer why) {
+      reply.accept(asFailure.apply(why));
+    }
+
+    @Override
     public void onRejected(Frame.ErrorCode problem, String detail) {
-      reply.accept(
+      fail(
           problem == Frame.ErrorCode.OVERLOADED
               ? new Answer.Unavailable(detail)
               : new Answer.Invalid(detail));
@@ -105,7 +156,7 @@ final class RemoteQuerySender implements QuerySender {
           (query instanceof Query.Finals || query instanceof Query.Page) && !mayHaveArrived
               ? whyLockedOut()
               : Optional.empty();
-      reply.accept(
+      fail(
           lockedOut.isPresent()
               ? new Answer.Invalid(lockedOut.get())
               : new Answer.Unavailable(why));

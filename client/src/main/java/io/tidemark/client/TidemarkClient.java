@@ -4,6 +4,7 @@ import static io.tidemark.client.TidemarkException.CLOSED;
 
 import io.tidemark.binary.Frame;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Mirrors;
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.AddedField;
 import io.tidemark.event.Event;
@@ -417,14 +418,16 @@ public final class TidemarkClient implements AutoCloseable {
                 Stream.concat(
                         Arrays.stream(layout().nodesIn(nodes.region())).mapToObj(nodes::forSending),
                         IntStream.range(0, layout().partitions())
-                            .flatMap(
-                                partition ->
-                                    IntStream.of(
-                                        reads.nearestOwner(partition),
-                                        reads.soonestOwner(partition)))
+                            .flatMap(this::firstAsked)
                             .mapToObj(nodes::forReading))
                     .map(link -> link.connection().welcome().exceptionally(unreachable -> null))
                     .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private IntStream firstAsked(int partition) {
+    return IntStream.concat(
+        IntStream.of(reads.nearestOwner(partition), reads.soonestOwner(partition)),
+        IntStream.of(Mirrors.of(layout(), nodes.region(), partition)));
   }
 
   /**

@@ -1,7 +1,9 @@
 package io.tidemark.node;
 
-import static java.util.Objects.requireNonNull;
-
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Mirrors;
+import io.tidemark.gossip.FailureDetector;
+import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.MessageTopic;
@@ -10,6 +12,8 @@ import io.tidemark.host.OpenQueries;
 import io.tidemark.host.Timing;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
+import io.tidemark.query.Follow;
+import io.tidemark.query.Push;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.query.QuerySender;
@@ -22,12 +26,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries queries to other nodes' owners, and theirs to this node's. Each goes with the name of the
- * token that asked, so that owners can take turns between tokens.
+ * Carries queries to other nodes' owners, and theirs to this node's, and likewise follows to a
+ * node's {@link Mirror}. Each goes with the name of the token that asked, so that owners can take
+ * turns between tokens.
  *
  * <p>Lanes and feeds wait behind asks on a link, and while the owner reads those. So a token may
  * have only so many bytes of asks on their way to one node. Marks that follow them, and that the
@@ -46,6 +53,8 @@ public final class QueryTransport implements QuerySender {
   private static final int CANCEL = 2;
   private static final int MARK = 3;
   private static final int MARK_SEEN = 4;
+  private static final int FOLLOW = 5;
+  private static final int PUSH = 6;
 
   /** One more ask of any size is sent while fewer bytes than this are on their way. */
   private static final long ON_THE_WAY_BYTES = 1 << 20;
@@ -71,9 +80,10 @@ public final class QueryTransport implements QuerySender {
   /** After this, an ask that nobody has withdrawn is taken as lost. */
   private static final long LIFETIME_MICROS = 2 * MAX_WAIT_MICROS;
 
-  private record Asked(long atMicros, String token, Consumer<Answer> reply) {}
+  /** An ask's answer is handled as a follow's last push. */
+  private record Asked(long atMicros, Route route, boolean isFollow, Consumer<Push> reply) {}
 
-  private record Served(String token, long bytes, Cancellable asking) {}
+  private record Served(String token, long bytes, Consumer<Push> reply, Cancellable asking) {}
 
   private record Origin(int node, long id) {}
 
@@ -96,6 +106,7 @@ public final class QueryTransport implements QuerySender {
   private final Host host;
   private final IntPredicate isImpaired;
   private final Local local;
+  private final Mirror mirror;
   private final Map<Long, Asked> asked = new LinkedHashMap<>();
   private final Map<Origin, Served> serving = new HashMap<>();
   private final OpenQueries askedCounts = new OpenQueries(MAX_OPEN);
@@ -103,6 +114,7 @@ public final class QueryTransport implements QuerySender {
   private final Map<String, Long> servingBytesByToken = new HashMap<>();
   private final Map<Route, Flow> flows = new HashMap<>();
   private long servingBytes;
+  private IntPredicate isAway = node -> false;
 
   /** Starts anywhere, so that an answer meant for an earlier run of this node matches nothing. */
   private long nextId;
@@ -114,6 +126,13 @@ public final class QueryTransport implements QuerySender {
     this.isImpaired = isImpaired;
     this.local = local;
     this.nextId = host.random().nextLong();
+    this.mirror = new Mirror(host, this::forToken);
+  }
+
+  /** Lets it pass over mirrors that are away, and send its own readers away while it is cut off. */
+  void heed(FailureDetector failureDetector) {
+    isAway = failureDetector::isAway;
+    mirror.refuseWhile(failureDetector.regions()::isCutOff);
   }
 
   @Override
@@ -126,10 +145,47 @@ public final class QueryTransport implements QuerySender {
     return isImpaired.test(node);
   }
 
+  @Override
+  public boolean isReachable(int node) {
+    return !isAway.test(node);
+  }
+
+  @Override
+  public Cancellable follow(int node, Follow follow, Consumer<Push> pushes) {
+    return follow(node, follow, NODES, pushes);
+  }
+
   /** Asks for the clients of one token. */
   public QuerySender forToken(String token) {
-    return QuerySender.of(
-        (node, query, waitMicros, reply) -> ask(node, query, token, waitMicros, reply), isImpaired);
+    return new OfToken(this, token);
+  }
+
+  private record OfToken(QueryTransport transport, String token) implements QuerySender {
+    @Override
+    public Cancellable ask(int node, Query query, long waitMicros, Consumer<Answer> reply) {
+      return transport.ask(node, query, token, waitMicros, reply);
+    }
+
+    @Override
+    public Cancellable follow(int node, Follow follow, Consumer<Push> pushes) {
+      return transport.follow(node, follow, token, pushes);
+    }
+
+    @Override
+    public boolean isImpaired(int node) {
+      return transport.isImpaired(node);
+    }
+
+    @Override
+    public boolean isReachable(int node) {
+      return transport.isReachable(node);
+    }
+  }
+
+  private Cancellable follow(int node, Follow follow, String token, Consumer<Push> pushes) {
+    return node == host.self()
+        ? askMirror(node, follow, token, pushes)
+        : send(new Route(node, token), FOLLOW, follow.query(), follow::writeTo, pushes);
   }
 
   private Cancellable ask(
@@ -137,29 +193,39 @@ public final class QueryTransport implements QuerySender {
     if (node == host.self()) {
       return askOwner(query, token, waitMicros, reply);
     }
+    return send(
+        new Route(node, token),
+        ASK,
+        query,
+        out -> QueryCodec.write(out.varint(waitMicros), query),
+        push -> reply.accept(push.answer()));
+  }
+
+  private Cancellable send(
+      Route route, int type, Query query, UnaryOperator<WireWriter> body, Consumer<Push> reply) {
+    int node = route.node();
     forgetLostAsks();
     if (linkIsBusy(node, QueryCodec.nameBytes(query))) {
-      return replySoon(
+      return refuseSoon(
           reply, new Answer.Unavailable("The link to that owner is busy. Ask another."));
     }
-    Route route = new Route(node, token);
     Flow flow = flows.computeIfAbsent(route, first -> new Flow());
     if (flow.sentBytes - flow.seenBytes >= ON_THE_WAY_BYTES) {
       if (host.loop().nowMicros() - flow.markedAtMicros >= Timing.HEARTBEAT_MICROS) {
         // The last one may have been lost.
         mark(route, flow);
       }
-      return replySoon(
+      return refuseSoon(
           reply,
           new Answer.Unavailable(
               "That owner has not yet read this token's earlier asks. Ask another."));
     }
-    if (!askedCounts.tryOpen(token)) {
-      return replySoon(reply, tooBusy());
+    if (!askedCounts.tryOpen(route.token())) {
+      return refuseSoon(reply, tooBusy());
     }
     long id = nextId++;
-    asked.put(id, new Asked(host.loop().nowMicros(), token, reply));
-    WireWriter ask = QueryCodec.write(message(ASK, id, 64).string(token).varint(waitMicros), query);
+    asked.put(id, new Asked(host.loop().nowMicros(), route, type == FOLLOW, reply));
+    WireWriter ask = body.apply(message(type, id, 64).string(route.token()));
     flow.sentBytes += ask.size();
     host.network().send(node, ask);
     if (flow.sentBytes - flow.markedBytes >= ON_THE_WAY_BYTES / 4) {
@@ -180,15 +246,20 @@ public final class QueryTransport implements QuerySender {
 
   /** Takes a message of {@link MessageTopic#QUERY}, read up to and including its topic. */
   public void receive(int from, WireReader in) {
-    int type = in.below(MARK_SEEN + 1);
+    int type = in.below(PUSH + 1);
     long id = in.int64();
     switch (type) {
-      case ASK -> serve(new Origin(from, id), in.string(), in.varint(), QueryCodec.read(in));
-      case ANSWER -> {
+      case ASK -> serveAsk(new Origin(from, id), in.string(), in.varint(), QueryCodec.read(in));
+      case FOLLOW -> serveFollow(new Origin(from, id), in.string(), Follow.read(in));
+      case ANSWER, PUSH -> {
         // Looked up first, so that the loser of a race is not even decoded.
-        if (asked.containsKey(id)) {
-          Answer answer = AnswerCodec.read(in);
-          requireNonNull(forget(id)).reply().accept(answer);
+        Asked ask = asked.get(id);
+        if (ask != null) {
+          Push push = type == PUSH ? Push.read(in) : asPush(AnswerCodec.read(in));
+          if (push.isLast()) {
+            forget(id);
+          }
+          ask.reply().accept(push);
         }
       }
       case MARK -> host.network().send(from, message(MARK_SEEN, id, 64).string(in.string()));
@@ -203,10 +274,21 @@ public final class QueryTransport implements QuerySender {
     }
   }
 
+  /** A follow that the peer has forgotten would otherwise be taken for a quiet one. */
+  void connectionLost(int peer) {
+    Push lost = Push.refusal(new Answer.Unavailable("The connection to that node broke."));
+    for (Map.Entry<Long, Asked> entry : List.copyOf(asked.entrySet())) {
+      Asked ask = entry.getValue();
+      if (ask.isFollow() && ask.route().node() == peer && forget(entry.getKey()) != null) {
+        ask.reply().accept(lost);
+      }
+    }
+  }
+
   private @Nullable Asked forget(long id) {
     Asked forgotten = asked.remove(id);
     if (forgotten != null) {
-      askedCounts.close(forgotten.token());
+      askedCounts.close(forgotten.route().token());
     }
     return forgotten;
   }
@@ -226,41 +308,71 @@ public final class QueryTransport implements QuerySender {
    */
   void shutDown() {
     shuttingDown = true;
-    for (Origin origin : List.copyOf(serving.keySet())) {
-      stopServing(origin).cancel();
-      answer(origin, SHUTTING_DOWN);
+    for (Served served : List.copyOf(serving.values())) {
+      served.reply().accept(Push.refusal(SHUTTING_DOWN));
     }
   }
 
-  private void serve(Origin origin, String token, long waitMicros, Query query) {
+  private void serveAsk(Origin origin, String token, long waitMicros, Query query) {
+    serve(
+        origin,
+        token,
+        query,
+        push -> answer(origin, ANSWER, push),
+        reply -> askOwner(query, token, waitMicros, answer -> reply.accept(asPush(answer))));
+  }
+
+  private void serveFollow(Origin origin, String token, Follow follow) {
+    Consumer<Push> send =
+        push -> {
+          answer(origin, PUSH, push);
+          if (isUrgent(origin.node(), follow, push)) {
+            host.network().expedite(origin.node());
+          }
+        };
+    serve(
+        origin,
+        token,
+        follow.query(),
+        send,
+        reply -> askMirror(origin.node(), follow, token, reply));
+  }
+
+  /** The newest window is, unless it goes far and this owner only stands by for a sooner one. */
+  private boolean isUrgent(int reader, Follow follow, Push push) {
+    Layout layout = host.layout();
+    int region = layout.cluster().region(reader);
+    return push.isOneWindow(layout.settings())
+        && (!mirror.isInOtherRegion(reader)
+            || Mirrors.ownersBefore(layout, region, follow.query().partition(), host.self()) == 0);
+  }
+
+  private void serve(
+      Origin origin,
+      String token,
+      Query query,
+      Consumer<Push> reply,
+      Function<Consumer<Push>, Cancellable> begin) {
     if (serving.containsKey(origin)) {
       return;
     }
     long bytes = QUERY_BYTES + QueryCodec.nameBytes(query);
     if (!hasRoom(token, bytes)) {
-      answer(
-          origin,
-          new Answer.Unavailable(
-              "This owner has no memory left for this token's open queries. Ask another."));
+      reply.accept(
+          Push.refusal(
+              new Answer.Unavailable(
+                  "This owner has no memory left for this token's open queries. Ask another.")));
       return;
     }
     if (!servingCounts.tryOpen(token)) {
-      answer(origin, tooBusy());
+      reply.accept(Push.refusal(tooBusy()));
       return;
     }
     charge(token, bytes);
-    serving.put(origin, new Served(token, bytes, Cancellable.NOTHING));
-    Cancellable asking =
-        askOwner(
-            query,
-            token,
-            waitMicros,
-            answer -> {
-              stopServing(origin);
-              answer(origin, answer);
-            });
+    serving.put(origin, new Served(token, bytes, reply, Cancellable.NOTHING));
+    Cancellable asking = begin.apply(reply);
     // Replaced rather than put, because the owner may have replied already.
-    serving.replace(origin, new Served(token, bytes, asking));
+    serving.replace(origin, new Served(token, bytes, reply, asking));
   }
 
   /**
@@ -284,6 +396,12 @@ public final class QueryTransport implements QuerySender {
     long limitBytes = host.busyLinkBytes();
     return host.network().backlogBytes(node)
         > (bytes > LARGE_MESSAGE_BYTES ? limitBytes : limitBytes + limitBytes / 2);
+  }
+
+  private Cancellable askMirror(int reader, Follow follow, String token, Consumer<Push> pushes) {
+    return shuttingDown
+        ? refuseSoon(pushes, SHUTTING_DOWN)
+        : mirror.serve(reader, follow, token, pushes);
   }
 
   private Cancellable askOwner(Query query, String token, long waitMicros, Consumer<Answer> reply) {
@@ -310,23 +428,37 @@ public final class QueryTransport implements QuerySender {
     return local.ask(query, token, Math.max(0, Math.min(waitMicros, MAX_WAIT_MICROS)), reply);
   }
 
-  private void answer(Origin origin, Answer answer) {
-    int capacity = AnswerCodec.capacityFor(answer);
+  private void answer(Origin origin, int type, Push push) {
+    int capacity = AnswerCodec.capacityFor(push.answer());
     if (capacity > TINY_ANSWER_BYTES && linkIsBusy(origin.node(), capacity)) {
-      answer(origin, LINK_FROM_OWNER_IS_BUSY);
+      answer(origin, type, Push.refusal(LINK_FROM_OWNER_IS_BUSY));
       return;
     }
-    WireWriter out = message(ANSWER, origin.id(), capacity);
+    WireWriter out = message(type, origin.id(), capacity);
     int header = out.size();
-    if (AnswerCodec.write(out, answer).size() > Network.MAX_MESSAGE_BYTES - MessageTrailer.BYTES) {
-      answer(
-          origin,
-          new Answer.Invalid(
-              "The answer has %d bytes; the limit is %d. Ask for fewer keys."
-                  .formatted(out.size(), Network.MAX_MESSAGE_BYTES)));
-    } else {
-      host.network().send(origin.node(), out.toBytes(), out.size() - header);
+    int size = (type == PUSH ? push.writeTo(out) : AnswerCodec.write(out, push.answer())).size();
+    if (size > Network.MAX_MESSAGE_BYTES - MessageTrailer.BYTES) {
+      String why =
+          "The answer has %d bytes; the limit is %d. Ask for fewer keys."
+              .formatted(size, Network.MAX_MESSAGE_BYTES);
+      answer(origin, type, push.failed(new Answer.Invalid(why)));
+      return;
     }
+    if (push.isLast()) {
+      stopServing(origin).cancel();
+    }
+    if (mirror.isInOtherRegion(origin.node())) {
+      host.counters().add(Counter.CROSS_REGION_RESULT_BYTES_SENT, size);
+    }
+    host.network().send(origin.node(), out.toBytes(), size - header);
+  }
+
+  private static Push asPush(Answer answer) {
+    return new Push(Push.Kind.LAST, 0, answer);
+  }
+
+  private Cancellable refuseSoon(Consumer<Push> reply, Answer why) {
+    return replySoon(answer -> reply.accept(Push.refusal(answer)), why);
   }
 
   private void forgetLostAsks() {

@@ -286,7 +286,7 @@ public final class WindowTotals {
 
   /** How many rows encoding reads: it looks up the named keys, unless a scan is shorter. */
   public int rowsRead(KeyFilter filter) {
-    return filter.shares() == 0 ? Math.min(filter.keys().size(), keys.size()) : keys.size();
+    return filter.isNamesOnly() ? Math.min(filter.keys().size(), keys.size()) : keys.size();
   }
 
   private boolean isTouched(int row) {

@@ -5,11 +5,13 @@ import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
+import io.tidemark.result.ResultWriter;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,10 @@ final class FakeOwner implements QueryTransport.Local {
   private final int node;
   long lag = USUAL_LAG;
   boolean catchingUp;
+
+  /** Each has a result in every window. */
+  List<String> keys = List.of();
+
   boolean hasRemovedAll;
   final Map<Integer, Answer.Lost> lostByPartition = new HashMap<>();
   int asks;
@@ -110,7 +116,13 @@ final class FakeOwner implements QueryTransport.Local {
     return new Answer.Changes(node, List.of(block(query, finalBefore(), Stage.PROVISIONAL)), 1);
   }
 
-  private static ResultBlock block(Query query, long window, Stage stage) {
-    return new ResultBlock(query.partition(), window, stage, true, new byte[0]);
+  private ResultBlock block(Query query, long window, Stage stage) {
+    ResultWriter out = new ResultWriter(64);
+    for (String key : keys) {
+      out.totals(WireWriter.utf8(key), 0, key.length(), 1, 1, 1, 1, 0);
+      out.pairs(0, 0, 0, 0);
+    }
+    return new ResultBlock(query.partition(), window, stage, true, out.toBytes())
+        .filter(((Query.Chained) query).keys());
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.fuzz;
 
 import io.tidemark.binary.Frame;
+import io.tidemark.query.Follow;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.server.binary.BinaryApi;
@@ -42,6 +43,9 @@ final class BinaryRequests implements FuzzTarget {
     seeds.add(call(Frame.LIFT, new WireWriter().string("h")));
     for (Query query : SeedSamples.queries(new LiveCluster(1).world().layout())) {
       seeds.add(call(Frame.ASK, QueryCodec.write(new WireWriter().varint(0).varint(1_000), query)));
+      if (query instanceof Query.Chained chained) {
+        seeds.add(call(Frame.FOLLOW, new Follow(0, chained, true).writeTo(new WireWriter())));
+      }
     }
     seeds.add(afterHello(seeds.get(0)));
     return seeds;

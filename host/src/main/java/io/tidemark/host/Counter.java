@@ -40,6 +40,7 @@ public enum Counter {
   PAYLOAD_BYTES_SENT("Bytes of events and results to other nodes."),
   CROSS_REGION_BYTES_SENT("Bytes of all kinds to nodes in other regions."),
   TCP_RETRANSMISSIONS("Packets to other nodes that TCP sent again. Only Linux tells."),
+  CROSS_REGION_RESULT_BYTES_SENT("Bytes of results to nodes in other regions, for their readers."),
   MALFORMED_MESSAGES("Messages from other nodes that could not be read.");
 
   private final String help;

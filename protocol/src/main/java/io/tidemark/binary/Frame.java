@@ -34,7 +34,10 @@ public enum Frame {
   READ_LATEST,
   LATEST,
   /** Unasked: whether the node is in trouble, so that other owners are better asked first. */
-  IMPAIRED;
+  IMPAIRED,
+  FOLLOW,
+  /** A {@link #FOLLOW} gets one of these or many. */
+  PUSH;
 
   /** A client's first four bytes, high byte first. Neither HTTP nor TLS can start this way. */
   public static final int MAGIC = 0xB754444D;

@@ -36,6 +36,15 @@ public final class Mirrors {
     if (mirrors.length == 0) {
       return mirrors;
     }
+    int sooner = ownersBefore(layout, region, partition, owner);
+    return IntStream.of(sooner, sooner + 2, sooner + 1, sooner + 3)
+        .map(place -> mirrors[place % mirrors.length])
+        .distinct()
+        .toArray();
+  }
+
+  /** How many of the partition's owners that region's readers would rather follow. */
+  public static int ownersBefore(Layout layout, int region, int partition, int owner) {
     long ownMicros = finalArrivesMicros(layout, owner, region);
     int sooner = 0;
     for (int other : layout.owners(partition)) {
@@ -46,13 +55,11 @@ public final class Mirrors {
         sooner++;
       }
     }
-    return IntStream.of(sooner, sooner + 2, sooner + 1, sooner + 3)
-        .map(place -> mirrors[place % mirrors.length])
-        .distinct()
-        .toArray();
+    return sooner;
   }
 
-  private static long finalArrivesMicros(Layout layout, int owner, int region) {
+  /** How long after a window's end an owner's final can be in that region, by distance alone. */
+  public static long finalArrivesMicros(Layout layout, int owner, int region) {
     Cluster cluster = layout.cluster();
     return layout.fedAfterMicros(owner)
         + cluster.regions().roundTripMicros(region, cluster.region(owner)) / 2;

@@ -50,7 +50,11 @@ public sealed interface Answer {
   /** Finals in the order of their keys. {@code next} is the last key, or null on the last page. */
   record Page(int owner, ResultBlock block, @Nullable String next) implements Answer {}
 
-  record Changes(int owner, List<ResultBlock> blocks, long token) implements Answer {}
+  record Changes(int owner, List<ResultBlock> blocks, long token) implements Answer {
+    public Changes withBlocks(List<ResultBlock> others) {
+      return new Changes(owner, others, token);
+    }
+  }
 
   record OneResult(int owner, Result result) implements Answer {}
 

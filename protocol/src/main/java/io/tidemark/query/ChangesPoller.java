@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition's provisional results, for a {@link Subscription}. */
 final class ChangesPoller {
-  private static final long WAIT_MICROS = Micros.SECOND;
+  /** An owner that has no news says so within this time. */
+  private static final long DUE_MICROS = Micros.SECOND + HedgedReads.HEDGE_MICROS;
 
-  /** A busy partition always has news; this keeps it from being asked without a break. */
+  /**
+   * Owners pace the answers to their own tokens. Any other ask is not repeated sooner than this.
+   */
   private static final long PERIOD_MICROS = 50 * Micros.MILLI;
 
   private final Subscription subscription;
@@ -23,7 +26,7 @@ final class ChangesPoller {
   private final Deque<ResultBlock> undelivered = new ArrayDeque<>();
   private int owner;
   private long token;
-  private long askedAtMicros;
+  private long notBeforeMicros;
   private @Nullable Cancellable pending;
 
   ChangesPoller(Subscription subscription, HedgedReads reads, FinalsPoller finals) {
@@ -37,11 +40,14 @@ final class ChangesPoller {
     Query.Finals wanted = finals.query();
     var query =
         new Query.Changes(wanted.partition(), token, wanted.keys(), wanted.stage() == Stage.FINAL);
-    askedAtMicros = loop.nowMicros();
-    pending = reads.ask(query, WAIT_MICROS, WAIT_MICROS + HedgedReads.HEDGE_MICROS, this::onAnswer);
+    notBeforeMicros = loop.nowMicros() + PERIOD_MICROS;
+    pending = reads.follow(query, DUE_MICROS, answer -> onAnswer(query, answer));
   }
 
-  private void onAnswer(Answer answer) {
+  private void onAnswer(Query.Changes query, Answer answer) {
+    if (query.after(answer).filter(query::isComparableTo).isPresent()) {
+      notBeforeMicros = loop.nowMicros();
+    }
     pending = null;
     if (answer instanceof Answer.Changes changes) {
       owner = changes.owner();
@@ -68,8 +74,12 @@ final class ChangesPoller {
       }
     }
     if (subscription.isFlowing() && pending == null) {
-      pending =
-          loop.schedule(Math.max(0, askedAtMicros + PERIOD_MICROS - loop.nowMicros()), this::ask);
+      long pauseMicros = notBeforeMicros - loop.nowMicros();
+      if (pauseMicros > 0) {
+        pending = loop.schedule(pauseMicros, this::ask);
+      } else {
+        ask();
+      }
     }
   }
 

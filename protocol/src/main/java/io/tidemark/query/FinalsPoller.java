@@ -79,11 +79,8 @@ final class FinalsPoller {
             ? Math.min(window, FIRST_TIMEOUT_MICROS)
             : usualLagMicros + query.fromMicros() + window - askedAtMicros;
     asking =
-        reads.ask(
-            query,
-            Micros.NEVER,
-            waited ? dueIn : Math.min(dueIn, HedgedRead.SLICE_MICROS),
-            this::onAnswer);
+        reads.follow(
+            query, waited ? dueIn : Math.min(dueIn, HedgedRead.SLICE_MICROS), this::onAnswer);
   }
 
   void askIfIdle() {

@@ -2,6 +2,7 @@ package io.tidemark.query;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Mirrors;
 import io.tidemark.cluster.Settings;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
@@ -31,6 +32,13 @@ public final class HedgedReads {
 
   private static final long MAX_DETOUR_REST_MICROS = 60 * Micros.SECOND;
 
+  private static final long HISTORY_MICROS = 300 * Micros.SECOND;
+
+  /** For the answers that are kept for late subscriptions. A node has as much for each token. */
+  private static final long CLIENT_KEEPS_BYTES = 16 << 20;
+
+  private static final long NODE_KEEPS_BYTES = 1 << 20;
+
   /** A read that has asked one more owner, though its answer may only be queued on a slow link. */
   private record Detour(HedgedRead read, int node, long atMicros) {}
 
@@ -41,6 +49,7 @@ public final class HedgedReads {
   private final Loop loop;
   private final NodeBackoff backoff;
   private final OwnerDirectory directory;
+  private final SharedReads shared;
   private @Nullable Detour detour;
   private LongSupplier wallMicros = () -> Micros.NEVER;
 
@@ -58,6 +67,13 @@ public final class HedgedReads {
     this.loop = loop;
     this.backoff = new NodeBackoff(loop);
     this.directory = new OwnerDirectory(this, self, region);
+    MirrorRoutes routes = new MirrorRoutes(this, self, region);
+    this.shared =
+        new SharedReads(
+            loop,
+            layout().settings().windowMicros(),
+            () -> new HedgedSource(this, routes),
+            bytes -> bytes <= (self < 0 ? CLIENT_KEEPS_BYTES : NODE_KEEPS_BYTES));
   }
 
   /** For a node, which asks itself first when it is an owner. */
@@ -97,9 +113,33 @@ public final class HedgedReads {
    * The same, for an answer that is not due for {@code dueInMicros}, so that silence means nothing.
    */
   Cancellable ask(Query query, long waitMicros, long dueInMicros, Consumer<Answer> reply) {
-    HedgedRead read = new HedgedRead(this, query, waitMicros, reply);
+    HedgedRead read = new HedgedRead(this, querySender, query, waitMicros, reply);
     read.start(dueInMicros);
     return read;
+  }
+
+  /**
+   * One step of a chain. It replies once, in a later turn, and waits for as long as it takes: for a
+   * window, for changes or word that there are none, or for an answer that ends the chain. Chains
+   * at the same position share their answers, and one that goes on at once has them pushed.
+   *
+   * @param dueInMicros when the answer is expected. Until then, silence means nothing
+   */
+  public Cancellable follow(Query.Chained query, long dueInMicros, Consumer<Answer> reply) {
+    long dueAtMicros = loop.nowMicros() + dueInMicros;
+    return shared.ask(new SharedReads.Ask(SharedReads.ANY_OWNER, query, "", dueAtMicros), reply);
+  }
+
+  /** Whether it asks for windows so old that no other is likely to want them now. */
+  boolean isHistory(Query query) {
+    long now = wallMicros.getAsLong();
+    return now != Micros.NEVER
+        && query instanceof Query.Finals finals
+        && finals.fromMicros()
+            < now
+                - HISTORY_MICROS
+                - layout().settings().windowMicros()
+                - layout().settings().graceMicros();
   }
 
   public Layout layout() {
@@ -177,7 +217,9 @@ public final class HedgedReads {
   }
 
   private long finalArrivesMicros(int owner) {
-    return layout().fedAfterMicros(owner) + roundTripMicros(owner) / 2;
+    return owner == self
+        ? layout().fedAfterMicros(owner)
+        : Mirrors.finalArrivesMicros(layout(), owner, region);
   }
 
   private List<Integer> owners(

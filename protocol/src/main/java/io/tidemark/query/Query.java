@@ -8,6 +8,7 @@ import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,27 @@ public sealed interface Query {
     long window();
   }
 
+  /** A subscription's question. Each answer says what to ask next. */
+  sealed interface Chained extends Query {
+    KeyFilter keys();
+
+    /** Where in the chain it is: a window, or a token. */
+    long position();
+
+    Chained with(long position, KeyFilter keys);
+
+    /** The query that follows that answer to this one. Empty if the answer says no. */
+    Optional<Chained> after(Answer answer);
+
+    /** Grows along the chain, as far as its queries {@linkplain #isComparableTo compare}. */
+    long place();
+
+    boolean isComparableTo(Chained other);
+
+    /** After this long without news, a follower is told that there is none. */
+    long quietMicros();
+  }
+
   /** A question about one key, which only that key's partition can answer. */
   sealed interface OfKey extends Query {
     String key();
@@ -34,13 +56,83 @@ public sealed interface Query {
    * Results from window {@code fromMicros} on that have reached {@code stage}. Answered by {@link
    * Answer.Blocks} as soon as one window has, even if that window is empty.
    */
-  record Finals(int partition, long fromMicros, Stage stage, KeyFilter keys) implements Query {}
+  record Finals(int partition, long fromMicros, Stage stage, KeyFilter keys) implements Chained {
+    @Override
+    public long position() {
+      return fromMicros;
+    }
+
+    @Override
+    public Finals with(long position, KeyFilter keys) {
+      return new Finals(partition, position, stage, keys);
+    }
+
+    @Override
+    public Optional<Chained> after(Answer answer) {
+      return answer instanceof Answer.Blocks blocks
+          ? Optional.of(with(blocks.nextMicros(), keys))
+          : Optional.empty();
+    }
+
+    @Override
+    public long place() {
+      return fromMicros;
+    }
+
+    @Override
+    public boolean isComparableTo(Chained other) {
+      return true;
+    }
+
+    @Override
+    public long quietMicros() {
+      return HedgedRead.SLICE_MICROS;
+    }
+  }
 
   /**
    * Provisional results that have changed since {@code token}, which is 0 or comes from an earlier
    * {@link Answer.Changes}. A token that the owner does not know stands for 0: all open results.
    */
-  record Changes(int partition, long token, KeyFilter keys, boolean withPairs) implements Query {}
+  record Changes(int partition, long token, KeyFilter keys, boolean withPairs) implements Chained {
+    /**
+     * A token's bits from here up name the owner's run. Its lower half counts that run's changes.
+     */
+    public static final int RUN_SHIFT = 44;
+
+    @Override
+    public long position() {
+      return token;
+    }
+
+    @Override
+    public Changes with(long position, KeyFilter keys) {
+      return new Changes(partition, position, keys, withPairs);
+    }
+
+    @Override
+    public Optional<Chained> after(Answer answer) {
+      return answer instanceof Answer.Changes changes
+          ? Optional.of(with(changes.token(), keys))
+          : Optional.empty();
+    }
+
+    @Override
+    public long place() {
+      return (token >>> RUN_SHIFT) << Integer.SIZE | Integer.toUnsignedLong((int) token);
+    }
+
+    @Override
+    public boolean isComparableTo(Chained other) {
+      return token >>> RUN_SHIFT == other.position() >>> RUN_SHIFT;
+    }
+
+    /** A copy of all totals must soon know that it is still current. */
+    @Override
+    public long quietMicros() {
+      return (keys.isAll() && !withPairs ? 100 : 500) * Micros.MILLI;
+    }
+  }
 
   /** One window as it stands, with pairs. Answered by {@link Answer.Blocks} with exactly one. */
   record Window(int partition, long window) implements OfWindow {}

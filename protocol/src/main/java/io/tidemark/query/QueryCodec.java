@@ -2,6 +2,7 @@ package io.tidemark.query;
 
 import io.tidemark.event.Kind;
 import io.tidemark.result.Grade;
+import io.tidemark.result.HashRanges;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
@@ -19,6 +20,9 @@ public final class QueryCodec {
 
   /** What a name takes in memory besides its characters, with its place in a filter's tables. */
   private static final int NAME_BYTES = 104;
+
+  /** The same for each further range of hashes, with its place in a union. */
+  private static final long RANGE_BYTES = 104;
 
   private static final int FINALS = 0;
   private static final int CHANGES = 1;
@@ -122,10 +126,18 @@ public final class QueryCodec {
 
   private static void writeFilter(WireWriter out, KeyFilter filter) {
     out.varint(filter.share()).varint(filter.shares()).list(filter.keys(), WireWriter::string);
+    if (filter.shares() == 0) {
+      filter.ranges().writeTo(out);
+    }
   }
 
   private static KeyFilter readFilter(WireReader in) {
-    return new KeyFilter(in.natural(), in.natural(), readKeys(in));
+    int share = in.natural();
+    int shares = in.natural();
+    List<String> keys = readKeys(in);
+    return shares == 0
+        ? KeyFilter.of(HashRanges.read(in), keys)
+        : new KeyFilter(share, shares, keys);
   }
 
   private static List<String> readKeys(WireReader in) {
@@ -163,7 +175,7 @@ public final class QueryCodec {
   }
 
   private static long bytesOf(KeyFilter filter) {
-    return bytesOf(filter.keys());
+    return bytesOf(filter.keys()) + RANGE_BYTES * Math.max(0, filter.ranges().count() - 1);
   }
 
   private static long bytesOf(List<String> keys) {

@@ -14,8 +14,9 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * A stream of results: for each partition, a chain of long polls that any of its owners can answer.
- * Nothing is pushed, so a paused subscription costs the cluster nothing. Use it only on its loop.
+ * A stream of results: for each partition, a chain of queries that any of its owners can answer.
+ * Only it knows its position. Its answers are shared and pushed ({@link HedgedReads#follow}), and
+ * soon stop coming while it is paused. Use it only on its loop.
  */
 public final class Subscription implements Cancellable {
   /** Called on the loop. It may pause or cancel the subscription. */
@@ -246,10 +247,8 @@ public final class Subscription implements Cancellable {
         keys.keys().stream().collect(Collectors.groupingBy(layout::partitionOf));
     Map<Integer, KeyFilter> filters = new TreeMap<>();
     for (int partition = 0; partition < layout.partitions(); partition++) {
-      if (keys.shares() > 0 || named.containsKey(partition)) {
-        filters.put(
-            partition,
-            new KeyFilter(keys.share(), keys.shares(), named.getOrDefault(partition, List.of())));
+      if (!keys.isNamesOnly() || named.containsKey(partition)) {
+        filters.put(partition, keys.withNames(named.getOrDefault(partition, List.of())));
       }
     }
     return filters;

@@ -5,14 +5,23 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /** The keys that a subscriber wants: one of several equal shares of all keys, and some by name. */
 public final class KeyFilter {
   public static final KeyFilter ALL = new KeyFilter(0, 1, List.of());
 
+  static final KeyFilter NONE = only(List.of());
+
   private final int share;
   private final int shares;
   private final List<String> keys;
+
+  /** The hashes that it accepts whatever the name. */
+  private final HashRanges ranges;
+
+  /** The lower half of the hash of each named key beyond those, once. */
+  private final long[] hashesBeyondRanges;
 
   /**
    * A {@link HashSet}, which unlike {@link Set#copyOf} stays quick if names are made to collide.
@@ -24,15 +33,32 @@ public final class KeyFilter {
 
   /** With {@code shares} of 0, only the named keys pass. */
   public KeyFilter(int share, int shares, List<String> keys) {
+    this(share, shares, HashRanges.ofShare(shares == 1 ? 0 : share, shares), keys);
+  }
+
+  private KeyFilter(int share, int shares, HashRanges ranges, List<String> keys) {
+    this.ranges = ranges;
     this.share = share;
     this.shares = shares;
     this.keys = List.copyOf(keys);
     this.keySet = new HashSet<>(keys);
     this.bitFilter = new long[Integer.highestOneBit(2 * keys.size() + 1)];
-    for (String key : keys) {
-      long hash = KeyHash.hash(key);
+    long[] hashes = keys.stream().mapToLong(KeyHash::hash).map(HashRanges::lowerHalf).toArray();
+    for (long hash : hashes) {
       bitFilter[bitFilterWord(hash)] |= 1L << hash;
     }
+    this.hashesBeyondRanges =
+        LongStream.of(hashes).filter(hash -> !ranges.contains(hash)).distinct().toArray();
+  }
+
+  /** Several shares of any sizes, as a {@link KeyUnion} has them. Its {@link #shares} is 0. */
+  public static KeyFilter of(HashRanges ranges, List<String> keys) {
+    return new KeyFilter(0, 0, ranges, keys);
+  }
+
+  /** The same share, with other names. */
+  public KeyFilter withNames(List<String> names) {
+    return new KeyFilter(share, shares, ranges, names);
   }
 
   private int bitFilterWord(long hash) {
@@ -61,13 +87,43 @@ public final class KeyFilter {
 
   /** Whether it accepts a key with this hash whatever its name. Only the lower half matters. */
   public boolean isInShare(long hash) {
-    return shares > 0 && shareOf(hash, shares) == share;
+    return shares > 1 ? shareOf(hash, shares) == share : ranges.contains(hash);
   }
 
-  /** 0 if it accepts no key whose hash has this lower half, and otherwise 1. It does not branch. */
+  /**
+   * 0 if it accepts no key whose hash has this lower half, and otherwise 1. For one share, no
+   * branch depends on the hash.
+   */
   public int mayAccept(int hash) {
-    int isInShare = ((shareOf(hash, shares) ^ share) - 1 & -shares) >>> 31;
+    int isInShare =
+        shares > 1 ? ((shareOf(hash, shares) ^ share) - 1) >>> 31 : ranges.contains(hash) ? 1 : 0;
     return isInShare | ((int) (bitFilter[bitFilterWord(hash)] >>> hash) & 1);
+  }
+
+  /** Whether it is sure to accept every key that the other does. It costs by the other's size. */
+  public boolean covers(KeyFilter other) {
+    if (other == this || isAll()) {
+      return true;
+    }
+    for (String key : other.keys) {
+      if (!keySet.contains(key) && (isNamesOnly() || !ranges.contains(KeyHash.hash(key)))) {
+        return false;
+      }
+    }
+    return ranges.covers(other.ranges);
+  }
+
+  /** Whether it accepts no key but those that it names. */
+  public boolean isNamesOnly() {
+    return shares <= 0 && ranges.count() == 0;
+  }
+
+  public HashRanges ranges() {
+    return ranges;
+  }
+
+  long[] hashesBeyondRanges() {
+    return hashesBeyondRanges;
   }
 
   public boolean isAll() {

@@ -81,8 +81,12 @@ public record ResultBlock(
         cursor.copyTo(kept);
       }
     }
+    return withBytes(kept.toBytes());
+  }
+
+  ResultBlock withBytes(byte[] results) {
     return new ResultBlock(
-        partition, window, stage, hasPairs, kept.toBytes(), settled, completeBeforeMicros);
+        partition, window, stage, hasPairs, results, settled, completeBeforeMicros);
   }
 
   /** Roughly what it takes on the heap. */

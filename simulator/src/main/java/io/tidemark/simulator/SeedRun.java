@@ -223,6 +223,7 @@ final class SeedRun {
     Interest interest = subscribers.size() % 2 == 0 ? drawn.withIncomplete() : drawn;
     SimulatedSubscriber subscriber =
         new SimulatedSubscriber(nodes, interest, world.nowMicros() - Micros.SECOND, anyReads());
+    subscriber.addSlowCompanion(new KeyFilter(subscribers.size(), 9, List.of()));
     subscribers.add(subscriber);
     long stay = draws.between(Micros.SECOND, 5 * Micros.SECOND);
     world.loop().every(stay, () -> subscriber.moveTo(anyReads()));

@@ -54,7 +54,7 @@ final class ChangeAnswers {
   }
 
   void answer(PendingQuery pending, Query.Changes query) {
-    boolean known = query.token() >>> 44 == incarnation;
+    boolean known = query.token() >>> Query.Changes.RUN_SHIFT == incarnation;
     long since =
         known ? Math.max(0, state.version() - (state.version() - query.token() & 0xFFFFFFFFL)) : 0;
     List<WindowView> changed = changed(since);
@@ -208,6 +208,6 @@ final class ChangeAnswers {
   }
 
   private long token() {
-    return incarnation << 44 | tick() << 32 | (state.version() & 0xFFFFFFFFL);
+    return incarnation << Query.Changes.RUN_SHIFT | tick() << 32 | (state.version() & 0xFFFFFFFFL);
   }
 }

@@ -38,7 +38,7 @@ final class ListsFromPages {
     long events = scopes.stream().mapToLong(PageScope::knownEvents).sum();
     boolean knowsAll = scopes.stream().allMatch(PageScope::isAllKnown);
     long rows =
-        wanted.keys().shares() == 0
+        wanted.keys().isNamesOnly()
             ? (long) wanted.keys().keys().size() * starts.size()
             : knowsAll ? events : Integer.MAX_VALUE;
     long mostBytes =

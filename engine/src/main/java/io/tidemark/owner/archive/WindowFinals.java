@@ -259,7 +259,7 @@ public final class WindowFinals {
 
   private BitSet partsWith(KeyFilter keys) {
     BitSet wanted = new BitSet();
-    if (keys.shares() > 0) {
+    if (!keys.isNamesOnly()) {
       wanted.set(0, parts.size());
     } else {
       keys.keys().forEach(key -> wanted.set(partFor(key.getBytes(StandardCharsets.UTF_8))));

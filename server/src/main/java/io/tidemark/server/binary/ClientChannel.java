@@ -107,11 +107,10 @@ final class ClientChannel {
             Unpooled.wrappedBuffer(
                 Unpooled.wrappedBuffer(type.header(call, body.size())),
                 Unpooled.wrappedBuffer(body.array(), 0, body.size())));
-    if (type != Frame.ANSWER || !channel.isWritable()) {
+    if ((type != Frame.ANSWER && type != Frame.PUSH) || !channel.isWritable()) {
       channel.flush();
     } else if (flushDue.compareAndSet(false, true)) {
-      // When a window ends, thousands of long polls may be answered at once. They share system
-      // calls.
+      // When a window ends, thousands of these may be sent at once. They share system calls.
       channel.eventLoop().execute(this::flush);
     }
     return written;

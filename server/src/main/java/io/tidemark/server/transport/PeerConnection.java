@@ -1,6 +1,5 @@
 package io.tidemark.server.transport;
 
-import io.tidemark.host.Counter;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -11,6 +10,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
+import io.tidemark.host.Counter;
 import io.tidemark.host.Network;
 import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.runtime.Sockets;

@@ -65,6 +65,7 @@ class ProtocolLimitsTest {
               .with(Resource.REPLY_BYTES, 4 * MEBIBYTE));
   private final List<EmbeddedChannel> channels = new ArrayList<>();
   private final List<Consumer<Receipts>> submitted = new ArrayList<>();
+  private final List<Runnable> dueNow = new ArrayList<>();
   private final List<Consumer<Answer>> asked = new ArrayList<>();
   private final NodeContext node = node();
   private int ownReceipts;
@@ -243,6 +244,7 @@ class ProtocolLimitsTest {
     http(request);
     assertThat(output(http(request))).startsWith("HTTP/1.1 429").contains("2 streams");
 
+    List.copyOf(dueNow).forEach(Runnable::run);
     var block = new ResultBlock(0, 0, Stage.FINAL, true, new byte[MEBIBYTE]);
     asked.get(0).accept(new Answer.Blocks(0, List.of(block, block, block, block), 1_000_000));
 
@@ -413,6 +415,9 @@ class ProtocolLimitsTest {
                 "schedule",
                 args -> {
                   timers.put((Long) args[0], (Runnable) args[1]);
+                  if ((Long) args[0] == 0) {
+                    dueNow.add((Runnable) args[1]);
+                  }
                   return Cancellable.NOTHING;
                 }));
     NodeService service =

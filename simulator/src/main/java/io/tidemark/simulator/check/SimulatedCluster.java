@@ -2,7 +2,6 @@ package io.tidemark.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.event.Event;
@@ -22,7 +21,6 @@ import io.tidemark.loss.LossStore;
 import io.tidemark.node.GracefulShutdown;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeStatus;
-import io.tidemark.query.Answer;
 import io.tidemark.query.HedgedReads;
 import io.tidemark.query.QuerySender;
 import io.tidemark.testkit.oracle.Oracle;
@@ -30,8 +28,6 @@ import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
-import io.tidemark.time.Cancellable;
-import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,11 +35,8 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -64,8 +57,7 @@ public final class SimulatedCluster {
   private final World world;
   private final Set<Node> saidGoodbye = new HashSet<>();
 
-  /** By node: where the answers go to the asks that are open on clients' own connections to it. */
-  private final Map<Integer, Set<Consumer<Answer>>> directAsks = new HashMap<>();
+  private final ReaderLinks readers = new ReaderLinks(this);
 
   private final FaultAllowances allowances = new FaultAllowances();
   private final ReplicationChecker replication;
@@ -171,89 +163,24 @@ public final class SimulatedCluster {
   /** A client that asks through this node, or else straight from this node's region. */
   public HedgedReads reads(int node, boolean direct) {
     int region = world.layout().cluster().region(node);
-    return new HedgedReads(
-        world::layout,
-        region,
-        QuerySender.of(
-            direct ? askerIn(region) : querySender(node),
-            owner -> callsImpaired(direct ? owner : node, owner)),
-        world.loop());
+    QuerySender sender = direct ? readers.from(region) : querySender(node);
+    return new HedgedReads(world::layout, region, sender, world.loop());
   }
 
   /** A node that runs tells its clients at once. The real one does so with its next answer. */
-  private boolean callsImpaired(int judge, int node) {
+  boolean callsImpaired(int judge, int node) {
     return nodes.containsKey(judge)
         && world.machine(judge).isUp()
         && nodes.get(judge).failureDetector().isImpaired(node);
   }
 
-  /**
-   * Asks each owner over a connection of its own, from far away, as the Java client does. Like that
-   * client, it asks through the nearest other node once the owner has said goodbye.
-   */
-  private QuerySender askerIn(int region) {
-    Loop loop = world.loop();
-    return (owner, query, wait, reply) -> {
-      int via = hasSaidGoodbye(owner) ? nearestWithoutGoodbye(region).orElse(owner) : owner;
-      Cluster cluster = world.layout().cluster();
-      long oneWay = cluster.regions().roundTripMicros(region, cluster.region(via)) / 2;
-      Set<Consumer<Answer>> open = directAsks.computeIfAbsent(via, node -> new LinkedHashSet<>());
-      Cancellable[] step = new Cancellable[1];
-      Consumer<Answer> back =
-          new Consumer<>() {
-            @Override
-            public void accept(Answer answer) {
-              if (open.remove(this)) {
-                step[0].cancel();
-                step[0] = loop.schedule(oneWay, () -> reply.accept(answer));
-              }
-            }
-          };
-      open.add(back);
-      step[0] =
-          loop.schedule(oneWay, () -> step[0] = querySender(via).ask(owner, query, wait, back));
-      return () -> {
-        open.remove(back);
-        step[0].cancel();
-      };
-    };
-  }
-
-  private boolean hasSaidGoodbye(int node) {
+  boolean hasSaidGoodbye(int node) {
     return saidGoodbye.contains(nodes.get(node));
-  }
-
-  private OptionalInt nearestWithoutGoodbye(int region) {
-    return IntStream.of(world.layout().cluster().regions().byDistanceFrom(region))
-        .flatMap(near -> IntStream.of(world.layout().nodesIn(near)))
-        .filter(node -> world.machine(node).isUp() && !hasSaidGoodbye(node))
-        .findFirst();
   }
 
   /** Asks owners through one node. Every answer is checked, even one that nobody waits for. */
   public QuerySender querySender(int via) {
-    return (owner, query, wait, reply) -> {
-      Cancellable[] asked = {Cancellable.NOTHING};
-      boolean[] withdrawn = {false};
-      Consumer<Answer> relay =
-          toClient(
-              answer -> {
-                if (!withdrawn[0]) {
-                  reply.accept(answer);
-                }
-              });
-      long askedAt = world.nowMicros();
-      Consumer<Answer> record = answer -> answers.heard(owner, query, askedAt, answer);
-      Optional<Host> host = world.machine(via).findHost();
-      call(
-          via,
-          service ->
-              asked[0] = service.querySender().ask(owner, query, wait, record.andThen(relay)));
-      return () -> {
-        withdrawn[0] = true;
-        host.ifPresent(process -> process.loop().execute(() -> asked[0].cancel()));
-      };
-    };
+    return readers.through(via);
   }
 
   /**
@@ -277,15 +204,9 @@ public final class SimulatedCluster {
             host ->
                 host.loop()
                     .schedule(
-                        GracefulShutdown.ANSWERING_MICROS, () -> sendReadersAway(machine.node())));
+                        GracefulShutdown.ANSWERING_MICROS, () -> readers.sendAway(machine.node())));
     call(machine.node(), running -> process.shutDown(() -> world.loop().execute(kill)));
     return kill;
-  }
-
-  /** As the server's {@code BinaryCalls} does. */
-  private void sendReadersAway(int node) {
-    List.copyOf(directAsks.getOrDefault(node, Set.of()))
-        .forEach(reply -> reply.accept(new Answer.Unavailable("This node is shutting down.")));
   }
 
   Node process(int node) {
@@ -536,7 +457,7 @@ public final class SimulatedCluster {
         newest);
   }
 
-  private <T> Consumer<T> toClient(Consumer<T> client) {
+  <T> Consumer<T> toClient(Consumer<T> client) {
     return value -> world.loop().schedule(CLIENT_DELAY_MICROS, () -> client.accept(value));
   }
 

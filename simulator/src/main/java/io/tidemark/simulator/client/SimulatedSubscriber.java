@@ -7,10 +7,12 @@ import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
 import io.tidemark.query.Subscription;
 import io.tidemark.result.IncompleteSpan;
+import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +26,8 @@ public final class SimulatedSubscriber implements Subscription.Listener {
   /** The finals of one partition and window, as they came from one of its owners. */
   public record Delivery(int partition, int owner) {}
 
+  private static final long PAUSE_MICROS = 1_200 * Micros.MILLI;
+
   private final SimulatedCluster nodes;
   private final World world;
   private final Interest interest;
@@ -34,6 +38,7 @@ public final class SimulatedSubscriber implements Subscription.Listener {
   private Subscription subscription;
   private HedgedReads reads;
   private long fromMicros;
+  private Optional<SimulatedSubscriber> companion = Optional.empty();
 
   public SimulatedSubscriber(
       SimulatedCluster nodes, Interest interest, long fromMicros, HedgedReads reads) {
@@ -44,7 +49,25 @@ public final class SimulatedSubscriber implements Subscription.Listener {
     subscribe(reads, Position.at(this.fromMicros));
   }
 
+  /**
+   * Adds a subscriber of other keys in the same client, so that the two share answers. It moves and
+   * closes with this one, and pauses for long enough to fall behind it.
+   */
+  public void addSlowCompanion(KeyFilter keys) {
+    var other = new SimulatedSubscriber(nodes, interest.withKeys(keys), fromMicros, reads);
+    companion = Optional.of(other);
+    world
+        .loop()
+        .every(
+            3 * PAUSE_MICROS,
+            () -> {
+              other.subscription.pause();
+              world.loop().schedule(PAUSE_MICROS, () -> other.subscription.resume());
+            });
+  }
+
   public void moveTo(HedgedReads other) {
+    companion.ifPresent(one -> one.moveTo(other));
     subscription.cancel();
     subscribe(other, subscription.position());
   }
@@ -67,6 +90,11 @@ public final class SimulatedSubscriber implements Subscription.Listener {
 
   /** Ends the subscription, and hands in all that it delivered for checking. */
   public void close() {
+    companion.ifPresent(SimulatedSubscriber::close);
+    handIn();
+  }
+
+  private void handIn() {
     subscription.cancel();
     Position position = subscription.position();
     for (int partition = 0; partition < world.layout().partitions(); partition++) {
@@ -139,7 +167,7 @@ public final class SimulatedSubscriber implements Subscription.Listener {
   }
 
   private void goOnFrom(long window) {
-    close();
+    handIn();
     fromMicros = Math.max(window, completeBeforeMicros());
     subscribe(reads, Position.at(fromMicros));
   }

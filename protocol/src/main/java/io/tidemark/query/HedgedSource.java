@@ -1,0 +1,86 @@
+package io.tidemark.query;
+
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Answers a group of subscriptions from whichever owner is first. Each step is a {@link
+ * HedgedRead}, whose asks are answered by pushes.
+ */
+final class HedgedSource implements SharedReads.Source, OwnerAsker {
+  private final HedgedReads reads;
+  private final MirrorRoutes routes;
+  private final PushInbox inbox;
+  private final Map<Integer, MirrorRoutes.Route> routeByOwner = new HashMap<>();
+  private int asksOfThisStep;
+
+  HedgedSource(HedgedReads reads, MirrorRoutes routes) {
+    this.reads = reads;
+    this.routes = routes;
+    this.inbox = new PushInbox(reads.loop(), this::open);
+  }
+
+  @Override
+  public Cancellable ask(SharedReads.Ask ask, Consumer<Answer> reply) {
+    asksOfThisStep = 0;
+    long dueInMicros = ask.dueAtMicros() - reads.loop().nowMicros();
+    Cancellable check =
+        reads
+            .loop()
+            .schedule(Math.max(0, dueInMicros) + HedgedRead.HEDGE_MARGIN_MICROS, routes::check);
+    HedgedRead read =
+        new HedgedRead(
+            reads,
+            this,
+            ask.query(),
+            Micros.NEVER,
+            answer -> {
+              check.cancel();
+              reply.accept(answer);
+            });
+    read.start(dueInMicros);
+    return () -> {
+      check.cancel();
+      read.cancel();
+    };
+  }
+
+  @Override
+  public Cancellable ask(int owner, Query query, long waitMicros, Consumer<Answer> reply) {
+    asksOfThisStep++;
+    Cancellable asked = inbox.ask(owner, (Query.Chained) query, reply);
+    if (asksOfThisStep > 1) {
+      routes.check();
+    }
+    return asked;
+  }
+
+  private Cancellable open(Follow follow, Consumer<Push> pushes) {
+    MirrorRoutes.Route route = routes.open(follow, asksOfThisStep > 1, pushes);
+    routeByOwner.put(follow.owner(), route);
+    return route;
+  }
+
+  @Override
+  public boolean isReceivingFrom(int owner) {
+    return reads.querySender().isReceivingFrom(wayFrom(owner));
+  }
+
+  @Override
+  public boolean isWayBusyFrom(int owner) {
+    return reads.querySender().isWayBusyFrom(wayFrom(owner));
+  }
+
+  private int wayFrom(int owner) {
+    MirrorRoutes.Route route = routeByOwner.get(owner);
+    return route == null ? owner : route.way();
+  }
+
+  @Override
+  public void cancel() {
+    inbox.cancel();
+  }
+}

@@ -1,0 +1,243 @@
+package io.tidemark.query;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Mirrors;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a reader's follows to the {@link Mirrors} of its region. While a mirror refuses or is
+ * silent, the owner is asked directly, for one answer at a time.
+ *
+ * <p>Two owners are followed through two mirrors, so one silent mirror delays nothing. A whole
+ * region may fall silent too, so two of its nodes are pinged shortly before a final is due, and
+ * again if that is late.
+ */
+final class MirrorRoutes {
+  private static final long PING_TIMEOUT_MICROS = 60 * Micros.MILLI;
+  private static final long CHECK_PERIOD_MICROS = PING_TIMEOUT_MICROS;
+
+  /** A mirror that has been heard so lately is not pinged. */
+  private static final long LATELY_MICROS = 20 * Micros.MILLI;
+
+  private static final int PINGS_PER_CHECK = 2;
+
+  private static final class Mirror {
+    final int node;
+    final Set<Route> routes = new LinkedHashSet<>();
+    long heardAtMicros = Micros.BEGINNING;
+    long pingedAtMicros = Micros.BEGINNING;
+    Cancellable ping = Cancellable.NOTHING;
+
+    Mirror(int node) {
+      this.node = node;
+    }
+  }
+
+  private final HedgedReads reads;
+  private final int self;
+  private final int region;
+  private final QuerySender sender;
+  private final Loop loop;
+
+  /** Apart from the owners' suspects, since a mirror that answers may still be a late owner. */
+  private final NodeBackoff silent;
+
+  private final Map<Integer, Mirror> mirrors = new TreeMap<>();
+  private long checkedAtMicros = Micros.BEGINNING;
+
+  /** Up at once and down slowly, so that readers do not flee from mirrors that are only busy. */
+  private long slowPingMicros;
+
+  /** {@code self} is negative for a client. */
+  MirrorRoutes(HedgedReads reads, int self, int region) {
+    this.reads = reads;
+    this.self = self;
+    this.region = region;
+    this.sender = reads.querySender();
+    this.loop = reads.loop();
+    this.silent = new NodeBackoff(loop);
+  }
+
+  /** {@code isHedge} says that another owner has been asked the same already. */
+  Route open(Follow follow, boolean isHedge, Consumer<Push> pushes) {
+    Layout layout = reads.layout();
+    Route route = new Route(follow, pushes);
+    if (layout.cluster().region(follow.owner()) == region
+        || layout.nodesIn(region).length == 0
+        || reads.isHistory(follow.query())) {
+      route.goDirectly(follow);
+    } else {
+      IntStream.of(Mirrors.of(layout, region, follow.query().partition(), follow.owner()))
+          .filter(node -> isUsable(node, isHedge))
+          .findFirst()
+          .ifPresentOrElse(node -> route.goThrough(mirror(node), follow), route::detour);
+    }
+    return route;
+  }
+
+  private boolean isUsable(int node, boolean isHedge) {
+    if (silent.contains(node)) {
+      if (!silent.isResting(node)) {
+        ping(mirror(node));
+      }
+      return false;
+    }
+    boolean mayBeSlow = (isHedge || reads.backoff().contains(node)) && sender.isReceivingFrom(node);
+    return sender.isReachable(node) && !sender.isImpaired(node) && !mayBeSlow;
+  }
+
+  /** Makes sure of the mirrors in use that have been quiet for longest. */
+  void check() {
+    long now = loop.nowMicros();
+    if (now - checkedAtMicros >= CHECK_PERIOD_MICROS) {
+      checkedAtMicros = now;
+      mirrors.values().stream()
+          .filter(mirror -> !mirror.routes.isEmpty() && mirror.node != self)
+          .filter(mirror -> now - mirror.heardAtMicros >= LATELY_MICROS)
+          .sorted(Comparator.comparingLong(mirror -> mirror.heardAtMicros))
+          .limit(PINGS_PER_CHECK)
+          .toList()
+          .forEach(this::ping);
+    }
+  }
+
+  private void ping(Mirror mirror) {
+    long now = loop.nowMicros();
+    long timeoutMicros =
+        reads.roundTripMicros(mirror.node)
+            + reads.layout().settings().paced(PING_TIMEOUT_MICROS)
+            + 2 * slowPingMicros;
+    if (now - mirror.pingedAtMicros < timeoutMicros
+        && mirror.heardAtMicros < mirror.pingedAtMicros) {
+      return;
+    }
+    mirror.pingedAtMicros = now;
+    mirror.ping.cancel();
+    mirror.ping =
+        sender.ask(
+            mirror.node,
+            new Query.Locate(0),
+            0,
+            answer -> {
+              if (answer instanceof Answer.Owners) {
+                long tookMicros = Math.min(loop.nowMicros() - now, HedgedReads.HEDGE_MICROS);
+                slowPingMicros = Math.max(tookMicros, slowPingMicros - slowPingMicros / 16);
+                heard(mirror);
+              }
+            });
+    // If the reader itself has stood still, the reply waits in its socket.
+    loop.schedule(timeoutMicros, () -> loop.schedule(Micros.MILLI, () -> judge(mirror, now)));
+  }
+
+  private void judge(Mirror mirror, long pingedAtMicros) {
+    if (mirror.heardAtMicros >= pingedAtMicros || sender.isReceivingFrom(mirror.node)) {
+      return;
+    }
+    if (self < 0 && mirrors.values().stream().allMatch(any -> any.heardAtMicros < pingedAtMicros)) {
+      IntStream.of(reads.layout().nodesIn(region)).forEach(node -> goRound(mirror(node)));
+    }
+    goRound(mirror);
+  }
+
+  private void goRound(Mirror mirror) {
+    silent.failed(mirror.node);
+    List.copyOf(mirror.routes).forEach(Route::detour);
+  }
+
+  private void heard(Mirror mirror) {
+    mirror.heardAtMicros = loop.nowMicros();
+    silent.succeeded(mirror.node);
+  }
+
+  private Mirror mirror(int node) {
+    return mirrors.computeIfAbsent(node, Mirror::new);
+  }
+
+  /** One follow. While it is open both through a mirror and directly, the first to push wins. */
+  final class Route implements Cancellable {
+    private final int owner;
+    private final Consumer<Push> pushes;
+    private Query.Chained next;
+    private @Nullable Mirror mirror;
+    private Cancellable throughMirror = Cancellable.NOTHING;
+    private @Nullable Cancellable direct;
+
+    private Route(Follow follow, Consumer<Push> pushes) {
+      this.owner = follow.owner();
+      this.next = follow.query();
+      this.pushes = pushes;
+    }
+
+    /** The node that its pushes come from. */
+    int way() {
+      return mirror == null ? owner : mirror.node;
+    }
+
+    private void goThrough(Mirror chosen, Follow follow) {
+      mirror = chosen;
+      chosen.routes.add(this);
+      throughMirror = sender.follow(chosen.node, follow, push -> onMirrored(chosen, push));
+    }
+
+    private void onMirrored(Mirror from, Push push) {
+      if (push.kind() == Push.Kind.REFUSED) {
+        leaveMirror();
+        detour();
+        return;
+      }
+      heard(from);
+      endDirect();
+      next = next.after(push.answer()).orElse(next);
+      pushes.accept(push);
+    }
+
+    private void detour() {
+      if (direct == null) {
+        goDirectly(new Follow(owner, next, false));
+      }
+    }
+
+    private void goDirectly(Follow follow) {
+      direct =
+          sender.follow(
+              owner,
+              follow,
+              push -> {
+                leaveMirror();
+                pushes.accept(push);
+              });
+    }
+
+    private void leaveMirror() {
+      throughMirror.cancel();
+      if (mirror != null) {
+        mirror.routes.remove(this);
+        mirror = null;
+      }
+    }
+
+    private void endDirect() {
+      if (direct != null) {
+        direct.cancel();
+        direct = null;
+      }
+    }
+
+    @Override
+    public void cancel() {
+      leaveMirror();
+      endDirect();
+    }
+  }
+}
