@@ -283,6 +283,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [client-keeps-dead-connections](bugs/client-keeps-dead-connections.md): The Java client's reads never gave up a connection that had silently died
 - [client-refuses-file-with-key](bugs/client-refuses-file-with-key.md): The Java client refused a file with a certificate and a private key
 - [client-seldom-tries-its-seeds](bugs/client-seldom-tries-its-seeds.md): A client was slow to find a cluster whose addresses had all changed
+- [clock-in-a-comparator-halts-nodes](bugs/clock-in-a-comparator-halts-nodes.md): A sort that read the clock halted nodes of a large cluster
 - [clock-step-back-idles-a-lane](bugs/clock-step-back-idles-a-lane.md): A clock that stepped back a little left a lane without events standing for 100 ms
 - [commented-out-authority-trusted-on-jdk-25](bugs/commented-out-authority-trusted-on-jdk-25.md): On JDK 25, an authority that was commented out was still trusted
 - [credit-of-a-sink-without-partitions](bugs/credit-of-a-sink-without-partitions.md): A node without partitions gave more credit than its budget had

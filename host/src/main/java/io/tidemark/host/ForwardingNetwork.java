@@ -9,6 +9,7 @@ import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -260,16 +261,19 @@ public final class ForwardingNetwork implements Network {
     Cluster cluster = layout.cluster();
     int home = cluster.region(host.self());
     int[] region = layout.nodesIn(cluster.region(to));
+    // Asked once for each node: the answer changes with time, and a sort's keys must not.
+    BitSet direct = new BitSet();
+    IntStream.of(layout.members()).filter(this::answersDirectly).forEach(direct::set);
     boolean regionSilent =
         cluster.region(to) != home
             && region.length > PROXIES
-            && IntStream.of(region).noneMatch(this::answersDirectly);
+            && IntStream.of(region).noneMatch(direct::get);
     return IntStream.of(layout.members())
         .filter(node -> node != host.self() && node != to)
-        .filter(node -> !regionSilent || (answersDirectly(node) && cluster.region(node) != home))
+        .filter(node -> !regionSilent || (direct.get(node) && cluster.region(node) != home))
         .boxed()
         .sorted(
-            Comparator.comparing((Integer node) -> !answersDirectly(node))
+            Comparator.comparing((Integer node) -> !direct.get(node))
                 .thenComparingLong(node -> roundTripMicros(node, to))
                 .thenComparingInt(node -> Math.floorMod(node - host.self(), cluster.size())))
         .limit(PROXIES)

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -120,6 +121,24 @@ class ForwardingNetworkTest {
         assertThat(test.delivered).as("cut from %d to %d", one, other).hasSize(20);
       }
     }
+  }
+
+  /** A real clock moves within a task, so peers stop counting as heard while they are ranked. */
+  @Test
+  void aDetourIsFoundWhileHundredsOfPeersFallSilent() {
+    start(400);
+    var random = new Random(1);
+    for (int peer = 2; peer < 400; peer++) {
+      int from = peer;
+      loop.schedule(
+          random.nextLong(4 * SECOND), () -> receive(0, from, MessageTopic.LANE.message()));
+    }
+    loop.runFor(Timing.FAILOVER_MICROS + SECOND);
+    loop.microsPerReading = 200;
+    cut = (from, to) -> from + to == 1;
+    nodes.get(0).send(1, MessageTopic.QUERY.message().int8(42));
+    loop.runFor(5 * SECOND);
+    assertThat(count(delivered, message -> message.to == 1)).isOne();
   }
 
   @Test
@@ -277,10 +296,12 @@ class ForwardingNetworkTest {
         new PriorityQueue<>(
             Comparator.comparingLong(Timer::dueMicros).thenComparingLong(Timer::order));
     private long nowMicros;
+    private long microsPerReading;
     private long scheduled;
 
     @Override
     public long nowMicros() {
+      nowMicros += microsPerReading;
       return nowMicros;
     }
 
@@ -300,10 +321,10 @@ class ForwardingNetworkTest {
       long end = nowMicros + micros;
       while (!timers.isEmpty() && timers.peek().dueMicros <= end) {
         Timer timer = timers.remove();
-        nowMicros = timer.dueMicros;
+        nowMicros = Math.max(nowMicros, timer.dueMicros);
         timer.task.run();
       }
-      nowMicros = end;
+      nowMicros = Math.max(nowMicros, end);
     }
   }
 }
