@@ -106,9 +106,7 @@ def main(wanted: str, sql_file: str) -> None:
         sql = " ".join(re.sub(r"(?:'[^']*')+|--.*", set_aside, file.read()).split())
     fields = re.findall(r"ADD COLUMN (\w+)", sql, re.I)
     records = [{k: v for k, v in json.loads(line).items() if v is not None} for line in sys.stdin.buffer]
-    # `counted` keeps the order of ties, so the fields break them, absent first.
-    records.sort(key=lambda r: [(field in r, r.get(field, 0)) for field in fields])
-    events = [dict.fromkeys(["amount", "device", *fields]) | e for e in counted(records)]
+    events = [dict.fromkeys(["amount", "device", *fields]) | e for e in counted(records, fields)]
     views = [statement.strip() for statement in sql.split(";") if re.search(VIEW, statement, re.I)]
     found = [(rank, r) for rank, view in enumerate(views) for kind, r in results(view, events) if kind == wanted]
     for _, result in sorted(found, key=lambda each: (each[1]["window_end"], each[0], each[1]["key"])):

@@ -47,7 +47,16 @@ final class WorkloadOptions {
   Workload read(Path file, @Nullable Integer nodes, Map<String, String> settings)
       throws IOException {
     return WorkloadFile.parse(
-        text(file), new Workload.Flags(nodes, rate, seconds, seed, zones, settings));
+        text(file),
+        new Workload.Flags(nodes, rate, seconds, seed, zones, settings),
+        name -> {
+          try {
+            return Files.readString(file.resolveSibling(name));
+          } catch (IOException e) {
+            throw new IllegalArgumentException(
+                "Can't read the workload's statements in " + file.resolveSibling(name) + ".", e);
+          }
+        });
   }
 
   private static String text(Path file) throws IOException {

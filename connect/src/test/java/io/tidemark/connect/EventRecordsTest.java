@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.Field;
 import io.tidemark.time.Stamp;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.Schema;
@@ -321,5 +323,38 @@ class EventRecordsTest {
         new SinkRecord(
             "events", 0, null, "shop", null, value, 7, timestampMillis, TimestampType.CREATE_TIME);
     return byArrival(record, List.of()).id();
+  }
+
+  @Test
+  void addedFieldsAreReadByNameUnlessTheyAreIgnored() {
+    var schema =
+        new io.tidemark.cluster.Schema(
+            1,
+            List.of(new Field("card", Field.Type.STRING), new Field("score", Field.Type.BIGINT)),
+            List.of(),
+            0,
+            0);
+    BiFunction<Object, List<String>, Event> read =
+        (card, ignored) ->
+            EventRecords.toEvent(
+                new SinkRecord(
+                    "t",
+                    0,
+                    null,
+                    null,
+                    null,
+                    Map.of(
+                        "id", "a", "key", "m", "kind", "signal", "sent", 1L, "score", 7, "card",
+                        card),
+                    0),
+                Settings.DEFAULTS,
+                schema,
+                ignored,
+                FilingTime.ARRIVAL);
+
+    assertThat(read.apply("c1", List.of()).fields()).containsExactly("c1", 7L);
+    assertThat(read.apply(1.5, List.of("card")).fields()).containsExactly(null, 7L);
+    assertThatThrownBy(() -> read.apply(1.5, List.of()))
+        .hasMessageStartingWith("malformed: 'card' must be a string");
   }
 }

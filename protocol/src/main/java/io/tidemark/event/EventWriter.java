@@ -2,6 +2,8 @@ package io.tidemark.event;
 
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.WireWriter;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +45,7 @@ public final class EventWriter {
     parts.latest = stamp == null ? 0 : stamp.latest();
     parts.hasSent = event.sent() != null;
     parts.sent = event.sent() == null ? 0 : event.sent();
-    parts.fields.set(event.fields().isEmpty() ? NO_FIELDS : AddedFields.encode(event.fields()));
+    setFields(event.fields());
     add(
         event.kind(),
         WireWriter.utf8(event.key()),
@@ -55,10 +57,22 @@ public final class EventWriter {
   /** Writes an event without a stamp, and makes no objects. {@code device} may be null. */
   public void add(
       Kind kind, byte[] key, byte[] id, byte @Nullable [] device, long amount, long sent) {
+    add(kind, key, id, device, amount, sent, Collections.emptyList());
+  }
+
+  /** The same, with {@link Event#fields}. */
+  public void add(
+      Kind kind,
+      byte[] key,
+      byte[] id,
+      byte @Nullable [] device,
+      long amount,
+      long sent,
+      List<@Nullable Object> fields) {
     parts.hasStamp = false;
     parts.hasSent = true;
     parts.sent = sent;
-    parts.fields.length = 0;
+    setFields(fields);
     add(kind, key, id, device, amount);
   }
 
@@ -101,6 +115,10 @@ public final class EventWriter {
     if (!event.isSignal) {
       out.zigzag(event.amount);
     }
+  }
+
+  private void setFields(List<@Nullable Object> fields) {
+    parts.fields.set(fields.isEmpty() ? NO_FIELDS : AddedFields.encode(fields));
   }
 
   private void writeFields(byte[] bytes, int offset, int length) {

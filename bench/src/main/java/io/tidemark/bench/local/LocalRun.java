@@ -9,6 +9,7 @@ import io.tidemark.bench.load.LoadPart;
 import io.tidemark.bench.load.LoadRun;
 import io.tidemark.bench.load.RegionClients;
 import io.tidemark.bench.load.WallClock;
+import io.tidemark.bench.load.WorkloadStatements;
 import io.tidemark.bench.meter.RunUsage;
 import io.tidemark.bench.meter.UsageMeter;
 import io.tidemark.bench.record.FailureKind;
@@ -92,6 +93,7 @@ public final class LocalRun {
     Runtime.getRuntime().addShutdownHook(atExit);
     try {
       double startSeconds = startCluster(dir);
+      WorkloadStatements.run(workload, 0, access(), log);
       return loadAndCheck(dir, connect(), startSeconds);
     } finally {
       cleanUp(dir);

@@ -5,6 +5,7 @@ import io.tidemark.bench.load.LoadPart;
 import io.tidemark.bench.load.LoadRun;
 import io.tidemark.bench.load.RegionClients;
 import io.tidemark.bench.load.WallClock;
+import io.tidemark.bench.load.WorkloadStatements;
 import io.tidemark.bench.meter.RunUsage;
 import io.tidemark.bench.meter.UsageMeter;
 import io.tidemark.bench.record.FailureKind;
@@ -31,6 +32,7 @@ public final class PartRun {
       throws IOException, InterruptedException {
     // A file that can't be written should stop the run before it starts.
     Files.write(out, new byte[0]);
+    WorkloadStatements.run(plan.workload(), plan.startMicros(), access, log);
     RegionClients site = RegionClients.connect(part, access);
     // A part that is a little late catches up, and its lateness is in the report.
     if (WallClock.nowMicros() > plan.startMicros() + plan.settings().horizonMicros() / 3) {

@@ -53,7 +53,7 @@ public final class BatchGenerator {
             * plan.lingerMicros()
             / Micros.SECOND;
     capacity = (int) (mean + 3 * Math.sqrt(mean)) + 1;
-    device = plan.settings().matchDevice() ? new byte[8] : null;
+    device = plan.sendsDevices() ? new byte[8] : null;
     gathering =
         new GeneratedBatch
             [plan.tickOf(2 * (TrafficModel.COMPANION_SLOTS + 1) * TrafficModel.SLOT_MICROS) + 3]
@@ -113,7 +113,7 @@ public final class BatchGenerator {
     }
   }
 
-  /** The bytes of {@code out.add(event.toEvent())}, without making any object. */
+  /** The bytes of {@code out.add(event.toEvent())}, without making any object but for fields. */
   private void writePlain(GeneratedEvent event, long sent, EventWriter out) {
     IdText.write(plan.workload().ids(), event.id(), id);
     HexKeys.write(event.merchant(), key, 0);
@@ -126,7 +126,8 @@ public final class BatchGenerator {
         id,
         device,
         event.amount(),
-        sent);
+        sent,
+        event.fields());
   }
 
   private void gatherResend(GeneratedEvent event, int firstTick) {

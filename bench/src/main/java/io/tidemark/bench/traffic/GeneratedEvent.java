@@ -7,6 +7,9 @@ import io.tidemark.event.Kind;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,13 @@ public final class GeneratedEvent {
   private static final EventCase[] INVALID_ROLES = {
     EventCase.TOO_WIDE, EventCase.TOO_OLD, EventCase.KEYLESS
   };
+
+  /** The first has half of all authorizations. */
+  private static final List<String> COUNTRIES =
+      List.of(
+          ("US AE AR AT AU BE BR CA CH CL CN CO CZ DE DK EG ES FI FR GB "
+                  + "GR ID IE IL IN IT JP KR MX MY NG NL NO NZ PL PT SE SG TR ZA")
+              .split(" "));
 
   /** What each roll of an event's die decides. */
   private enum Property {
@@ -37,7 +47,9 @@ public final class GeneratedEvent {
     REFUND,
     RESENT,
     RESEND_DELAY,
-    RESEND_NODE
+    RESEND_NODE,
+    CARD,
+    COUNTRY
   }
 
   private final TrafficModel traffic;
@@ -139,6 +151,30 @@ public final class GeneratedEvent {
     return StatelessRandom.below(cause(Property.DEVICE), devices);
   }
 
+  /** Of an authorization, in a workload with cards. It is sent as eight hexadecimal digits. */
+  public int card() {
+    return traffic.drawCard(own(Property.CARD));
+  }
+
+  /** Likewise. */
+  public String country() {
+    int others = COUNTRIES.size() - 1;
+    return COUNTRIES.get(
+        Math.max(0, StatelessRandom.below(own(Property.COUNTRY), 2 * others) - others + 1));
+  }
+
+  List<@Nullable Object> fields() {
+    Workload.Cards cards = workload.cards();
+    if (cards == null || isSignal()) {
+      return Collections.emptyList();
+    }
+    @Nullable Object[] values =
+        new Object[1 + Math.max(cards.cardPosition(), cards.countryPosition())];
+    values[cards.cardPosition()] = HexKeys.of(card());
+    values[cards.countryPosition()] = country();
+    return Collections.unmodifiableList(Arrays.asList(values));
+  }
+
   /** In cents; 0 for a signal. */
   public int amount() {
     if (isSignal()) {
@@ -188,9 +224,10 @@ public final class GeneratedEvent {
         role() == EventCase.KEYLESS ? "" : HexKeys.of(merchant(), workload.keys()),
         isSignal() ? Kind.SIGNAL : Kind.AUTHORIZATION,
         amount(),
-        plan.settings().matchDevice() ? HexKeys.of(device()) : null,
+        plan.sendsDevices() ? HexKeys.of(device()) : null,
         plan.dueMicros(tick()),
-        ownStamp());
+        ownStamp(),
+        fields());
   }
 
   /** Null unless it brings one. */

@@ -24,11 +24,13 @@ public final class TrafficModel {
   public static final int COMPANION_SLOTS = 15;
 
   private static final int BUSIEST = 100;
+  private static final double CARD_ZIPF = 0.5;
 
   private final RunPlan plan;
   private final Workload workload;
   private final long seed;
   private final Zipf zipf;
+  private final Zipf cards;
   private final double[] regionShares;
 
   public TrafficModel(RunPlan plan) {
@@ -36,6 +38,7 @@ public final class TrafficModel {
     workload = plan.workload();
     seed = StatelessRandom.mix(workload.seed());
     zipf = new Zipf(workload.merchants().count(), workload.merchants().zipf());
+    cards = new Zipf(workload.cards() == null ? 1 : workload.cards().count(), CARD_ZIPF);
     regionShares = IntStream.range(0, Workload.REGIONS).mapToDouble(workload::shareOf).toArray();
   }
 
@@ -91,6 +94,11 @@ public final class TrafficModel {
 
   long seed() {
     return seed;
+  }
+
+  /** Ranks are scrambled as those of merchants are. */
+  int drawCard(long roll) {
+    return ~merchantOfRank(cards.rank(roll));
   }
 
   int drawMerchant(int source, long roll) {

@@ -20,6 +20,10 @@ public record RunPlan(
     return Math.max(3, Math.min(8, nodes / 50)) * Micros.MILLI;
   }
 
+  public boolean sendsDevices() {
+    return settings.matchDevice() || workload.cards() != null;
+  }
+
   public long measuredFromMicros() {
     return startMicros + workload.warmupMicros();
   }

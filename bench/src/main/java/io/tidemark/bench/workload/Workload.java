@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lengthMicros how long new events are sent, warm-up included
  * @param zones how many each region has, or 0
  * @param settings the cluster's: those of the file, with those of the command line over them
+ * @param sql the statements that are run before the load, or nothing
  */
 public record Workload(
     String name,
@@ -30,6 +31,8 @@ public record Workload(
     ClockSpec.Limits clocks,
     IdStyle ids,
     KeyStyle keys,
+    @Nullable Cards cards,
+    String sql,
     List<WorkloadFault> faults) {
 
   public static final int REGIONS = 6;
@@ -72,6 +75,9 @@ public record Workload(
       double late,
       Range lateAge,
       double invalid) {}
+
+  /** The positions are those of {@code card} and {@code country} among the added fields. */
+  public record Cards(int count, int cardPosition, int countryPosition) {}
 
   public record Merchants(int count, double zipf, int devices) {}
 

@@ -11,9 +11,12 @@ import io.tidemark.bench.workload.Workload.Range;
 import io.tidemark.bench.workload.Workload.Shares;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Field;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.time.Micros;
+import io.tidemark.views.sql.SqlChange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
+import java.util.function.UnaryOperator;
 
 /** Reads and scales a workload as {@code workloads/README.md} says. Errors are fit for the user. */
 public final class WorkloadFile {
@@ -30,6 +34,8 @@ public final class WorkloadFile {
   private static final int MAX_HOT_ENTRIES = 100;
   private static final long DATA_LOSS_GAP_MICROS = 30 * Micros.SECOND;
   private static final double ROUNDING = 1e-9;
+  private static final String CARD_COLUMNS =
+      "\n;ALTER TABLE events ADD IF NOT EXISTS card STRING;\nALTER TABLE events ADD IF NOT EXISTS country STRING;";
 
   private final Flags flags;
   private final long seed;
@@ -74,7 +80,18 @@ public final class WorkloadFile {
         "The rate must be above 0 and at most 100 million.");
   }
 
+  /** For a workload that names no other file. */
   public static Workload parse(String json, Flags flags) {
+    return parse(
+        json,
+        flags,
+        name -> {
+          throw new IllegalArgumentException("There is no file " + name + " beside this workload.");
+        });
+  }
+
+  /** {@code beside} gives the text of a file that the workload names. */
+  public static Workload parse(String json, Flags flags, UnaryOperator<String> beside) {
     JsonNode tree;
     try {
       tree =
@@ -82,10 +99,14 @@ public final class WorkloadFile {
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("The workload is not JSON: " + e.getOriginalMessage(), e);
     }
-    return StrictJsonObject.read(tree, "", file -> new WorkloadFile(file, flags).workload(file));
+    return StrictJsonObject.read(
+        tree, "", file -> new WorkloadFile(file, flags).workload(file, beside));
   }
 
-  private Workload workload(StrictJsonObject file) {
+  private Workload workload(StrictJsonObject file, UnaryOperator<String> beside) {
+    String sql =
+        (file.has("sql") ? beside.apply(file.text("sql")) : "")
+            + (file.has("cards") ? CARD_COLUMNS : "");
     Merchants merchants = file.object("merchants", this::merchants);
     return new Workload(
         file.text("name"),
@@ -103,7 +124,23 @@ public final class WorkloadFile {
         file.object("clocks", WorkloadFile::clocks),
         ids(file),
         keys(file),
+        file.has("cards") ? cards(file, sql) : null,
+        sql,
         faults(file));
+  }
+
+  private Workload.Cards cards(StrictJsonObject file, String sql) {
+    List<String> fields =
+        SqlChange.compile(sql, Schema.EMPTY, Settings.of(settings), 0)
+            .orElseThrow()
+            .added()
+            .stream()
+            .map(Field::name)
+            .toList();
+    return new Workload.Cards(
+        scaled(file.whole("cards", 1, MAX), factor),
+        fields.indexOf("card"),
+        fields.indexOf("country"));
   }
 
   /** A run too short for its warm-up measures its second half. */

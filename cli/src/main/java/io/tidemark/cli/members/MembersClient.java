@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
@@ -119,10 +118,9 @@ public final class MembersClient {
 
   /**
    * Runs statements, and says what it waits for. It tries until a node answers, and they take
-   * effect only once.
+   * effect only once for each key.
    */
-  public JsonNode runSql(byte[] script, PrintWriter progress) {
-    String key = UUID.randomUUID().toString();
+  public JsonNode runSql(byte[] script, String key, PrintWriter progress) {
     ObjectNode outcome = JSON.createObjectNode();
     Function<String, HttpRequest.Builder> posting =
         url ->

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -35,7 +36,7 @@ public final class SqlCommand implements Runnable {
     MembersClient client = MembersCommand.connect(options);
     // Fails at once if no node answers.
     client.list();
-    JsonNode schema = client.runSql(script, options.err());
+    JsonNode schema = client.runSql(script, UUID.randomUUID().toString(), options.err());
     if (options.json) {
       options.out().println(schema);
     } else {
