@@ -23,6 +23,7 @@ import io.tidemark.simulator.fault.Founder;
 import io.tidemark.simulator.fault.Nemesis;
 import io.tidemark.simulator.fault.OverloadFault;
 import io.tidemark.simulator.fault.RandomDraws;
+import io.tidemark.simulator.fault.SchemaOperator;
 import io.tidemark.simulator.fault.WrongDigests;
 import io.tidemark.testkit.log.SimulatedLog;
 import io.tidemark.testkit.world.NetworkUsage;
@@ -52,6 +53,7 @@ final class SeedRun {
   private static final long MAX_RESTART_MICROS = 20 * Micros.SECOND;
 
   private static final int SEEDS_PER_OVERLOAD = 5;
+  private static final int SEEDS_PER_ADDED_FIELDS = 3;
   private static final int SEEDS_PER_RECOVERY_READER = 8;
 
   /** The load controls, by their names in the report. Back-pressure is counted by its messages. */
@@ -75,8 +77,14 @@ final class SeedRun {
   private final Optional<OverloadFault> overload;
   private final Optional<RecoveryReader> recoveryReader;
   private final Optional<ColdStoreRun> cold;
+  private final Optional<SchemaOperator> fields;
 
-  private SeedRun(Scenario scenario, World world, RandomDraws draws, RandomDraws overloadDraws) {
+  private SeedRun(
+      Scenario scenario,
+      World world,
+      RandomDraws draws,
+      RandomDraws overloadDraws,
+      RandomDraws fieldDraws) {
     this.scenario = scenario;
     this.settings = scenario.cluster().settings();
     this.world = world;
@@ -100,6 +108,10 @@ final class SeedRun {
     recoveryReader =
         readsRecoveries
             ? Optional.of(new RecoveryReader(nodes, generator, overloadDraws.split()))
+            : Optional.empty();
+    fields =
+        fieldDraws.oneIn(SEEDS_PER_ADDED_FIELDS)
+            ? Optional.of(new SchemaOperator(nodes, fieldDraws))
             : Optional.empty();
   }
 
@@ -128,11 +140,13 @@ final class SeedRun {
     World world = new World(draws.random().nextLong(), scenario.cluster());
     SimulatedLog.follow(world);
     RandomDraws overloadDraws = new RandomDraws(new SplittableRandom(~seed));
+    RandomDraws fieldDraws = new RandomDraws(new SplittableRandom(Long.reverse(seed)));
     // The other seeds have the harder case, in which a snapshot takes the whole machine back.
     if (seed % 4 == 1) {
       world.machines().forEach(machine -> machine.disk().addNoteDevice());
     }
-    return SeedResult.of(seed, world, new SeedRun(scenario, world, draws, overloadDraws)::play);
+    return SeedResult.of(
+        seed, world, new SeedRun(scenario, world, draws, overloadDraws, fieldDraws)::play);
   }
 
   private Map<String, Double> play() {
@@ -147,10 +161,14 @@ final class SeedRun {
     Optional<Cancellable> probing = recoveryReader.map(RecoveryReader::start);
     addRoamingSubscriber();
     cold.ifPresent(ColdStoreRun::age);
+    boolean hasSequence = !scenario.tolerable() && scenario.sequence() != FaultSequence.NONE;
+    Optional<Cancellable> altering =
+        hasSequence ? Optional.empty() : fields.map(SchemaOperator::start);
     if (scenario.tolerable()) {
       endureFaults();
-    } else if (scenario.sequence() != FaultSequence.NONE) {
+    } else if (hasSequence) {
       recovery.awaitReady();
+      fields.ifPresent(SchemaOperator::addAll);
       world.runFor(draws.between(0, 2 * Micros.SECOND));
       new FaultSchedule(world, nemesis, draws.split())
           .occasionally(scenario.faults(), scenario.durationMicros());
@@ -172,6 +190,7 @@ final class SeedRun {
       world.runFor(scenario.durationMicros());
     }
     LOG.info("Healing");
+    altering.ifPresent(Cancellable::cancel);
     nemesis.heal();
     cold.ifPresent(ColdStoreRun::heal);
     producer.stop();

@@ -4,6 +4,7 @@ import io.tidemark.clock.ClockWitnesses;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.Field;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Every copy that reached a node, and what the node said of it. */
@@ -229,12 +231,24 @@ public final class ReceiptChecker {
     };
   }
 
-  private static boolean isWellFormed(Event event) {
+  private boolean isWellFormed(Event event) {
     return (event.sent() != null || event.stamp() != null)
         && isName(event.id())
         && isKey(event.key())
         && (event.device() == null || isKey(event.device()))
-        && Math.abs(event.amount()) < 100_000_000_000L;
+        && Math.abs(event.amount()) < 100_000_000_000L
+        && IntStream.range(0, event.fields().size())
+            .allMatch(position -> fits(event.fields().get(position), position));
+  }
+
+  private boolean fits(@Nullable Object value, int position) {
+    boolean isText = world.layout().schema().fields().get(position).type() == Field.Type.STRING;
+    return value == null
+        || (value instanceof Long number
+            ? !isText && Math.abs(number) < 100_000_000_000L
+            : isText
+                && StandardCharsets.UTF_8.newEncoder().canEncode((String) value)
+                && ((String) value).getBytes(StandardCharsets.UTF_8).length <= 256);
   }
 
   private static boolean isKey(String text) {
@@ -249,6 +263,13 @@ public final class ReceiptChecker {
 
   private static Event asSaved(Event event, @Nullable Stamp stamp) {
     return new Event(
-        event.id(), event.key(), event.kind(), event.amount(), event.device(), null, stamp);
+        event.id(),
+        event.key(),
+        event.kind(),
+        event.amount(),
+        event.device(),
+        null,
+        stamp,
+        event.fields());
   }
 }

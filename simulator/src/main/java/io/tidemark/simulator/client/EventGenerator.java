@@ -2,6 +2,7 @@ package io.tidemark.simulator.client;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.Field;
 import io.tidemark.event.Kind;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.simulator.fault.RandomDraws;
@@ -14,10 +15,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Invents events: mostly plain, and often on or just beside one of the contract's boundaries. */
 public final class EventGenerator {
   private static final List<String> DEVICES = Arrays.asList(null, "d1", "d" + "\u00e9".repeat(64));
+
+  /** Their order is neither that of their lengths, nor that of UTF-16. */
+  private static final List<String> TEXTS =
+      List.of("", "b", "aa", "c\n", "\ufb01", "\ud83d\ude00", "\u00e9".repeat(128));
 
   private final World world;
   private final Settings settings;
@@ -50,8 +56,27 @@ public final class EventGenerator {
     String id = "e" + invented.size();
     Event event =
         draws.oneIn(2) ? Event.signal(id, key()) : Event.authorization(id, key(), amount());
-    invented.add(event.withDevice(draws.pick(DEVICES)).withSent(world.nowMicros()));
+    invented.add(
+        event.withDevice(draws.pick(DEVICES)).withFields(fields()).withSent(world.nowMicros()));
     return invented.get(invented.size() - 1);
+  }
+
+  private List<@Nullable Object> fields() {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Field field : world.layout().schema().fields()) {
+      values.add(
+          draws.oneIn(3)
+              ? null
+              : field.type() == Field.Type.STRING ? draws.pick(TEXTS) : (Object) amount());
+    }
+    return values;
+  }
+
+  /** Now and then with a copy that differs only in its fields. In one batch, both get one stamp. */
+  Stream<Event> withTwin(Event event) {
+    return event.fields().isEmpty() || !draws.oneIn(6)
+        ? Stream.of(event)
+        : Stream.of(event, event.withFields(fields()));
   }
 
   /** An event that stands for many. No signal has its key, so that it is cheap to check. */
@@ -96,7 +121,15 @@ public final class EventGenerator {
     boolean differs = draws.oneIn(2);
     long amount = differs && first.kind() == Kind.AUTHORIZATION ? amount() : first.amount();
     String device = differs ? draws.pick(DEVICES) : first.device();
-    return new Event(first.id(), first.key(), first.kind(), amount, device, first.sent(), null);
+    return new Event(
+        first.id(),
+        first.key(),
+        first.kind(),
+        amount,
+        device,
+        first.sent(),
+        null,
+        differs ? fields() : first.fields());
   }
 
   /**
@@ -114,6 +147,11 @@ public final class EventGenerator {
     long now = world.nowMicros();
     long far = settings.horizonMicros() + Micros.SECOND;
     Event event = Event.authorization("bad" + now, key(), 1);
+    if (!world.layout().schema().fields().isEmpty() && draws.oneIn(4)) {
+      return event
+          .withSent(now)
+          .withFields(List.of(draws.pick(List.<Object>of(7L, "x".repeat(257), "\ud83d"))));
+    }
     return switch (draws.below(9)) {
       case 0 -> Event.signal("", key()).withSent(now);
       case 1 -> Event.signal("long", "k".repeat(Event.MAX_KEY_BYTES + 1)).withSent(now);

@@ -56,7 +56,8 @@ public final class Resender {
             first.amount(),
             first.device(),
             world.nowMicros(),
-            null);
+            null,
+            first.fields());
     nodes.submit(draws.pick(world.layout().members()), List.of(again), receipts -> {});
   }
 }

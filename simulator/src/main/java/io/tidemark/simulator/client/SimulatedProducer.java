@@ -70,6 +70,7 @@ public final class SimulatedProducer {
                   default -> generator.plain();
                 })
         .limit(draws.oneIn(BATCHES_PER_BURST) ? draws.roughly(100, 2_000) : draws.roughly(1, 12))
+        .flatMap(generator::withTwin)
         .toList();
   }
 

@@ -9,6 +9,7 @@ import io.tidemark.result.PairCounts;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,8 @@ public final class Oracle {
   private static final Comparator<Event> COPY_ORDER =
       BY_STAMP
           .thenComparingLong(Event::amount)
-          .thenComparing(event -> Objects.toString(event.device(), ""));
+          .thenComparing(event -> Objects.toString(event.device(), ""))
+          .thenComparing(Oracle::fieldRanks, Arrays::compare);
 
   /** What makes copies copies of one event. */
   public record Identity(String key, Kind kind, String id) {
@@ -202,5 +205,20 @@ public final class Oracle {
 
   private static long midpointMicros(Event event) {
     return Math.floorDiv(event.savedStamp().earliest() + event.savedStamp().latest(), 2);
+  }
+
+  /** Numbers that sort as the fields do. A string's code points end with -1. */
+  private static long[] fieldRanks(Event event) {
+    LongStream.Builder ranks = LongStream.builder();
+    for (Object value : event.fields()) {
+      ranks.add(value == null ? 0 : 1);
+      if (value instanceof Long number) {
+        ranks.add(number);
+      } else if (value instanceof String text) {
+        text.codePoints().forEach(ranks::add);
+        ranks.add(-1);
+      }
+    }
+    return ranks.build().toArray();
   }
 }
