@@ -36,3 +36,12 @@ Rows have them by position, in the bytes that blocks save. So ingest checks and 
 Names in rows would have spared the Java client its `AddedField`, but cost each event their bytes and a look-up. All eight flags of a row were taken, so fields come behind a first byte that no valid row had. A row without fields keeps its bytes.
 
 A look-up's answer has a `status` of its own, and so do many payments. Refusing that name would have made `replay` and a cluster differ, so such fields are returned under `fields`.
+
+## Cost without fields
+
+`everyday.json --nodes 6 --rate 2000000 --seconds 40 --seed 8841` on 32 cores, in turns. The figures are `cpu_s_per_million`. Nothing here should be faster, so the difference is taken for noise.
+
+| Commit | Runs |
+|---|---|
+| 112ade22, before | 4.13, 3.52, 3.53 |
+| 2ce884ba, with fields | 3.49, 3.38, 3.26 |

@@ -12,6 +12,9 @@ public final class EventFlags {
   /** The bits that say how the id is spelled: see {@link IdCodec}. */
   public static final int ID_FORM = 64 | 128;
 
+  /** The bits without which a body can't be read. */
+  public static final int OF_BODY = SIGNAL | DEVICE | ID_FORM;
+
   /** No event has this byte, since no id has its form. Added fields follow, and then the flags. */
   static final int FIELDS_MARK = ID_FORM;
 

@@ -132,6 +132,12 @@ public final class EventWriter {
     out.varint(length).raw(name, offset, length);
   }
 
+  /** Copies a body, and any saved events behind it that share its stamp. They count as one. */
+  public void addStretch(int flags, long earliest, long latest, byte[] bytes, int from, int to) {
+    head((flags & EventFlags.OF_BODY) | EventFlags.STAMPED, earliest, latest, 0);
+    out.raw(bytes, from, to - from);
+  }
+
   /** Copies the cursor's event as it is, for a resend. */
   public void add(EventCursor event) {
     writeFields(event.array(), event.fieldsOffset(), event.fieldsLength());
