@@ -246,6 +246,46 @@ paths:
         "204": {description: "`Last-Event-ID` is already at `to`. An EventSource then stops."}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/views/{view}/keys/{value}:
+    get:
+      operationId: getViewResult
+      x-right: read
+      summary: One key of a view in one window, with zeros if it was idle.
+      description: |
+        A view that groups by several columns takes a further segment for each, as in `keys/c81/EUR`.
+        A window that ended over 15 minutes ago is computed again. If that outlasts `wait`, the call gives 503, and the work goes on for the next.
+      parameters:
+        - $ref: "#/components/parameters/view"
+        - {name: value, in: path, required: true, schema: {type: string}}
+        - {name: window_end, in: query, description: "A multiple of the view's step, after its `since`. By default, that of the newest final window.", schema: {$ref: "#/components/schemas/Time"}}
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/local"
+      responses:
+        "200":
+          description: The result.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ViewResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/views/{view}/alerts:
+    get:
+      operationId: streamAlerts
+      x-right: read
+      summary: A view's alerts as server-sent events, ordered by `window_end` and then by key.
+      description: |
+        Ids, and events of the types `problem` and `end`, are as in `/v1/results`. If the view is dropped, the problem is `not-found`.
+        An event of type `incomplete` names the window ends, `from` up to `until`, whose alerts may be missing or wrong after an accepted loss.
+      parameters:
+        - $ref: "#/components/parameters/view"
+        - {name: from, in: query, description: "Only windows that end at this time or later; by default, those that are still open.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: to, in: query, description: "Only windows that end before this time; by default, no end.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: Last-Event-ID, in: header, description: Wins over `from`., schema: {type: string}}
+      responses:
+        "200":
+          description: The `data` of each event without a type is a result whose grade differs from that of the window before.
+          content: {text/event-stream: {schema: {$ref: "#/components/schemas/ViewResult"}}}
+        "204": {description: "`Last-Event-ID` is already at `to`."}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -662,6 +702,7 @@ components:
     window: {name: window, in: path, required: true, description: A window's start., schema: {$ref: "#/components/schemas/Time"}}
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
     name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    view: {name: view, in: path, required: true, schema: {type: string}}
     wait: {name: wait, in: query, description: "How long to wait for a final answer, up to 1h.", schema: {type: string}, example: 5s}
     local: {name: local, in: query, description: "Only this node's own computation, or 421.", schema: {type: boolean, default: false}}
     limit: {name: limit, in: query, description: "More than 10,000 gives 10,000.", schema: {type: integer, minimum: 1, default: 1000}}
@@ -777,6 +818,24 @@ components:
         complete_before: {$ref: "#/components/schemas/CompleteBefore"}
         pairs: {$ref: "#/components/schemas/PairCounts"}
         totals: {$ref: "#/components/schemas/Totals"}
+
+    ViewResult:
+      type: object
+      required: [view, key, window_start, window_end, status, grade, values]
+      properties:
+        view: {type: string}
+        key: {type: array, items: {type: [string, integer]}}
+        window_start: {$ref: "#/components/schemas/Time"}
+        window_end: {$ref: "#/components/schemas/Time"}
+        status: {$ref: "#/components/schemas/Finality"}
+        grade: {enum: [certain, likely, possible, none]}
+        values:
+          type: object
+          additionalProperties:
+            type: object
+            required: [value, low, high]
+            properties: {value: {type: integer}, low: {type: integer}, high: {type: integer}}
+        complete_before: {$ref: "#/components/schemas/CompleteBefore"}
 
     KeyTotals:
       type: object

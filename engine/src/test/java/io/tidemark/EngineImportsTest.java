@@ -25,7 +25,7 @@ class EngineImportsTest {
           "ingest gossip",
           "route",
           "owner",
-          "loss",
+          "loss liveview",
           "node");
 
   @Test

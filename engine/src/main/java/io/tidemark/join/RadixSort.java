@@ -3,7 +3,7 @@ package io.tidemark.join;
 import java.util.function.IntToLongFunction;
 
 /** Items in the order of a key, by a stable radix sort. Its arrays are used again and again. */
-final class RadixSort {
+public final class RadixSort {
   private static final int MAX_BITS = 11;
 
   long[] keys = new long[0];
@@ -13,7 +13,7 @@ final class RadixSort {
   private long[] spare = new long[0];
 
   /** Starts again with the items 0 to {@code size - 1}. */
-  RadixSort reset(int size) {
+  public RadixSort reset(int size) {
     if (keys.length < size) {
       int capacity = size + size / 4;
       keys = new long[capacity];
@@ -28,7 +28,7 @@ final class RadixSort {
   }
 
   /** Items with equal keys stay in the order that they had. It may ask for a key more than once. */
-  RadixSort sortBy(IntToLongFunction keyOfItem) {
+  public RadixSort sortBy(IntToLongFunction keyOfItem) {
     long least = Long.MAX_VALUE;
     long most = Long.MIN_VALUE;
     for (int i = 0; i < size; i++) {
@@ -49,6 +49,11 @@ final class RadixSort {
       fillKeys(keyOfItem);
     }
     return this;
+  }
+
+  /** The item at that place in the order. */
+  public int item(int place) {
+    return items[place];
   }
 
   private void fillKeys(IntToLongFunction keyOfItem) {

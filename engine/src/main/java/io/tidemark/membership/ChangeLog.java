@@ -72,6 +72,7 @@ public final class ChangeLog {
   private final Map<Proposal, Consumer<ChangeOutcome>> awaited = new TreeMap<>(Proposal.ORDER);
   private long knownBeforeMicros = Micros.BEGINNING;
   private SavedChanges saved;
+  private Runnable onAdoption = () -> {};
 
   /** The peers whose lists of changes neither extend this node's nor are extended by it. */
   private final Set<Integer> differing = new TreeSet<>();
@@ -89,6 +90,11 @@ public final class ChangeLog {
     host.loop().every(Timing.REFRESH_MICROS, this::saveIfDue);
     host.loop()
         .every(host.layout().settings().paced(Timing.REFRESH_MICROS), this::askDifferingPeers);
+  }
+
+  /** The listener is called when the host has a new layout, before its changes count as known. */
+  public void onAdoption(Runnable listener) {
+    onAdoption = listener;
   }
 
   /** The host's layout has every accepted change that is earlier than this. */
@@ -282,6 +288,7 @@ public final class ChangeLog {
     int before = host.layout().version();
     if (layout.version() > before) {
       host.adopt(layout);
+      onAdoption.run();
       for (Proposal accepted : layout.history().subList(before, layout.version())) {
         LOG.info("The cluster has changed: {}.", accepted.change().describe(layout.cluster()));
       }

@@ -6,6 +6,7 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.event.EventBatch;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
+import io.tidemark.liveview.ViewOwner;
 import io.tidemark.query.QuerySender;
 import java.util.List;
 import java.util.Optional;
@@ -80,6 +81,8 @@ public interface NodeService {
   QuerySender querySender(String token);
 
   NodeStatus status();
+
+  ViewOwner.Load viewLoad();
 
   /** Has this node upload now what the cold store lacks, if there is one. */
   void hurryUploads();

@@ -15,6 +15,7 @@ import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
+import io.tidemark.owner.answers.FinalEvents;
 import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
@@ -130,6 +131,19 @@ public final class Owner {
               answer -> call.reply(filter.label(query, withDirections(query, group, answer))));
     }
     return call;
+  }
+
+  /** Reads final events for a view. It calls back in a later turn. */
+  public void read(int partition, FinalEvents.Request<?> request) {
+    groupOf(partition)
+        .ifPresentOrElse(
+            group -> group.shard(partition).read(request),
+            () -> host.loop().execute(() -> request.declined().accept(PendingQueries.CATCHING_UP)));
+  }
+
+  /** A view waits for a window that this owner lacks. */
+  public void demand(int partition, long window) {
+    archives.demand(partition, window);
   }
 
   /** The windows that it calls incomplete. */

@@ -9,6 +9,7 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Timing;
+import io.tidemark.owner.answers.FinalEvents;
 import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.archive.ArchiveWriter;
@@ -73,6 +74,7 @@ final class Shard {
       WindowFinalizer finalizer,
       SegmentSink sink,
       PendingQueries queries,
+      FinalEvents finalEvents,
       MemoryEvictor evictor)
       implements Stage {}
 
@@ -156,6 +158,7 @@ final class Shard {
                 this::advance),
             sink,
             new PendingQueries(context, state, jobs, incarnation, this::damaged),
+            new FinalEvents(context, state, jobs, this::damaged),
             new MemoryEvictor(state, jobs, context.loop, scratch, memory, this::goOn));
     report();
     handle.opened(fedBeforeMicros);
@@ -223,6 +226,7 @@ final class Shard {
     state.settleBefore(Math.min(fedBeforeMicros, open.deduplicator().settledBeforeMicros()));
     open.finalizer().advance();
     open.queries().wake();
+    open.finalEvents().wake();
     open.evictor().makeRoom();
     tellWhatIsOwed(open);
     if (current && state.totalsFinalBeforeMicros() > totalsFinalBefore) {
@@ -274,6 +278,14 @@ final class Shard {
       open.queries().take(pending);
     } else {
       pending.answer(PendingQueries.CATCHING_UP);
+    }
+  }
+
+  void read(FinalEvents.Request<?> request) {
+    if (stage instanceof Open open) {
+      open.finalEvents().take(request, current);
+    } else {
+      context.host.loop().execute(() -> request.declined().accept(PendingQueries.CATCHING_UP));
     }
   }
 
@@ -380,6 +392,7 @@ final class Shard {
     if (stage instanceof Open open) {
       jobs.change(ShardJobs.Line.WRITE, open.sink()::abandon);
       open.queries().close();
+      open.finalEvents().close();
     }
     memory.close();
     stage = Idle.CLOSED;

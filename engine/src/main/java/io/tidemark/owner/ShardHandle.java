@@ -6,6 +6,7 @@ import io.tidemark.batch.SavedBatch;
 import io.tidemark.history.Range;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.owner.answers.FinalEvents;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.ShardContext;
@@ -219,6 +220,11 @@ final class ShardHandle {
         shard ->
             shard.readSnapshot(
                 line, fromMicros, reading, value -> onNodeLoop(() -> done.accept(value))));
+  }
+
+  /** It overtakes the events that wait, since it is about none of those. */
+  void read(FinalEvents.Request<?> request) {
+    context.loop.execute(() -> shard.read(request));
   }
 
   /** Has the shard say what it has. It must be open, and be given no more events. */

@@ -1,6 +1,6 @@
 package io.tidemark.replay;
 
-import io.tidemark.views.AlertGrade;
+import io.tidemark.result.AlertGrade;
 
 /** Follows the grades of one view's keys, one key after another, and counts their changes. */
 final class GradeTally {

@@ -103,11 +103,11 @@ final class ResultLines {
         totals.clearMeasures();
         totals.addMeasures(in.tail());
         if (isRow && rows != null) {
-          formats.get(index).write(rowLines, key, endMicros, "final", totals);
+          formats.get(index).write(rowLines, key, endMicros, totals);
           rowLines.writeRaw('\n');
         }
         if (isAlert && alerts != null) {
-          formats.get(index).write(alertLines, key, endMicros, "final", totals);
+          formats.get(index).write(alertLines, key, endMicros, totals);
           alertLines.writeRaw('\n');
         }
       }

@@ -83,7 +83,8 @@ class EventReaderTest {
         .containsExactly(
             Event.authorization("may-1", "tools", 3000)
                 .withDevice("c1")
-                .withStamp(new Stamp(999_900, 1_000_100)).withFields(List.of("c1", 2L)),
+                .withStamp(new Stamp(999_900, 1_000_100))
+                .withFields(List.of("c1", 2L)),
             Event.authorization("may-2", "tools", 750).withStamp(new Stamp(4_900, 5_100)));
   }
 

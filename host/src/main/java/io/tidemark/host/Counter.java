@@ -28,6 +28,10 @@ public enum Counter {
   EVENT_BYTES_COMPUTED("Bytes of events that this owner took in, be they new or replayed."),
   SNAPSHOTS_INSTALLED("Times that a partition here caught up from another node's snapshot."),
   SNAPSHOT_BYTES_COPIED("Bytes of events that came in other nodes' snapshots."),
+  VIEW_EVENTS_READ("Events that this owner looked at for a view, be they new or from its archive."),
+  VIEW_KEYS_LOADED(
+      "Times that a key came near a view's HAVING, and its window was read from the disk."),
+  VIEW_ALERTS("Alerts that this owner computed."),
   FEED_FAILOVERS("Times that a feed was late, and a stand-in was asked."),
   FEED_REREADS("Times that this relay read its lanes again for one owner, beside its backlog."),
   FEED_CREDIT_WAITS("Times that a feed used up its reader's credit, and had to wait for more."),

@@ -34,6 +34,8 @@ public enum MessageTopic {
   LOSS(17),
   /** The records that are in force. Nodes that differ in those exchange nothing else. */
   LOSS_RECORDS(18),
+  /** Partial results of views, between the owners of partitions. */
+  VIEWS(30),
   /** For the network itself, which pings peers and forwards messages round broken links. */
   LINK(16);
 

@@ -89,6 +89,10 @@ public enum SizeLimit {
   SCRUB_STEP_BYTES(1 << 20),
   /** What the setting {@code copy_mb_per_s} counts as a megabyte. */
   COPY_MEGABYTE_BYTES(1 << 20),
+  /** For so long, owners keep a view's windows ready to be read. Older ones are computed again. */
+  RECENT_VIEW_SECONDS(900),
+  /** An answer ends once its alerts take this much of the heap. */
+  ALERT_PAGE_BYTES(2 << 20),
   /** So little intake, in the whole cluster, is never the cause of congestion. */
   MIN_INTAKE_BYTES_PER_SECOND(1 << 20);
 

@@ -7,6 +7,7 @@ import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Status;
+import io.tidemark.result.ViewResult;
 import io.tidemark.time.Micros;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +138,27 @@ public sealed interface Answer {
     @Override
     public Events with(Status status, long completeBeforeMicros) {
       return new Events(status, events, next, completeBeforeMicros);
+    }
+  }
+
+  /**
+   * Results of a view, which all have the one status. For {@link Query.Alerts}, so have all windows
+   * up to {@code next}, and a provisional answer says that there is nothing yet.
+   */
+  record ViewResults(
+      Status status, List<ViewResult> results, AlertPosition next, long completeBeforeMicros)
+      implements WithStatus {
+    public ViewResults {
+      completeBeforeMicros = ifProvisional(status, completeBeforeMicros);
+    }
+
+    @Override
+    public ViewResults with(Status status, long completeBeforeMicros) {
+      return new ViewResults(
+          status,
+          results.stream().map(one -> one.with(status)).toList(),
+          next,
+          completeBeforeMicros);
     }
   }
 

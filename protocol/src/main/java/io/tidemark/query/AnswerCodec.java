@@ -12,6 +12,7 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Status;
 import io.tidemark.result.Totals;
+import io.tidemark.result.ViewResult;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -38,6 +39,7 @@ public final class AnswerCodec {
   private static final int LARGE = 14;
   private static final int PAGE = 15;
   private static final int LOST = 16;
+  private static final int VIEW_RESULTS = 30;
 
   private AnswerCodec() {}
 
@@ -46,6 +48,8 @@ public final class AnswerCodec {
     List<ResultBlock> blocks = List.of();
     if (answer instanceof Answer.PairPage page) {
       return 128 + (page.hasEvents() ? 192 : 48) * page.pairs().size();
+    } else if (answer instanceof Answer.ViewResults page) {
+      return 128 + page.results().stream().mapToInt(ViewResult::memoryBytes).sum() / 8;
     } else if (answer instanceof Answer.Events list) {
       return 128 + 64 * list.events().size();
     }
@@ -100,6 +104,9 @@ public final class AnswerCodec {
           .list(events.events(), AnswerCodec::writeEvent)
           .varint(events.status().ordinal())
           .optional(events.next());
+    } else if (answer instanceof Answer.ViewResults page) {
+      out.int8(VIEW_RESULTS).varint(page.status().ordinal());
+      page.next().writeTo(out.list(page.results(), (to, result) -> result.writeTo(to)));
     } else if (answer instanceof Answer.Unavailable unavailable) {
       out.int8(UNAVAILABLE).string(unavailable.detail());
     } else if (answer instanceof Answer.Removed removed) {
@@ -152,6 +159,11 @@ public final class AnswerCodec {
       case EVENTS -> {
         List<Event> events = in.list(AnswerCodec::readEvent);
         yield new Answer.Events(readStatus(in), events, in.optional(), 0);
+      }
+      case VIEW_RESULTS -> {
+        Status status = readStatus(in);
+        yield new Answer.ViewResults(
+            status, in.list(one -> ViewResult.read(one, status)), AlertPosition.read(in), 0);
       }
       case UNAVAILABLE -> new Answer.Unavailable(in.string());
       case REMOVED -> new Answer.Removed(in.int64());

@@ -6,6 +6,7 @@ import io.tidemark.event.Kind;
 import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
+import io.tidemark.result.ViewKey;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Optional;
@@ -284,6 +285,23 @@ public sealed interface Query {
    * windows.
    */
   record Digest(int partition, long fromMicros, long untilMicros) implements Query {}
+
+  /** A question about a view, which is named by its {@link io.tidemark.result.ViewOutline#id}. */
+  sealed interface OfView extends Query {
+    long view();
+  }
+
+  /** One key in the window that ends at that time. Answered by {@link Answer.ViewResults}. */
+  record KeyOfView(int partition, long view, ViewKey key, long endMicros) implements OfView {
+    /** In place of an end: that of the newest final window, or of the first if none is final. */
+    public static final long NEWEST = Micros.NEVER;
+  }
+
+  /**
+   * The alerts from a place on. Answered by {@link Answer.ViewResults} as soon as one window is
+   * final, even if that has none.
+   */
+  record Alerts(int partition, long view, AlertPosition from) implements OfView {}
 
   /** Who computes the partition now. Any node answers at once, with {@link Answer.Owners}. */
   record Locate(int partition) implements Query {}

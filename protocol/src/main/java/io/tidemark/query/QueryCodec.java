@@ -5,6 +5,7 @@ import io.tidemark.result.Grade;
 import io.tidemark.result.HashRanges;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
+import io.tidemark.result.ViewKey;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -37,6 +38,9 @@ public final class QueryCodec {
   private static final int PAGE = 10;
   private static final int BUSIEST_UNTIL = 11;
   private static final int RECENT_TOTALS = 20;
+
+  private static final int KEY_OF_VIEW = 30;
+  private static final int ALERTS = 31;
 
   private QueryCodec() {}
 
@@ -74,6 +78,10 @@ public final class QueryCodec {
       out.optional(events.cursor());
     } else if (query instanceof Query.Digest digest) {
       out.int8(DIGEST).int64(digest.fromMicros()).int64(digest.untilMicros());
+    } else if (query instanceof Query.KeyOfView one) {
+      out.int8(KEY_OF_VIEW).int64(one.view()).bytes(one.key().bytes()).int64(one.endMicros());
+    } else if (query instanceof Query.Alerts alerts) {
+      alerts.from().writeTo(out.int8(ALERTS).int64(alerts.view()));
     } else if (query instanceof Query.Locate) {
       out.int8(LOCATE);
     } else if (query instanceof Query.Busiest busiest && busiest.untilMicros() != Micros.NEVER) {
@@ -116,6 +124,9 @@ public final class QueryCodec {
               in.bool() ? in.int64() : null);
       case EVENTS ->
           new Query.Events(partition, in.string(), in.int64(), in.natural(), in.optional());
+      case KEY_OF_VIEW ->
+          new Query.KeyOfView(partition, in.int64(), ViewKey.parse(in.bytes()), Micros.read(in));
+      case ALERTS -> new Query.Alerts(partition, in.int64(), AlertPosition.read(in));
       case LOCATE -> new Query.Locate(partition);
       case BUSIEST -> new Query.Busiest(partition, in.natural());
       case BUSIEST_UNTIL -> new Query.Busiest(partition, in.natural(), in.int64());

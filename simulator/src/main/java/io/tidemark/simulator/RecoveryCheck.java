@@ -18,6 +18,7 @@ import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.simulator.client.EventGenerator;
 import io.tidemark.simulator.client.QueryClient;
 import io.tidemark.simulator.client.SimulatedSubscriber;
+import io.tidemark.simulator.client.ViewUsers;
 import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -102,6 +103,17 @@ final class RecoveryCheck {
                 .filter(w -> w < end)
                 .toList());
     awaitAll("to be found", settledEvents(end), queryClient::findSettled);
+  }
+
+  /** Every owner must have every view in the present again, and subscribers all of their alerts. */
+  void requireViews(ViewUsers users) {
+    if (isAheadOfTime()) {
+      return;
+    }
+    long end = world.nowMicros();
+    await("subscribers of alerts to catch up", () -> users.behind(end));
+    Set<String> unanswered = users.askAllOwners(world.nowMicros());
+    await("every owner to give its alerts", () -> unanswered);
   }
 
   /** All that is left must reach the store, and be read right once the nodes have deleted it. */

@@ -16,6 +16,7 @@ import io.tidemark.simulator.client.QueryClient;
 import io.tidemark.simulator.client.RecoveryReader;
 import io.tidemark.simulator.client.SimulatedProducer;
 import io.tidemark.simulator.client.SimulatedSubscriber;
+import io.tidemark.simulator.client.ViewUsers;
 import io.tidemark.simulator.fault.BrokenLinks;
 import io.tidemark.simulator.fault.FaultSchedule;
 import io.tidemark.simulator.fault.FaultSequence;
@@ -54,6 +55,7 @@ final class SeedRun {
 
   private static final int SEEDS_PER_OVERLOAD = 5;
   private static final int SEEDS_PER_ADDED_FIELDS = 3;
+  private static final int SEEDS_PER_VIEWS = 3;
   private static final int SEEDS_PER_RECOVERY_READER = 8;
 
   /** The load controls, by their names in the report. Back-pressure is counted by its messages. */
@@ -78,6 +80,7 @@ final class SeedRun {
   private final Optional<RecoveryReader> recoveryReader;
   private final Optional<ColdStoreRun> cold;
   private final Optional<SchemaOperator> fields;
+  private Optional<ViewUsers> viewUsers = Optional.empty();
 
   private SeedRun(
       Scenario scenario,
@@ -145,8 +148,11 @@ final class SeedRun {
     if (seed % 4 == 1) {
       world.machines().forEach(machine -> machine.disk().addNoteDevice());
     }
-    return SeedResult.of(
-        seed, world, new SeedRun(scenario, world, draws, overloadDraws, fieldDraws)::play);
+    SeedRun run = new SeedRun(scenario, world, draws, overloadDraws, fieldDraws);
+    if (seed % SEEDS_PER_VIEWS == SEEDS_PER_VIEWS - 1) {
+      run.viewUsers = Optional.of(new ViewUsers(run.nodes, run.generator, overloadDraws.split()));
+    }
+    return SeedResult.of(seed, world, run::play);
   }
 
   private Map<String, Double> play() {
@@ -164,11 +170,13 @@ final class SeedRun {
     boolean hasSequence = !scenario.tolerable() && scenario.sequence() != FaultSequence.NONE;
     Optional<Cancellable> altering =
         hasSequence ? Optional.empty() : fields.map(SchemaOperator::start);
+    viewUsers.ifPresent(ViewUsers::start);
     if (scenario.tolerable()) {
       endureFaults();
     } else if (hasSequence) {
       recovery.awaitReady();
       fields.ifPresent(SchemaOperator::addAll);
+      viewUsers.filter(any -> scenario.mayLoseEntries()).ifPresent(ViewUsers::settle);
       world.runFor(draws.between(0, 2 * Micros.SECOND));
       new FaultSchedule(world, nemesis, draws.split())
           .occasionally(scenario.faults(), scenario.durationMicros());
@@ -194,9 +202,11 @@ final class SeedRun {
     nemesis.heal();
     cold.ifPresent(ColdStoreRun::heal);
     producer.stop();
+    viewUsers.ifPresent(ViewUsers::stopChanging);
     recoveryReader.ifPresent(RecoveryReader::stopSending);
     recovery.require(generator, queryClient, subscribers);
     cold.ifPresent(store -> recovery.requireFromColdStore(store, queryClient));
+    viewUsers.ifPresent(recovery::requireViews);
     asking.cancel();
     probing.ifPresent(Cancellable::cancel);
     return checkResults();
@@ -213,6 +223,7 @@ final class SeedRun {
             sizes.put(SizeLimit.SNAPSHOT_CHUNK_BYTES, SizeLimit.SNAPSHOT_CHUNK_BYTES.least()));
     cold.map(ColdStoreRun::sizes).ifPresent(sizes::putAll);
     overload.map(OverloadFault::sizes).ifPresent(sizes::putAll);
+    viewUsers.map(ViewUsers::sizes).ifPresent(sizes::putAll);
     LOG.info("Sizes that differ from the usual: {}", sizes);
     for (SimulatedMachine machine : world.machines()) {
       long bound = draws.pick(1, 20, 100, 100, 100) * Micros.MILLI;
@@ -310,6 +321,7 @@ final class SeedRun {
 
   private Map<String, Double> checkResults() {
     subscribers.forEach(SimulatedSubscriber::close);
+    viewUsers.ifPresent(ViewUsers::close);
     nodes.checkResults();
     double seconds =
         (double) (world.nowMicros() - World.EPOCH_MICROS - world.skippedMicros()) / Micros.SECOND;
@@ -327,6 +339,8 @@ final class SeedRun {
       figures.put("cold_requests_per_seed", (double) world.store().requests());
       figures.put("cold_only_pct", percent(ColdStoreRun.hasOnlyCopies(world)));
     }
+    viewUsers.ifPresent(
+        users -> figures.put("view_results_per_seed", (double) nodes.views().resultsChecked()));
     figures.put("overload_pct", percent(overload.isPresent()));
     figures.put(
         "backpressure_pct",

@@ -1,15 +1,22 @@
 package io.tidemark.views;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A view's HAVING. It has no NOT, so a more favourable bound can never make it false. */
 public sealed interface AlertRule {
+  /** The numbers that a rule is about. */
+  interface Measures {
+    /** Negative, zero or positive, as the number is below, at or above the limit. */
+    int compare(int aggregate, Measure measure, long limit);
+  }
+
   /**
    * Whether it holds with each comparison made at one of the measures.
    *
    * @param forAbove the measure that {@code >} and {@code >=} compare. The others take its opposite
    */
-  boolean holds(ViewTotals totals, Measure forAbove);
+  boolean holds(Measures totals, Measure forAbove);
 
   record Threshold(int aggregate, Comparison comparison, long limit) implements AlertRule {
     public Threshold {
@@ -19,7 +26,7 @@ public sealed interface AlertRule {
     }
 
     @Override
-    public boolean holds(ViewTotals totals, Measure forAbove) {
+    public boolean holds(Measures totals, Measure forAbove) {
       Measure measure = comparison.holds(1) ? forAbove : forAbove.opposite();
       return comparison.holds(totals.compare(aggregate, measure, limit));
     }
@@ -28,7 +35,7 @@ public sealed interface AlertRule {
   /** AND if all parts must hold, and otherwise OR. */
   record Junction(boolean all, List<AlertRule> parts) implements AlertRule {
     @Override
-    public boolean holds(ViewTotals totals, Measure forAbove) {
+    public boolean holds(Measures totals, Measure forAbove) {
       for (int i = 0; i < parts.size(); i++) {
         if (parts.get(i).holds(totals, forAbove) != all) {
           return !all;
@@ -36,6 +43,23 @@ public sealed interface AlertRule {
       }
       return all;
     }
+  }
+
+  /** The same rule about aggregates that have other numbers. */
+  default AlertRule renumbered(int[] aggregates) {
+    if (this instanceof Threshold one) {
+      return new Threshold(aggregates[one.aggregate()], one.comparison(), one.limit());
+    }
+    Junction junction = (Junction) this;
+    return new Junction(
+        junction.all(),
+        junction.parts().stream().map(part -> part.renumbered(aggregates)).toList());
+  }
+
+  default Stream<Threshold> thresholds() {
+    return this instanceof Threshold one
+        ? Stream.of(one)
+        : ((Junction) this).parts().stream().flatMap(AlertRule::thresholds);
   }
 
   /** The rule of a view without HAVING. */

@@ -2,6 +2,7 @@ package io.tidemark.views;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What WHERE or FILTER asks of a row, in SQL's logic of three values. */
@@ -103,6 +104,18 @@ public sealed interface Condition {
       }
       return result;
     }
+  }
+
+  /** The operands of all its comparisons. */
+  default Stream<Operand> operands() {
+    if (this instanceof Compare compare) {
+      return Stream.of(compare.left(), compare.right());
+    } else if (this instanceof Junction junction) {
+      return junction.parts().stream().flatMap(Condition::operands);
+    } else if (this instanceof Not not) {
+      return not.negated().operands();
+    }
+    return Stream.of(this instanceof In in ? in.operand() : ((IsNull) this).operand());
   }
 
   static Condition and(List<Condition> parts) {

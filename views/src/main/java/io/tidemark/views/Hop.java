@@ -40,12 +40,18 @@ public record Hop(long stepMicros, long sizeMicros) {
 
   /** A stamp's roles in {@code [from, to)}, which lies within one step. 0 if it has none. */
   public int roles(Stamp stamp, long fromMicros, long toMicros) {
+    int roles = roles(stamp.earliest(), stamp.latest(), fromMicros, toMicros);
+    return roles == FITS ? 0 : roles;
+  }
+
+  /** The same for a stamp that touches those times. It may have none, and only pass through. */
+  public int roles(long earliest, long latest, long fromMicros, long toMicros) {
     int roles =
-        (isIn(stamp.earliest(), fromMicros, toMicros) ? BEGINS : 0)
-            | (isIn(stamp.midpoint(), fromMicros, toMicros) ? FILED : 0)
-            | (isIn(stamp.latest(), fromMicros, toMicros) ? ENDS : 0);
-    boolean fits = stamp.latest() - stepOf(stamp.earliest()) < sizeMicros;
-    return roles != 0 && fits ? roles | FITS : roles;
+        (isIn(earliest, fromMicros, toMicros) ? BEGINS : 0)
+            | (isIn(Stamp.midpoint(earliest, latest), fromMicros, toMicros) ? FILED : 0)
+            | (isIn(latest, fromMicros, toMicros) ? ENDS : 0);
+    boolean fits = roles == (BEGINS | FILED | ENDS) || latest - stepOf(earliest) < sizeMicros;
+    return fits ? roles | FITS : roles;
   }
 
   private static boolean isIn(long timeMicros, long fromMicros, long toMicros) {

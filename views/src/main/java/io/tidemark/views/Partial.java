@@ -1,59 +1,60 @@
 package io.tidemark.views;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.result.ViewKey;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What some events of one key, within one step, add to a view.
+ * What some events of one key, within one step, add to a view. It is a list of <em>terms</em>, each
+ * for the events that have the same roles, and that one aggregate need not tell apart.
  *
  * <p>The law: however a step's events are shared out among partials, and in whatever order those
  * are merged, the result has the same effect on {@link ViewTotals}. Its size grows with the number
  * of distinct values, and not with the number of events.
  */
 public final class Partial {
-  /** Events that have the same roles, and that one aggregate need not tell apart. */
-  static final class Term {
-    final int aggregate;
-    final int roles;
+  /** Writes a column of the present row, as {@link ViewKey#writeValue} would. */
+  public interface Values {
+    boolean has(int column);
 
-    /** For a count of distinct values, the value. For a sum, whether the addends are negative. */
-    final Object group;
+    void write(int column, WireWriter out);
+  }
 
-    /** For a count of distinct values, how many events there are. For a sum, their sum. */
-    long weight;
-
-    @Nullable Term nextOfGroup;
-
-    Term(int aggregate, int roles, Object group, long weight) {
-      this.aggregate = aggregate;
-      this.roles = roles;
-      this.group = group;
-      this.weight = weight;
-    }
+  /**
+   * Takes a term. For a sum, the weight is the events' sum, and the value is empty. For a count of
+   * distinct values, the weight is how many events have that value.
+   */
+  interface Terms {
+    void accept(int aggregate, int roles, long weight, byte[] value, int offset, int length);
   }
 
   private static final int MAX_TERMS_WITHOUT_INDEX = 12;
-  private static final int OWN_BYTES = 128;
-  private static final int SUM_TERM_BYTES = 48;
 
-  /** Here or in a {@link ViewTotals}: with its entry in a map, but without its characters. */
-  private static final int DISTINCT_VALUE_BYTES = 128;
+  private static final int OWN_BYTES = 160;
+  private static final int TERM_BYTES = 48;
 
   private static final int FORM_BITS = 2;
   private static final int SUM_FORM = 0;
-  private static final int STRING_FORM = 1;
-  private static final int INTEGER_FORM = 2;
+  private static final int DISTINCT_FORM = 1;
   private static final int END_FORM = 3;
 
-  private final List<Term> terms = new ArrayList<>(4);
-  private @Nullable Map<Object, Term> byGroup;
+  private static final byte[] NO_BYTES = {};
+  private static final int[] NO_INDEX = {};
+
+  /** Two words for each term: its aggregate and roles with where its value ends, and its weight. */
+  private long[] terms = new long[4];
+
+  private byte[] values = NO_BYTES;
+
+  /** A hash table of the terms' numbers, counted from 1. */
+  private int[] index = NO_INDEX;
+
+  private int count;
   private boolean hasFiled;
-  private long heapBytes = OWN_BYTES;
 
   /**
    * Adds an event.
@@ -62,32 +63,46 @@ public final class Partial {
    * @param roles from {@link Hop#roles}
    */
   public void add(View view, @Nullable Object[] row, int roles) {
-    hasFiled |= (roles & Hop.FILED) != 0;
-    forEachTerm(view, row, (aggregate, group, weight) -> addTerm(aggregate, roles, group, weight));
+    WireWriter out = new WireWriter();
+    writeEvent(view, row, roles, out);
+    merge(new WireReader(out.array(), 0, out.size()));
   }
 
   /** Writes the partial of one event, without making it. */
   public static void writeEvent(View view, @Nullable Object[] row, int roles, WireWriter out) {
-    forEachTerm(
-        view, row, (aggregate, group, weight) -> writeTerm(aggregate, roles, group, weight, out));
-    writeEnd((roles & Hop.FILED) != 0, out);
+    Values values =
+        new Values() {
+          @Override
+          public boolean has(int column) {
+            return row[column] != null;
+          }
+
+          @Override
+          public void write(int column, WireWriter to) {
+            ViewKey.writeValue(requireNonNull(row[column]), to);
+          }
+        };
+    writeEvent(view, row, values, roles, out);
   }
 
-  private interface EventTerms {
-    void accept(int aggregate, Object group, long weight);
-  }
-
-  private static void forEachTerm(View view, @Nullable Object[] row, EventTerms terms) {
+  /** The same for a row that has only the {@link View#computedColumns}. */
+  public static void writeEvent(
+      View view, @Nullable Object[] row, Values values, int roles, WireWriter out) {
     for (int i = 0; i < view.aggregates().size(); i++) {
       Aggregate aggregate = view.aggregates().get(i);
-      Object value = aggregate.operand().of(row);
-      if (value == null || !aggregate.filter().accepts(row)) {
+      if (!aggregate.filter().accepts(row)) {
         continue;
       }
-      boolean isSum = aggregate.function() == Aggregate.Function.SUM;
-      long weight = isSum ? (Long) value : 1;
-      terms.accept(i, isSum ? weight < 0 : value, weight);
+      if (aggregate.function() == Aggregate.Function.COUNT_DISTINCT) {
+        int column = ((Condition.Column) aggregate.operand()).index();
+        if (values.has(column)) {
+          values.write(column, writeHead(i << Hop.ROLE_BITS | roles, DISTINCT_FORM, 1, out));
+        }
+      } else if (aggregate.operand().of(row) instanceof Long addend) {
+        writeHead(i << Hop.ROLE_BITS | roles, SUM_FORM, addend, out);
+      }
     }
+    writeEnd((roles & Hop.FILED) != 0, out);
   }
 
   /** Whether one of its events is filed in the step, even if no aggregate's filter takes it. */
@@ -95,109 +110,156 @@ public final class Partial {
     return hasFiled;
   }
 
-  /** About how much memory it takes while its step is in a window. */
+  /** About how much memory it takes. */
   public long heapBytes() {
-    return heapBytes;
+    return OWN_BYTES + (long) TERM_BYTES * count + 2L * startOf(count);
+  }
+
+  public void clear() {
+    count = 0;
+    index = NO_INDEX;
+    hasFiled = false;
   }
 
   public void write(WireWriter out) {
-    terms.forEach(term -> writeTerm(term.aggregate, term.roles, term.group, term.weight, out));
+    for (int term = 0; term < count; term++) {
+      writeTerm(term, out);
+    }
     writeEnd(hasFiled, out);
   }
 
   /** Merges a partial that {@link #write} or {@link #writePiece} wrote into this one. */
   public void merge(WireReader in) {
+    hasFiled |= read(in, this::addTerm);
+  }
+
+  /** Passes on the terms of a written partial, and returns its {@link #hasFiled}. */
+  static boolean read(WireReader in, Terms sink) {
     int head = in.natural();
     for (; head % (1 << FORM_BITS) != END_FORM; head = in.natural()) {
       long weight = in.zigzag();
-      Object group =
-          switch (head % (1 << FORM_BITS)) {
-            case STRING_FORM -> in.string();
-            case INTEGER_FORM -> Long.valueOf(in.zigzag());
-            default -> Boolean.valueOf(weight < 0);
-          };
-      head >>= FORM_BITS;
-      addTerm(head >> Hop.ROLE_BITS, head % (1 << Hop.ROLE_BITS), group, weight);
+      int offset = in.position();
+      if (head % (1 << FORM_BITS) == DISTINCT_FORM) {
+        ViewKey.skipValue(in);
+      }
+      pass(head >> FORM_BITS, weight, in.array(), offset, in.position(), sink);
     }
-    hasFiled |= head != END_FORM;
+    return head != END_FORM;
+  }
+
+  void forEachTerm(Terms sink) {
+    for (int term = 0; term < count; term++) {
+      pass(kindOf(term), terms[2 * term + 1], values, startOf(term), startOf(term + 1), sink);
+    }
+  }
+
+  private static void pass(int kind, long weight, byte[] bytes, int from, int to, Terms sink) {
+    sink.accept(kind >> Hop.ROLE_BITS, kind % (1 << Hop.ROLE_BITS), weight, bytes, from, to - from);
   }
 
   /** Into how many pieces it can be taken apart. Each has one distinct value, or none. */
   public int pieces() {
-    return terms.size();
+    return count;
   }
 
-  /** Equal for all pieces, of any partials, that have the same distinct value. */
+  /** Equal for all pieces, of any partials of this process, that have the same distinct value. */
   public int pieceHash(int piece) {
-    return terms.get(piece).group.hashCode();
+    return (int) DistinctValues.hash(values, startOf(piece), lengthOf(piece));
   }
 
   /** Writes a piece as a partial of its own, of which {@link #hasFiled} is false. */
   public void writePiece(int piece, WireWriter out) {
-    Term term = terms.get(piece);
-    writeTerm(term.aggregate, term.roles, term.group, term.weight, out);
+    writeTerm(piece, out);
     writeEnd(false, out);
   }
 
-  List<Term> terms() {
-    return terms;
+  private void writeTerm(int term, WireWriter out) {
+    int form = lengthOf(term) == 0 ? SUM_FORM : DISTINCT_FORM;
+    writeHead(kindOf(term), form, terms[2 * term + 1], out)
+        .raw(values, startOf(term), lengthOf(term));
   }
 
-  private static void writeTerm(
-      int aggregate, int roles, Object group, long weight, WireWriter out) {
-    int form =
-        group instanceof Boolean ? SUM_FORM : group instanceof String ? STRING_FORM : INTEGER_FORM;
-    out.varint((((aggregate << Hop.ROLE_BITS) | roles) << FORM_BITS) | form).zigzag(weight);
-    if (form == STRING_FORM) {
-      out.string((String) group);
-    } else if (form == INTEGER_FORM) {
-      out.zigzag((Long) group);
-    }
+  private static WireWriter writeHead(int kind, int form, long weight, WireWriter out) {
+    return out.varint(kind << FORM_BITS | form).zigzag(weight);
   }
 
   private static void writeEnd(boolean hasFiled, WireWriter out) {
     out.int8(((hasFiled ? 1 : 0) << FORM_BITS) | END_FORM);
   }
 
-  static long heapBytesOf(Object distinctValue) {
-    return DISTINCT_VALUE_BYTES + (distinctValue instanceof String text ? 2L * text.length() : 0);
+  private int kindOf(int term) {
+    return (int) (terms[2 * term] >>> Integer.SIZE);
   }
 
-  void addTerm(int aggregate, int roles, Object group, long weight) {
-    Term like = find(aggregate, roles, group);
-    // Weights of one group have one sign. If it would change, the sum has outgrown this term.
-    if (like != null && ((like.weight + weight) ^ weight) >= 0) {
-      like.weight += weight;
-      return;
-    }
-    Term term = new Term(aggregate, roles, group, weight);
-    terms.add(term);
-    heapBytes += group instanceof Boolean ? SUM_TERM_BYTES : heapBytesOf(group);
-    if (byGroup != null) {
-      term.nextOfGroup = byGroup.put(group, term);
-    } else if (terms.size() > MAX_TERMS_WITHOUT_INDEX) {
-      byGroup = new HashMap<>();
-      for (Term each : terms) {
-        each.nextOfGroup = byGroup.put(each.group, each);
-      }
-    }
+  private int startOf(int term) {
+    return term == 0 ? 0 : (int) terms[2 * term - 2];
   }
 
-  /** The newest such term. */
-  private @Nullable Term find(int aggregate, int roles, Object group) {
-    if (byGroup != null) {
-      Term term = byGroup.get(group);
-      while (term != null && (term.aggregate != aggregate || term.roles != roles)) {
-        term = term.nextOfGroup;
+  private int lengthOf(int term) {
+    return startOf(term + 1) - startOf(term);
+  }
+
+  void addTerm(int aggregate, int roles, long weight, byte[] value, int offset, int length) {
+    int kind = aggregate << Hop.ROLE_BITS | roles;
+    if (count <= MAX_TERMS_WITHOUT_INDEX) {
+      for (int term = 0; term < count; term++) {
+        if (addTo(term, kind, weight, value, offset, length)) {
+          return;
+        }
       }
-      return term;
-    }
-    for (int i = terms.size() - 1; i >= 0; i--) {
-      Term term = terms.get(i);
-      if (term.aggregate == aggregate && term.roles == roles && term.group.equals(group)) {
-        return term;
+    } else {
+      if (2 * count >= index.length) {
+        reindex();
       }
+      int slot = slotOf(kind, value, offset, length);
+      for (; index[slot] != 0; slot = slot + 1 & index.length - 1) {
+        if (addTo(index[slot] - 1, kind, weight, value, offset, length)) {
+          return;
+        }
+      }
+      index[slot] = count + 1;
     }
-    return null;
+    append(kind, weight, value, offset, length);
+  }
+
+  /** The weights of one term have one sign. If that would change, the sum has outgrown the term. */
+  private boolean addTo(int term, int kind, long weight, byte[] value, int offset, int length) {
+    long before = terms[2 * term + 1];
+    boolean fits =
+        kindOf(term) == kind
+            && ((before ^ weight) | ((before + weight) ^ weight)) >= 0
+            && (length == 0
+                || Arrays.equals(
+                    values, startOf(term), startOf(term + 1), value, offset, offset + length));
+    terms[2 * term + 1] += fits ? weight : 0;
+    return fits;
+  }
+
+  private void append(int kind, long weight, byte[] value, int offset, int length) {
+    int start = startOf(count);
+    if (2 * count == terms.length) {
+      terms = Arrays.copyOf(terms, 4 * count);
+    }
+    if (start + length > values.length) {
+      values = Arrays.copyOf(values, 2 * (start + length));
+    }
+    System.arraycopy(value, offset, values, start, length);
+    terms[2 * count] = (long) kind << Integer.SIZE | (start + length);
+    terms[2 * count++ + 1] = weight;
+  }
+
+  private int slotOf(int kind, byte[] value, int offset, int length) {
+    return ((int) DistinctValues.hash(value, offset, length) + 31 * kind) & index.length - 1;
+  }
+
+  private void reindex() {
+    index = new int[4 * Integer.highestOneBit(count)];
+    for (int term = 0; term < count; term++) {
+      int slot = slotOf(kindOf(term), values, startOf(term), lengthOf(term));
+      while (index[slot] != 0) {
+        slot = slot + 1 & index.length - 1;
+      }
+      index[slot] = term + 1;
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.views;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,5 +31,21 @@ public record View(
       }
     }
     return where.accepts(row);
+  }
+
+  /** The columns that it compares or sums. Of any others it only tells values apart. */
+  public int[] computedColumns() {
+    Stream<Condition.Operand> summed =
+        aggregates.stream()
+            .filter(one -> one.function() == Aggregate.Function.SUM)
+            .map(Aggregate::operand);
+    Stream<Condition.Operand> compared =
+        Stream.concat(Stream.of(where), aggregates.stream().map(Aggregate::filter))
+            .flatMap(Condition::operands);
+    return Stream.concat(summed, compared)
+        .filter(Condition.Column.class::isInstance)
+        .mapToInt(operand -> ((Condition.Column) operand).index())
+        .distinct()
+        .toArray();
   }
 }

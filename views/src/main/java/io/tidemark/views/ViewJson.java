@@ -2,18 +2,19 @@ package io.tidemark.views;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
+import io.tidemark.result.AlertGrade;
+import io.tidemark.result.Bounds;
+import io.tidemark.result.Status;
+import io.tidemark.result.ViewResult;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
-import java.util.Locale;
 
 /** Writes a view's results as the contract spells them. */
 public final class ViewJson {
-  private static final List<Measure> MEASURES = List.of(Measure.values());
-  private static final List<SerializedString> MEASURE_NAMES =
-      MEASURES.stream()
-          .map(each -> new SerializedString(each.name().toLowerCase(Locale.ROOT)))
-          .toList();
+  private static final SerializedString VALUE = new SerializedString("value");
+  private static final SerializedString LOW = new SerializedString("low");
+  private static final SerializedString HIGH = new SerializedString("high");
 
   private final View view;
   private final List<SerializedString> valueNames;
@@ -23,10 +24,45 @@ public final class ViewJson {
     valueNames = view.valueNames().stream().map(SerializedString::new).toList();
   }
 
-  public void write(
-      JsonGenerator out, List<Object> key, long endMicros, String status, ViewTotals totals)
+  /** Writes a final. */
+  public void write(JsonGenerator out, List<Object> key, long endMicros, ViewTotals totals)
       throws IOException {
     out.writeStartObject();
+    writeMembers(
+        out,
+        key,
+        endMicros,
+        Status.FINAL,
+        totals.grade(view.having()),
+        totals.bounds(valueNames.size()));
+    out.writeEndObject();
+  }
+
+  /** {@code completeBeforeMicros} is written only if the result is provisional. */
+  public void write(JsonGenerator out, ViewResult result, long completeBeforeMicros)
+      throws IOException {
+    out.writeStartObject();
+    writeMembers(
+        out,
+        result.key().values(),
+        result.endMicros(),
+        result.status(),
+        result.grade(),
+        result.values());
+    if (result.status() == Status.PROVISIONAL) {
+      out.writeNumberField("complete_before", completeBeforeMicros);
+    }
+    out.writeEndObject();
+  }
+
+  private void writeMembers(
+      JsonGenerator out,
+      List<Object> key,
+      long endMicros,
+      Status status,
+      AlertGrade grade,
+      List<Bounds> values)
+      throws IOException {
     out.writeStringField("view", view.name());
     out.writeArrayFieldStart("key");
     for (Object value : key) {
@@ -35,24 +71,27 @@ public final class ViewJson {
     out.writeEndArray();
     out.writeNumberField("window_start", endMicros - view.hop().sizeMicros());
     out.writeNumberField("window_end", endMicros);
-    out.writeStringField("status", status);
-    out.writeStringField("grade", totals.grade(view.having()).code());
+    out.writeStringField("status", status.text());
+    out.writeStringField("grade", grade.code());
     out.writeObjectFieldStart("values");
     for (int aggregate = 0; aggregate < valueNames.size(); aggregate++) {
       out.writeFieldName(valueNames.get(aggregate));
       out.writeStartObject();
-      for (Measure measure : MEASURES) {
-        out.writeFieldName(MEASURE_NAMES.get(measure.ordinal()));
-        BigInteger number = totals.get(aggregate, measure);
-        if (number.bitLength() < Long.SIZE) {
-          out.writeNumber(number.longValue());
-        } else {
-          out.writeNumber(number);
-        }
-      }
+      writeNumber(out, VALUE, values.get(aggregate).value());
+      writeNumber(out, LOW, values.get(aggregate).low());
+      writeNumber(out, HIGH, values.get(aggregate).high());
       out.writeEndObject();
     }
     out.writeEndObject();
-    out.writeEndObject();
+  }
+
+  private static void writeNumber(JsonGenerator out, SerializedString name, BigInteger number)
+      throws IOException {
+    out.writeFieldName(name);
+    if (number.bitLength() < Long.SIZE) {
+      out.writeNumber(number.longValue());
+    } else {
+      out.writeNumber(number);
+    }
   }
 }

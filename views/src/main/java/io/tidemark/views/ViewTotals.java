@@ -1,50 +1,103 @@
 package io.tidemark.views;
 
+import io.tidemark.result.AlertGrade;
+import io.tidemark.result.Bounds;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One key's aggregates in a window, with their bounds. Steps enter in order, and each leaves one
- * window's size later, by the table in {@link Hop}. The steps that are in the window don't tell
- * all: a stamp may have begun in one that has left.
+ * window's size later, by the table in {@link Hop}. The steps in which a stamp has a role don't
+ * tell all: it may have begun in one that has left. So a window can be {@linkplain #include put
+ * together} afresh only from partials that have each event in every step that its stamp touches.
  *
  * <p>What raises an aggregate is in {@code low} if it is wholly in the window, and in {@code high}
  * if it touches the window. For a negative addend it is the other way round.
  */
-public final class ViewTotals {
+public final class ViewTotals implements AlertRule.Measures {
   private static final int VALUE = Measure.VALUE.ordinal();
   private static final int LOW = Measure.LOW.ordinal();
   private static final int HIGH = Measure.HIGH.ordinal();
+  private static final int OWN_BYTES = 80;
+  private static final int AGGREGATE_BYTES = 28;
 
-  private final WideSums sums;
+  /** The distinct values whose hashes leave this rest. Sums belong to the first slice. */
+  public record Slice(int number, int of) {
+    public static final Slice ALL = new Slice(0, 1);
 
-  /** For each aggregate and distinct value, how many events give it to each measure. */
-  private final List<Map<Object, long[]>> holders = new ArrayList<>();
-
-  private long heapBytes;
-
-  public ViewTotals(int aggregates) {
-    sums = new WideSums(aggregates * Measure.COUNT);
-    while (holders.size() < aggregates) {
-      holders.add(new HashMap<>());
+    boolean has(byte[] value, int offset, int length) {
+      return (of == 1 || length == 0)
+          ? number == 0
+          : Math.floorMod(DistinctValues.hash(value, offset, length), of) == number;
     }
   }
 
+  private final WideSums sums;
+  private final @Nullable DistinctValues[] distinct;
+
+  public ViewTotals(int aggregates) {
+    sums = new WideSums(aggregates * Measure.COUNT);
+    distinct = new DistinctValues[aggregates];
+  }
+
   public void enter(Partial step) {
-    apply(step, 1, Hop.BEGINS, Hop.ENDS | Hop.FITS);
+    step.forEachTerm(this::enterTerm);
+  }
+
+  /** The same for a written partial. */
+  public void enter(WireReader step) {
+    Partial.read(step, this::enterTerm);
   }
 
   public void leave(Partial step) {
-    apply(step, -1, Hop.ENDS, Hop.BEGINS | Hop.FITS);
+    step.forEachTerm(this::leaveTerm);
+  }
+
+  public void leave(WireReader step) {
+    Partial.read(step, this::leaveTerm);
+  }
+
+  /**
+   * Adds a written partial to new totals, which are given all steps of one window in order.
+   *
+   * @param isFirst whether the window begins with its step
+   * @param isLast whether the window ends with it
+   */
+  public void include(WireReader step, boolean isFirst, boolean isLast, Slice slice) {
+    Partial.read(
+        step,
+        (aggregate, roles, weight, value, offset, length) -> {
+          if (slice.has(value, offset, length)) {
+            long goesOn = isLast ? ifAll(roles ^ Hop.ENDS, Hop.ENDS | Hop.FITS, weight) : 0;
+            add(
+                aggregate,
+                weight < 0,
+                ifAll(roles, Hop.FILED, weight),
+                ifAll(roles, Hop.BEGINS | Hop.FITS, weight) - goesOn,
+                isFirst ? weight : ifAll(roles, Hop.BEGINS, weight),
+                value,
+                offset,
+                length);
+          }
+        });
   }
 
   public BigInteger get(int aggregate, Measure measure) {
     return sums.get(aggregate * Measure.COUNT + measure.ordinal());
+  }
+
+  /** Those of the first so many aggregates. */
+  public List<Bounds> bounds(int aggregates) {
+    List<Bounds> all = new ArrayList<>(aggregates);
+    for (int i = 0; i < aggregates; i++) {
+      all.add(new Bounds(get(i, Measure.VALUE), get(i, Measure.LOW), get(i, Measure.HIGH)));
+    }
+    return all;
   }
 
   public AlertGrade grade(AlertRule having) {
@@ -54,6 +107,11 @@ public final class ViewTotals {
       return AlertGrade.CERTAIN;
     }
     return having.holds(this, Measure.VALUE) ? AlertGrade.LIKELY : AlertGrade.POSSIBLE;
+  }
+
+  /** Whether every measure is 0. */
+  public boolean isZero() {
+    return sums.areZero();
   }
 
   public void writeMeasures(WireWriter out) {
@@ -72,66 +130,91 @@ public final class ViewTotals {
 
   /** Partials that give other totals the same distinct values, by entering them. */
   public Iterable<Partial> distinctValues(int aggregate) {
-    return () ->
-        holders.get(aggregate).entrySet().stream()
-            .map(
-                held -> {
-                  Partial partial = new Partial();
-                  partial.addTerm(aggregate, Hop.FILED, held.getKey(), held.getValue()[VALUE]);
-                  partial.addTerm(
-                      aggregate, Hop.ENDS | Hop.FITS, held.getKey(), held.getValue()[LOW]);
-                  partial.addTerm(aggregate, Hop.BEGINS, held.getKey(), held.getValue()[HIGH]);
-                  return partial;
-                })
-            .iterator();
+    DistinctValues values = distinct[aggregate];
+    if (values == null) {
+      return List.of();
+    }
+    IntFunction<Partial> ofSlot =
+        slot -> {
+          byte[] value = values.valueAt(slot).bytes();
+          Partial partial = new Partial();
+          partial.addTerm(aggregate, Hop.FILED, values.count(slot, VALUE), value, 0, value.length);
+          partial.addTerm(
+              aggregate, Hop.ENDS | Hop.FITS, values.count(slot, LOW), value, 0, value.length);
+          partial.addTerm(aggregate, Hop.BEGINS, values.count(slot, HIGH), value, 0, value.length);
+          return partial;
+        };
+    return () -> values.used().mapToObj(ofSlot).iterator();
   }
 
-  long heapBytes() {
-    return heapBytes;
+  public long heapBytes() {
+    long bytes = OWN_BYTES;
+    for (DistinctValues values : distinct) {
+      bytes += AGGREGATE_BYTES + (values == null ? 0 : values.heapBytes());
+    }
+    return bytes;
   }
 
-  int compare(int aggregate, Measure measure, long limit) {
+  @Override
+  public int compare(int aggregate, Measure measure, long limit) {
     return sums.compare(aggregate * Measure.COUNT + measure.ordinal(), limit);
   }
 
-  private void apply(Partial step, int sign, int touchingRoles, int whollyRoles) {
-    List<Partial.Term> terms = step.terms();
-    for (int i = 0; i < terms.size(); i++) {
-      Partial.Term term = terms.get(i);
-      long weight = sign * term.weight;
-      long filed = (term.roles & Hop.FILED) != 0 ? weight : 0;
-      long touching = (term.roles & touchingRoles) != 0 ? weight : 0;
-      long wholly = (term.roles & whollyRoles) == whollyRoles ? weight : 0;
-      int first = term.aggregate * Measure.COUNT;
-      if (term.group instanceof Boolean negative) {
-        sums.add(first + VALUE, filed);
-        sums.add(first + LOW, negative ? touching : wholly);
-        sums.add(first + HIGH, negative ? wholly : touching);
-        continue;
-      }
-      Map<Object, long[]> values = holders.get(term.aggregate);
-      long[] counts = values.get(term.group);
-      if (counts == null) {
-        counts = new long[Measure.COUNT];
-        values.put(term.group, counts);
-        heapBytes += Partial.heapBytesOf(term.group);
-      }
-      hold(first, counts, VALUE, filed);
-      hold(first, counts, LOW, wholly);
-      hold(first, counts, HIGH, touching);
-      if ((counts[VALUE] | counts[LOW] | counts[HIGH]) == 0) {
-        values.remove(term.group);
-        heapBytes -= Partial.heapBytesOf(term.group);
-      }
-    }
+  private void enterTerm(
+      int aggregate, int roles, long weight, byte[] value, int offset, int length) {
+    add(
+        aggregate,
+        weight < 0,
+        ifAll(roles, Hop.FILED, weight),
+        ifAll(roles, Hop.ENDS | Hop.FITS, weight),
+        ifAll(roles, Hop.BEGINS, weight),
+        value,
+        offset,
+        length);
   }
 
-  private void hold(int first, long[] counts, int measure, long change) {
-    long before = counts[measure];
-    counts[measure] += change;
-    if (counts[measure] < 0) {
-      throw new IllegalStateException("A value left a window that it had not entered.");
+  private void leaveTerm(
+      int aggregate, int roles, long weight, byte[] value, int offset, int length) {
+    add(
+        aggregate,
+        weight < 0,
+        ifAll(roles, Hop.FILED, -weight),
+        ifAll(roles, Hop.BEGINS | Hop.FITS, -weight),
+        ifAll(roles, Hop.ENDS, -weight),
+        value,
+        offset,
+        length);
+  }
+
+  private static long ifAll(int roles, int wanted, long weight) {
+    return (roles & wanted) == wanted ? weight : 0;
+  }
+
+  private void add(
+      int aggregate,
+      boolean lowers,
+      long filed,
+      long wholly,
+      long touching,
+      byte[] value,
+      int offset,
+      int length) {
+    int first = aggregate * Measure.COUNT;
+    if (length == 0) {
+      sums.add(first + VALUE, filed);
+      sums.add(first + LOW, lowers ? touching : wholly);
+      sums.add(first + HIGH, lowers ? wholly : touching);
+      return;
     }
-    sums.add(first + measure, Long.signum(counts[measure]) - Long.signum(before));
+    DistinctValues values = distinct[aggregate];
+    if (values == null) {
+      values = new DistinctValues();
+      distinct[aggregate] = values;
+    }
+    int slot = values.claim(value, offset, length);
+    sums.add(first + VALUE, values.add(slot, VALUE, filed));
+    sums.add(first + LOW, values.add(slot, LOW, wholly));
+    sums.add(first + HIGH, values.add(slot, HIGH, touching));
+    values.releaseIfUnused(slot);
   }
 }

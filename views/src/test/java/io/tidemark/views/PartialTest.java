@@ -3,7 +3,9 @@ package io.tidemark.views;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import io.tidemark.result.AlertGrade;
 import io.tidemark.time.Stamp;
 import io.tidemark.views.sql.SqlScript;
 import io.tidemark.views.sql.ViewLimits;
@@ -85,7 +87,14 @@ class PartialTest {
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
-            "java\\.((nio\\.(file|channels)|net|time|util\\.concurrent)\\..*|io\\.File.*|lang\\.(Thread|System)|util\\.Random)")
+            "java\\.((nio\\.(file|channels)|net|time|util\\.concurrent)\\..*|io\\.File.*|lang\\.Thread|util\\.Random)")
+        .orShould()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "is in System, and is not arraycopy",
+                access ->
+                    access.getTargetOwner().isEquivalentTo(System.class)
+                        && !access.getName().equals("arraycopy")))
         .check(new ClassFileImporter().importPath("target/classes"));
   }
 

@@ -47,7 +47,8 @@ final class EventsAtRisk {
         .min(
             Comparator.comparingInt((JsonNode answer) -> -answer.path("losses").asInt())
                 .thenComparingInt(answer -> answer.get("unheard").size())
-                .thenComparingInt(answer -> -answer.get("at_risk").size()).thenComparing(answer -> !answer.hasNonNull("waits_for")))
+                .thenComparingInt(answer -> -answer.get("at_risk").size())
+                .thenComparing(answer -> !answer.hasNonNull("waits_for")))
         .ifPresent(risk::take);
     return risk;
   }

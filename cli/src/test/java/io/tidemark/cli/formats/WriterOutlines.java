@@ -40,7 +40,7 @@ final class WriterOutlines {
 
   /** Their bytes never leave the process, or only for files that each start deletes. */
   private static final String SCRATCH =
-      "wire/.*|batch/SavedBatch|join/SortedEvents|server/http/.*|owner/(answers/.*|pairs/.*|archive/(Run|PageSpill).*|state/RecentIds)";
+      "wire/.*|batch/SavedBatch|join/SortedEvents|server/http/.*|liveview/(AlertLog|KeyReader)|views/DistinctValues|owner/(answers/.*|pairs/.*|archive/(Run|PageSpill).*|state/RecentIds)";
 
   /**
    * The first match gives a class's format. All else, and whatever has a topic, is a peer message.
@@ -58,6 +58,7 @@ final class WriterOutlines {
           Map.entry("history/(Cold.*|Manifest)|node/ClusterDescription", Format.COLD_STORE),
           Map.entry("history/.*", Format.HISTORY_FILE),
           Map.entry("owner/archive/.*", Format.ARCHIVE_RECORD),
+          Map.entry("result/View.*", Format.PEER_MESSAGES),
           Map.entry("(result|window)/.*", Format.RESULTS),
           Map.entry("join/CursorText", Format.PAIR_CURSOR),
           Map.entry("(client|binary|server/binary)/.*", Format.CLIENT_PROTOCOL));

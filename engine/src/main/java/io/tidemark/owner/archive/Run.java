@@ -7,7 +7,6 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.LongConsumer;
@@ -26,6 +25,11 @@ public final class Run {
   private static final int OBJECT_BYTES = 80;
 
   private record Part(long firstKey, ScratchFile.Piece piece, int indexOffset, int indexChecksum) {}
+
+  /** Takes entries. A run that is being read never changes an array that it has passed on. */
+  public interface Entries {
+    void add(long key, long timeMicros, byte[] value, int offset, int length) throws IOException;
+  }
 
   private final List<Part> parts = new ArrayList<>(1);
   private long count;
@@ -57,7 +61,7 @@ public final class Run {
   }
 
   /** Writes a run a piece at a time, so that none is ever on the heap as a whole. */
-  public static final class Writer {
+  public static final class Writer implements Entries {
     private final Run run = new Run();
     private final ScratchFile.Writing file;
     private final WireWriter piece = new WireWriter();
@@ -71,6 +75,7 @@ public final class Run {
       this.file = file;
     }
 
+    @Override
     public void add(long key, long timeMicros, byte[] value, int offset, int length)
         throws IOException {
       if (key < run.lastKey) {
@@ -137,34 +142,43 @@ public final class Run {
   public static Run merge(
       List<Run> runs, long fromMicros, ScratchFile.Writing file, LongConsumer onKey)
       throws IOException {
-    PriorityQueue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingLong(Cursor::key));
+    Writer writer = new Writer(file);
+    readMerged(
+        runs,
+        (key, timeMicros, value, offset, length) -> {
+          if (timeMicros >= fromMicros) {
+            writer.add(key, timeMicros, value, offset, length);
+            onKey.accept(key);
+          }
+        });
+    return writer.finish();
+  }
+
+  /** Gives all entries by key. Equal keys come by time, if they do so within each run. */
+  public static void readMerged(List<Run> runs, Entries entries) throws IOException {
+    PriorityQueue<Cursor> cursors =
+        new PriorityQueue<>(
+            (one, other) ->
+                one.key != other.key
+                    ? Long.compare(one.key, other.key)
+                    : Long.compare(one.timeMicros, other.timeMicros));
     for (Run run : runs) {
       Cursor cursor = run.read(Long.MIN_VALUE, Long.MAX_VALUE);
       if (cursor.next()) {
         cursors.add(cursor);
       }
     }
-    Writer writer = new Writer(file);
     for (Cursor lowest; (lowest = cursors.poll()) != null; ) {
-      if (lowest.timeMicros >= fromMicros) {
-        writer.add(
-            lowest.key,
-            lowest.timeMicros,
-            lowest.block.array(),
-            lowest.valueOffset,
-            lowest.valueLength);
-        onKey.accept(lowest.key);
-      }
+      lowest.passTo(entries);
       if (lowest.next()) {
         cursors.add(lowest);
       }
     }
-    return writer.finish();
   }
 
   /** It starts before its first entry. */
   public final class Cursor {
-    private final long fromKey;
+    private long fromKey;
     private final long toKey;
     private WireReader index = new WireReader(new byte[0]);
     private WireReader block = index;
@@ -203,6 +217,25 @@ public final class Run {
         valueOffset = block.skip(valueLength);
       } while (key < fromKey);
       return key <= toKey;
+    }
+
+    /** Has {@link #next} go on from a key beyond the present one, and read no block in between. */
+    public void skipTo(long laterKey) {
+      fromKey = laterKey;
+      if (nextPart < parts.size() && parts.get(nextPart).firstKey() < laterKey) {
+        while (nextPart + 1 < parts.size() && parts.get(nextPart + 1).firstKey() < laterKey) {
+          nextPart++;
+        }
+        index.skip(index.remaining());
+        block.skip(block.remaining());
+      } else if (index.remaining() > 0
+          && LittleEndian.getLong(index.array(), index.position()) < laterKey) {
+        block.skip(block.remaining());
+      }
+    }
+
+    public void passTo(Entries entries) throws IOException {
+      entries.add(key, timeMicros, block.array(), valueOffset, valueLength);
     }
 
     private boolean readBlock() throws DamagedException {

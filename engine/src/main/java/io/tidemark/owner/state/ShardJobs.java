@@ -36,7 +36,11 @@ public final class ShardJobs {
     /** Answers the queries that read the cold store. No other line waits for that. */
     COLD,
     /** Reads the events for a snapshot, or for its digest. */
-    SNAPSHOT
+    SNAPSHOT,
+    /** Reads the newest final events for views. */
+    VIEWS,
+    /** Reads older ones, for views that are computed again. */
+    OLD_VIEWS
   }
 
   public interface Reading<T> {

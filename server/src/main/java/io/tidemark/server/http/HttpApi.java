@@ -29,6 +29,7 @@ import io.tidemark.server.http.operate.WebFiles;
 import io.tidemark.server.http.read.ReadCalls;
 import io.tidemark.server.http.read.ResultEventStream;
 import io.tidemark.server.http.read.TotalsCall;
+import io.tidemark.server.http.read.ViewCalls;
 import io.tidemark.server.runtime.NodeContext;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -84,6 +85,7 @@ public final class HttpApi {
     IngestCalls ingest = new IngestCalls(engine);
     ReadCalls read = new ReadCalls(engine);
     StatusCalls status = new StatusCalls(node, engine, timeToFinal);
+    ViewCalls views = new ViewCalls(engine);
     AdminCalls admin = new AdminCalls(node);
     MemberCalls members = new MemberCalls(node, engine);
     SqlCalls sql = new SqlCalls(engine);
@@ -108,6 +110,21 @@ public final class HttpApi {
             "GET /v1/results?from&to&key&provisional",
             READ,
             call -> ResultEventStream.open(engine, call)),
+        HttpRoute.of(
+            "GET /v1/views/{view}/keys/{value1}?window_end&wait&local", READ, views::result),
+        HttpRoute.of(
+            "GET /v1/views/{view}/keys/{value1}/{value2}?window_end&wait&local",
+            READ,
+            views::result),
+        HttpRoute.of(
+            "GET /v1/views/{view}/keys/{value1}/{value2}/{value3}?window_end&wait&local",
+            READ,
+            views::result),
+        HttpRoute.of(
+            "GET /v1/views/{view}/keys/{value1}/{value2}/{value3}/{value4}?window_end&wait&local",
+            READ,
+            views::result),
+        HttpRoute.of("GET /v1/views/{view}/alerts?from&to", READ, views::alerts),
         HttpRoute.of("GET /v1/status", READ, status::status),
         HttpRoute.of("GET /v1/cluster", READ, status::cluster),
         HttpRoute.of("GET /metrics", READ, new Metrics(node, engine, timeToFinal)::scrape),

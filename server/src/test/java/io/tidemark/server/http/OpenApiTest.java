@@ -21,6 +21,9 @@ class OpenApiTest {
         JsonNode result = node.firstEvents(1, path + "?from=0").get(0).data();
         description.check(
             operation, 200, node.call("HEAD", path, "").header("Content-Type"), List.of(result));
+      } else if (operation.path().contains("{view}")) {
+        // There is no such view here. ViewCallsTest holds these calls to their description.
+        assertThat(callUntilAvailable(operation, path).problem()).isEqualTo("404 not-found");
       } else if (operation.id().equals("found")) {
         assertThat(callUntilAvailable(operation, path).problem()).isEqualTo("409 already-founded");
       } else if (operation.id().equals("uploadNow")) {
@@ -99,6 +102,8 @@ class OpenApiTest {
   private static String fill(String path) {
     return path.replace("{window}", String.valueOf(SavedEventsFixture.window()))
         .replace("{key}", "m42")
+        .replace("{view}", "absent")
+        .replace("{value}", "m42")
         .replace("{id}", "a%2F1")
         .replace("{name}", SharedClusters.plain().cluster().name(1))
         .replace("{fault}", "slow");

@@ -63,7 +63,9 @@ final class ReaderLinks {
       long askedAt = nodes.world().nowMicros();
       return call(
           (sender, back) -> sender.ask(owner, query, waitMicros, back),
-          answer -> nodes.answers().heard(owner, query, askedAt, answer),
+          query instanceof Query.OfView ofView
+              ? answer -> nodes.views().heard(owner, ofView, askedAt, answer)
+              : answer -> nodes.answers().heard(owner, query, askedAt, answer),
           reply);
     }
 

@@ -64,6 +64,7 @@ public final class SimulatedCluster {
   private final ReceiptChecker receipts;
   private final AnswerChecker answers;
   private final LossChecker losses;
+  private final ViewChecker views;
   private final Map<Integer, Node> nodes = new HashMap<>();
 
   private final List<Host> processes = new ArrayList<>();
@@ -77,6 +78,7 @@ public final class SimulatedCluster {
     losses = new LossChecker(world, replication);
     answers = new AnswerChecker(world, replication, losses);
 
+    views = new ViewChecker(world, replication, losses);
     clockWatch = new ClockTrustMonitor(world, allowances);
     world.onHalt(this::requireCause);
     world.onAdoption(this::requireOneHistory);
@@ -124,6 +126,10 @@ public final class SimulatedCluster {
 
   public LossChecker losses() {
     return losses;
+  }
+
+  public ViewChecker views() {
+    return views;
   }
 
   public AnswerChecker answers() {
@@ -363,7 +369,9 @@ public final class SimulatedCluster {
     world.runUntil(replication::isUpToDate, Micros.SECOND);
     Oracle oracle = new Oracle(world.layout().settings(), replication.events());
     receipts.compareWithLogs(oracle);
-    answers.compareWith(new Oracle(world.layout().settings(), withoutRevived()), oracle);
+    Oracle forFinals = new Oracle(world.layout().settings(), withoutRevived());
+    answers.compareWith(forFinals, oracle);
+    views.compareWith(forFinals);
     replication.requireNoNumberUsedTwice();
     for (Host process : processes) {
       Promise.DAMAGE_IS_REAL.require(

@@ -3,8 +3,8 @@ package io.tidemark.views.sql;
 import static io.tidemark.views.sql.ConditionBinder.isNamed;
 
 import io.tidemark.event.Field;
+import io.tidemark.result.AlertGrade;
 import io.tidemark.views.Aggregate;
-import io.tidemark.views.AlertGrade;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.Comparison;
 import io.tidemark.views.Condition;

@@ -12,6 +12,7 @@ import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
+import io.tidemark.liveview.ViewOwner;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.FoundOutcome;
 import io.tidemark.node.NodeService;
@@ -50,6 +51,7 @@ public final class EngineGateway {
   private final NodeContext node;
   private final Host host;
   private final Map<Caller, HedgedReads> reads = new HashMap<>();
+  private final Map<Caller, HedgedReads> viewReads = new HashMap<>();
   private final Map<Caller, TotalsReader> totalsReaders = new HashMap<>();
 
   public EngineGateway(NodeContext node) {
@@ -87,11 +89,17 @@ public final class EngineGateway {
 
   /** Only on the loop. */
   public HedgedReads reads(Caller caller) {
-    return reads.computeIfAbsent(
-        caller,
-        key ->
-            HedgedReads.at(self(), this::layout, askerOf(caller), loop())
-                .withWallClock(() -> System.currentTimeMillis() * Micros.MILLI));
+    return reads.computeIfAbsent(caller, this::newReads);
+  }
+
+  /** The same for views, so that one that is late makes no node a suspect for other reads. */
+  public HedgedReads viewReads(Caller caller) {
+    return viewReads.computeIfAbsent(caller, this::newReads);
+  }
+
+  private HedgedReads newReads(Caller caller) {
+    return HedgedReads.at(self(), this::layout, askerOf(caller), loop())
+        .withWallClock(() -> System.currentTimeMillis() * Micros.MILLI);
   }
 
   private QuerySender askerOf(Caller caller) {
@@ -187,7 +195,10 @@ public final class EngineGateway {
               asking.set(
                   local
                       ? askSelf(call, query, waitMicros, reply)
-                      : reads(call.caller()).ask(query, waitMicros, reply));
+                      : (query instanceof Query.OfView
+                              ? viewReads(call.caller())
+                              : reads(call.caller()))
+                          .ask(query, waitMicros, reply));
               cancelWith(call, stop);
             })
         .thenApply(
@@ -257,6 +268,8 @@ public final class EngineGateway {
           "removed",
           "The 'keep' setting has removed all windows before " + removed.oldestWindow() + ".");
 
+    } else if (answer.equals(ViewOwner.DROPPED)) {
+      return Problem.notFound(ViewOwner.DROPPED.detail());
     } else if (answer instanceof Answer.BeforeStart before) {
       return Problem.notFound(before.detail());
     }

@@ -12,6 +12,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Milestone;
+import io.tidemark.liveview.ViewOwner;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.node.ReplicaStatus;
 import io.tidemark.result.IncompleteSpan;
@@ -26,6 +27,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -48,6 +50,8 @@ public final class Metrics {
   @SuppressWarnings("NullAway.Init") // Each scrape sets it before any gauge is read.
   private NodeStatus status;
 
+  private volatile ViewOwner.Load viewLoad = new ViewOwner.Load(Map.of(), 0);
+
   /** Read in one pass before the slow rendering, so that the counts of one scrape fit together. */
   private final long[] counts = new long[Counter.values().length];
 
@@ -62,6 +66,7 @@ public final class Metrics {
         .call(
             service -> {
               timeToFinal.watch();
+              viewLoad = service.viewLoad();
               return service.status();
             })
         .thenApplyAsync(this::render, JsonExecutor.POOL);
@@ -200,6 +205,12 @@ public final class Metrics {
             EngineGateway.isKnown(s.frontier()) && EngineGateway.isKnown(s.nowMicros())
                 ? seconds(s.nowMicros() - s.frontier())
                 : uptimeSeconds());
+    labelled(
+        "view_lag_seconds",
+        "How far this owner's slowest share of a view is behind the frontier.",
+        "view",
+        value -> viewLoad.lagMicros().forEach((name, lag) -> value.call(seconds(lag), name)));
+    gauge("view_disk_bytes", "What views take of this node's disk.", s -> viewLoad.diskBytes());
     gauge("uptime_seconds", "The time since this node started.", s -> uptimeSeconds());
     gauge(
         "lanes_led",

@@ -94,7 +94,7 @@ public final class ResultEventStream implements HttpReply.Chunks {
   }
 
   /** No event that is saved from now on can fall before this, whatever its node's clock says. */
-  private static long oldestOpenMicros(NodeStatus status, Settings settings) {
+  static long oldestOpenMicros(NodeStatus status, Settings settings) {
     return EngineGateway.isKnown(status.frontier())
         ? status.frontier()
         : System.currentTimeMillis() * Micros.MILLI - settings.horizonMicros();

@@ -1,4 +1,4 @@
-package io.tidemark.views;
+package io.tidemark.result;
 
 import java.util.Locale;
 

@@ -1,0 +1,88 @@
+package io.tidemark.liveview;
+
+import io.tidemark.join.RadixSort;
+import io.tidemark.owner.archive.Run;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * Sorts and combines {@linkplain Entry entries} of one step, in flat arrays that are used again.
+ */
+final class EntrySorter {
+  private final KeyOrder order;
+  private final WireWriter bytes = new WireWriter();
+  private final RadixSort sort = new RadixSort();
+
+  /** For each entry, its hash and where it ends. */
+  private long[] entries = new long[16];
+
+  private int count;
+
+  EntrySorter(KeyOrder order) {
+    this.order = order;
+  }
+
+  /** Where the next entry is written, before {@link #endEntry}. */
+  WireWriter out() {
+    return bytes;
+  }
+
+  void endEntry() {
+    if (count == entries.length) {
+      entries = Arrays.copyOf(entries, 2 * count);
+    }
+    int start = startOf(count);
+    long hash = order.of(Entry.keyHash(bytes.array(), start, bytes.size() - start));
+    entries[count++] = hash << Integer.SIZE | bytes.size();
+  }
+
+  /** Adds entries that each follow their length. */
+  void addAll(byte[] listed) {
+    for (WireReader in = new WireReader(listed); in.remaining() > 0; ) {
+      int length = in.natural();
+      bytes.raw(listed, in.skip(length), length);
+      endEntry();
+    }
+  }
+
+  int count() {
+    return count;
+  }
+
+  int sizeBytes() {
+    return bytes.size();
+  }
+
+  long heapBytes() {
+    return bytes.array().length + 32L * entries.length;
+  }
+
+  /** Passes all on in the order of their hashes, and forgets them. */
+  void drain(long step, Run.Entries to) throws IOException {
+    sort.reset(count).sortBy(entry -> entries[entry] >>> Integer.SIZE);
+    Combiner combiner = new Combiner(to);
+    for (int place = 0; place < count; place++) {
+      int entry = sort.item(place);
+      int start = startOf(entry);
+      combiner.add(
+          entries[entry] >>> Integer.SIZE,
+          step,
+          bytes.array(),
+          start,
+          (int) entries[entry] - start);
+    }
+    combiner.flush();
+    clear();
+  }
+
+  void clear() {
+    count = 0;
+    bytes.clear();
+  }
+
+  private int startOf(int entry) {
+    return entry == 0 ? 0 : (int) entries[entry - 1];
+  }
+}

@@ -1,0 +1,137 @@
+package io.tidemark.liveview;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.batch.ByteColumn;
+import io.tidemark.batch.EventColumns;
+import io.tidemark.batch.IdSpelling;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.AddedFields;
+import io.tidemark.result.ViewKey;
+import io.tidemark.views.Partial;
+import io.tidemark.views.View;
+import io.tidemark.views.ViewCatalog;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One saved event at a time as a view's row. It makes objects only of what is compared or summed.
+ */
+final class EventRow implements Partial.Values {
+  private final View view;
+  private final Settings settings;
+  private final int[] computed;
+  private final int[] keyColumns;
+  private final @Nullable Object[] objects;
+
+  /**
+   * Where each added field starts, as far as {@link #fieldsFound} of them have been stepped over.
+   */
+  private final int[] fieldStarts = new int[AddedFields.MAX_FIELDS + 1];
+
+  private int fieldsFound;
+  private EventColumns events = new EventColumns();
+  private int row;
+
+  EventRow(ViewPlan plan) {
+    view = plan.view;
+    settings = plan.settings;
+    computed = view.computedColumns();
+    keyColumns = view.keyColumns().stream().mapToInt(column -> column).toArray();
+    objects = new Object[ViewCatalog.FIRST_FIELD + AddedFields.MAX_FIELDS];
+  }
+
+  /** Returns whether the event is one of the view's. */
+  boolean moveTo(EventColumns page, int index) {
+    events = page;
+    row = index;
+    fieldsFound = 0;
+    for (int column : keyColumns) {
+      if (!has(column)) {
+        return false;
+      }
+    }
+    for (int column : computed) {
+      objects[column] = has(column) ? decode(column) : null;
+    }
+    return view.where().accepts(objects);
+  }
+
+  void writeKey(WireWriter out) {
+    for (int column : keyColumns) {
+      write(column, out);
+    }
+  }
+
+  void writePartial(int roles, WireWriter out) {
+    Partial.writeEvent(view, objects, this, roles, out);
+  }
+
+  @Override
+  public boolean has(int column) {
+    return switch (column) {
+      case ViewCatalog.ID, ViewCatalog.KEY, ViewCatalog.KIND -> true;
+      case ViewCatalog.AMOUNT -> events.signal(row) == 0;
+      case ViewCatalog.DEVICE -> events.devices().length(row) > 0;
+      default -> hasField(column - ViewCatalog.FIRST_FIELD);
+    };
+  }
+
+  /** The event must {@linkplain #has have} the column. */
+  @Override
+  public void write(int column, WireWriter out) {
+    switch (column) {
+      case ViewCatalog.KEY -> writeText(events.keys(), out);
+      case ViewCatalog.DEVICE -> writeText(events.devices(), out);
+      case ViewCatalog.ID, ViewCatalog.KIND, ViewCatalog.AMOUNT ->
+          ViewKey.writeValue(decode(column), out);
+      default -> {
+        int start = fieldStarts[column - ViewCatalog.FIRST_FIELD];
+        out.raw(
+            events.fields().bytes(),
+            start,
+            fieldStarts[column - ViewCatalog.FIRST_FIELD + 1] - start);
+      }
+    }
+  }
+
+  private void writeText(ByteColumn texts, WireWriter out) {
+    ViewKey.writeText(texts.bytes(), texts.start(row), texts.length(row), out);
+  }
+
+  private Object decode(int column) {
+    return switch (column) {
+      case ViewCatalog.ID ->
+          new String(
+              IdSpelling.text(
+                  events.ids().bytes(), events.ids().start(row), events.ids().length(row)),
+              StandardCharsets.UTF_8);
+      case ViewCatalog.KEY -> events.keys().text(row);
+      case ViewCatalog.KIND ->
+          events.signal(row) == 0 ? settings.authorizationKind() : settings.signalKind();
+      case ViewCatalog.AMOUNT -> Long.valueOf(events.amounts()[row]);
+      case ViewCatalog.DEVICE -> events.devices().text(row);
+      default ->
+          requireNonNull(
+              ViewKey.readValue(fieldsFrom(fieldStarts[column - ViewCatalog.FIRST_FIELD])));
+    };
+  }
+
+  private boolean hasField(int field) {
+    if (fieldsFound <= field) {
+      fieldStarts[0] = events.fields().start(row);
+      WireReader in = fieldsFrom(fieldStarts[fieldsFound]);
+      while (fieldsFound <= field && in.remaining() > 0) {
+        ViewKey.skipValue(in);
+        fieldStarts[++fieldsFound] = in.position();
+      }
+    }
+    return field < fieldsFound && events.fields().bytes()[fieldStarts[field]] != 0;
+  }
+
+  private WireReader fieldsFrom(int start) {
+    return new WireReader(events.fields().bytes(), start, events.fields().start(row + 1) - start);
+  }
+}

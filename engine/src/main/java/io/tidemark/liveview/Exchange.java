@@ -1,0 +1,98 @@
+package io.tidemark.liveview;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.host.MessageTopic;
+import io.tidemark.query.Answer;
+import io.tidemark.query.AnswerCodec;
+import io.tidemark.result.ViewKey;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two messages by which partials move. Each is about all the partitions that a feed reads from
+ * one node, so their number follows the nodes of a hub, and not its partitions.
+ */
+final class Exchange {
+  static final int ASK = 0;
+  static final int REPLY = 1;
+
+  private Exchange() {}
+
+  /** A partition whose partials are wanted from a time on. */
+  record Want(int partition, long fromMicros) {}
+
+  /**
+   * @param feed names the asker on its node
+   * @param aggregates as {@link ViewPlan#aggregates}
+   * @param share the keys that are wanted, unless there is an {@code onlyKey}
+   */
+  record Ask(
+      long feed,
+      long view,
+      int aggregates,
+      int share,
+      @Nullable ViewKey onlyKey,
+      List<Want> wants) {
+    WireWriter toMessage() {
+      return MessageTopic.VIEWS
+          .message()
+          .int8(ASK)
+          .int64(feed)
+          .int64(view)
+          .varint(aggregates)
+          .varint(share)
+          .list(Stream.ofNullable(onlyKey).toList(), (to, key) -> to.bytes(key.bytes()))
+          .list(wants, (to, want) -> to.varint(want.partition()).int64(want.fromMicros()));
+    }
+
+    static Ask read(WireReader in, int partitions) {
+      return new Ask(
+          in.int64(),
+          in.int64(),
+          in.natural(),
+          in.below(partitions),
+          in.list(one -> ViewKey.parse(one.bytes())).stream().findFirst().orElse(null),
+          in.list(one -> new Want(one.below(partitions), Micros.read(one))));
+    }
+  }
+
+  /** What has come of one {@link Want}: its partials, or else why there are none. */
+  record Outcome(Want want, @Nullable Partials partials, @Nullable Answer refusal) {
+    private void writeTo(int share, WireWriter out) {
+      out.varint(want.partition()).bool(partials != null);
+      if (partials != null) {
+        partials.writeShare(share, out);
+      } else {
+        AnswerCodec.write(out.int64(want.fromMicros()), requireNonNull(refusal));
+      }
+    }
+
+    private static Outcome read(WireReader in) {
+      int partition = in.natural();
+      if (in.bool()) {
+        Partials partials = Partials.read(in);
+        return new Outcome(new Want(partition, partials.fromMicros()), partials, null);
+      }
+      return new Outcome(new Want(partition, Micros.read(in)), null, AnswerCodec.read(in));
+    }
+  }
+
+  record Reply(long feed, List<Outcome> outcomes) {
+    WireWriter toMessage(int share, int capacity) {
+      return MessageTopic.VIEWS
+          .message(capacity)
+          .int8(REPLY)
+          .int64(feed)
+          .list(outcomes, (to, outcome) -> outcome.writeTo(share, to));
+    }
+
+    static Reply read(WireReader in) {
+      return new Reply(in.int64(), in.list(Outcome::read));
+    }
+  }
+}

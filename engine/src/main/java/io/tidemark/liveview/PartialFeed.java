@@ -1,0 +1,259 @@
+package io.tidemark.liveview;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Timing;
+import io.tidemark.owner.answers.FinalEvents;
+import io.tidemark.query.Answer;
+import io.tidemark.result.ViewKey;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings one {@link ViewShard} the partials of every partition that has events of its keys.
+ *
+ * <p>It asks each partition's nearest owner, which in a large cluster is the one in its own hub,
+ * and turns to the next if that refuses or is late. It takes a reply from anyone if that begins
+ * where the partition's last one ended, so each event comes exactly once. Used on the node's loop.
+ */
+final class PartialFeed {
+  /** How long it stays with an owner that it has turned to. */
+  private static final long DETOUR_MICROS = Timing.GIVE_UP_MICROS;
+
+  /** Where it stands with one partition. */
+  private static final class Source {
+    final int partition;
+    long positionMicros;
+
+    /** Which of the owners it asks, counted from the nearest. */
+    int turn;
+
+    /** These are on the loop's clock. It has no ask open while the first is {@code NEVER}. */
+    long askedAtMicros = Micros.NEVER;
+
+    long dueSinceMicros = Micros.NEVER;
+    long turnedAtMicros;
+    long restsUntilMicros = Long.MIN_VALUE;
+
+    /** Since its last partials. */
+    int failures;
+
+    int removals;
+
+    Source(int partition, long positionMicros) {
+      this.partition = partition;
+      this.positionMicros = positionMicros;
+    }
+  }
+
+  final long id;
+
+  private final ViewContext context;
+  private final ViewPlan plan;
+  private final int share;
+  private final @Nullable ViewKey onlyKey;
+  private final Map<Integer, Source> sources = new LinkedHashMap<>();
+  private final NavigableMap<Long, List<Partials.Piece>> inbox = new TreeMap<>();
+  private long inboxBytes;
+  private long completeBeforeMicros;
+  private String trouble = "";
+  private Answer.@Nullable Removed removed;
+
+  PartialFeed(
+      ViewContext context,
+      ViewPlan plan,
+      int partition,
+      @Nullable ViewKey onlyKey,
+      long fromMicros) {
+    this.context = context;
+    this.plan = plan;
+    this.onlyKey = onlyKey;
+    id = context.host.random().nextLong();
+    completeBeforeMicros = fromMicros;
+    int partitions = context.host.layout().partitions();
+    boolean isLocal = plan.outline.followsEvents();
+    share =
+        isLocal || onlyKey != null
+            ? 0
+            : Arrays.binarySearch(plan.outline.partitions(partitions), partition);
+    (isLocal ? IntStream.of(partition) : IntStream.range(0, partitions))
+        .forEach(source -> sources.put(source, new Source(source, fromMicros)));
+  }
+
+  /** All partials before this time have come. */
+  long completeBeforeMicros() {
+    return completeBeforeMicros;
+  }
+
+  long heldBytes() {
+    return inboxBytes;
+  }
+
+  boolean isFull() {
+    return inboxBytes >= context.memory.jobBytes();
+  }
+
+  boolean hasAnyUpTo(long step) {
+    return inbox.floorKey(step) != null;
+  }
+
+  /** Hands over the pieces of that step and all before it. */
+  void moveUpTo(long step, NavigableMap<Long, List<Partials.Piece>> to) {
+    while (hasAnyUpTo(step)) {
+      Map.Entry<Long, List<Partials.Piece>> first = inbox.pollFirstEntry();
+      to.computeIfAbsent(first.getKey(), unused -> new ArrayList<>()).addAll(first.getValue());
+      inboxBytes -= first.getValue().stream().mapToLong(piece -> piece.entries().length).sum();
+    }
+  }
+
+  /** The last refusal, in words, unless it has come further since. */
+  String trouble() {
+    return trouble;
+  }
+
+  /** Set once the owners keep saying that they no longer have what it needs. */
+  Answer.@Nullable Removed removed() {
+    return removed;
+  }
+
+  /** Asks for what it has room for, before that time, and again for what is overdue. */
+  void ask(long wantedBeforeMicros) {
+    long now = context.host.loop().nowMicros();
+    boolean isFull = isFull();
+    boolean waitsForSlowest = !hasAnyUpTo(plan.stepOf(completeBeforeMicros));
+    Map<Integer, List<Exchange.Want>> byNode = new TreeMap<>();
+    for (Source source : sources.values()) {
+      if (source.askedAtMicros != Micros.NEVER) {
+        giveUpIfLate(source, now);
+      }
+      if (source.askedAtMicros == Micros.NEVER
+          && now >= source.restsUntilMicros
+          && source.positionMicros < wantedBeforeMicros
+          && (!isFull || (waitsForSlowest && source.positionMicros == completeBeforeMicros))) {
+        source.turn =
+            source.failures == 0 && now - source.turnedAtMicros > DETOUR_MICROS ? 0 : source.turn;
+        source.askedAtMicros = now;
+        source.dueSinceMicros = Micros.NEVER;
+        byNode
+            .computeIfAbsent(ownerOf(source), unused -> new ArrayList<>())
+            .add(new Exchange.Want(source.partition, source.positionMicros));
+      }
+    }
+    byNode.forEach(
+        (node, wants) ->
+            context
+                .host
+                .network()
+                .send(
+                    node,
+                    new Exchange.Ask(
+                            id, plan.outline.id(), plan.aggregates(), share, onlyKey, wants)
+                        .toMessage()));
+  }
+
+  /** Takes the hint that a node's process has ended. */
+  void stopWaitingFor(int node) {
+    sources.values().stream()
+        .filter(source -> source.askedAtMicros != Micros.NEVER && ownerOf(source) == node)
+        .forEach(this::turnToNext);
+  }
+
+  private int ownerOf(Source source) {
+    List<Integer> owners = context.ownersOf(source.partition);
+    return owners.get(source.turn % owners.size());
+  }
+
+  private void giveUpIfLate(Source source, long now) {
+    Settings settings = plan.settings;
+    long pairsMicros = settings.maxUncertaintyMicros() / 2 + settings.withinMicros();
+    if (context.frontierMicros() > plan.roundEnd(source.positionMicros) + pairsMicros) {
+      source.dueSinceMicros = Math.min(source.dueSinceMicros, now);
+      boolean isNew = plan.isCurrent(source.positionMicros, context.frontierMicros());
+      long patienceMicros =
+          context.host.layout().cluster().roundTripMicros(context.host.self(), ownerOf(source))
+              + settings.paced(isNew ? Timing.ROUND_TRIP_MICROS : Timing.SILENCE_MICROS);
+      if (now - source.dueSinceMicros > patienceMicros) {
+        turnToNext(source);
+      }
+    } else if (now - source.askedAtMicros > PartialSource.WAIT_MICROS + Timing.SILENCE_MICROS) {
+      turnToNext(source);
+    }
+  }
+
+  private void turnToNext(Source source) {
+    source.turn++;
+    source.failures++;
+    source.askedAtMicros = Micros.NEVER;
+    source.turnedAtMicros = context.host.loop().nowMicros();
+  }
+
+  void take(int node, Exchange.Reply reply) {
+    for (Exchange.Outcome outcome : reply.outcomes()) {
+      Source source = sources.get(outcome.want().partition());
+      if (source == null || source.positionMicros != outcome.want().fromMicros()) {
+        continue;
+      }
+      if (outcome.partials() != null) {
+        take(source, node, outcome.partials());
+      } else if (source.askedAtMicros != Micros.NEVER && node == ownerOf(source)) {
+        refused(source, node, requireNonNull(outcome.refusal()));
+      }
+    }
+    long complete =
+        sources.values().stream().mapToLong(source -> source.positionMicros).min().orElseThrow();
+    trouble = complete > completeBeforeMicros ? "" : trouble;
+    completeBeforeMicros = complete;
+  }
+
+  private void take(Source source, int node, Partials partials) {
+    for (Partials.Piece piece : partials.pieces()) {
+      if (piece.step() < plan.stepOf(partials.fromMicros())
+          || piece.step() > plan.stepOf(partials.untilMicros() - 1)) {
+        throw new MalformedException("A view's partials lie outside their stretch of time.");
+      }
+    }
+    for (Partials.Piece piece : partials.pieces()) {
+      inbox.computeIfAbsent(piece.step(), unused -> new ArrayList<>()).add(piece);
+      inboxBytes += piece.entries().length;
+    }
+    source.positionMicros = Math.max(source.positionMicros, partials.untilMicros());
+    source.askedAtMicros = Micros.NEVER;
+    source.turn = Math.max(0, context.ownersOf(source.partition).indexOf(node));
+    source.failures = 0;
+    source.removals = 0;
+  }
+
+  private void refused(Source source, int node, Answer refusal) {
+    if (refusal.equals(FinalEvents.NOT_YET) && source.dueSinceMicros == Micros.NEVER) {
+      source.askedAtMicros = Micros.NEVER;
+      return;
+    }
+    turnToNext(source);
+    int owners = context.ownersOf(source.partition).size();
+    if (source.failures % owners == 0) {
+      source.restsUntilMicros =
+          source.turnedAtMicros
+              + Math.min(Timing.REFRESH_MICROS, source.failures * Timing.BATCH_MICROS);
+    }
+    if (refusal instanceof Answer.Removed gone && ++source.removals > owners) {
+      removed = gone;
+    }
+    String detail =
+        refusal instanceof Answer.Unavailable unavailable
+            ? unavailable.detail()
+            : refusal instanceof Answer.Missing missing ? missing.detail() : "It has removed them.";
+    trouble =
+        " It waits for the events of partition %d, and %s says: %s"
+            .formatted(source.partition, context.host.layout().cluster().name(node), detail);
+  }
+}

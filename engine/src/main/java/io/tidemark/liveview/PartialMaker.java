@@ -1,0 +1,196 @@
+package io.tidemark.liveview;
+
+import io.tidemark.batch.EventColumns;
+import io.tidemark.cluster.KeyHash;
+import io.tidemark.host.Counter;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.PageScope;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.result.ViewKey;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One job that makes {@link Partials} of a partition's pages, for as long a stretch as it may. */
+final class PartialMaker {
+  /** The events that share one {@code earliest} can't be divided. Beyond this, their view stops. */
+  static final int MOST_UNDIVIDED_BYTES = 64 << 20;
+
+  private static final long MOST_EVENTS = 1 << 20;
+
+  /** Going through a round costs about as much as so many events. */
+  private static final long EVENTS_PER_ROUND = 256;
+
+  /**
+   * Jobs prefer to end at multiples of so many rounds, so that readers fall in step and share them.
+   */
+  private static final int ALIGNED_ROUNDS = 8;
+
+  private static final int LEAST_FULL_BYTES = 64 << 10;
+
+  private final ViewContext context;
+  private final ViewPlan plan;
+  private final @Nullable ViewKey onlyKey;
+  private final BitSet wanted;
+  private final boolean wantsAll;
+  private final int shares;
+  private final long mostBytes;
+
+  private final EventRow row;
+  private final WireWriter key = new WireWriter();
+  private final List<Partials.Piece> pieces = new ArrayList<>();
+  private long bytes;
+  private long events;
+  private long rounds;
+
+  /** Keys fall into so many {@code shares}, of which some are wanted. */
+  PartialMaker(
+      ViewContext context,
+      ViewPlan plan,
+      @Nullable ViewKey onlyKey,
+      BitSet wanted,
+      int shares,
+      long mostBytes) {
+    this.context = context;
+    this.plan = plan;
+    this.onlyKey = onlyKey;
+    this.wanted = wanted;
+    this.shares = shares;
+    wantsAll = wanted.cardinality() == shares;
+    this.mostBytes = mostBytes;
+    row = new EventRow(plan);
+  }
+
+  /** The stretch is empty only if its first microsecond is over the limit. */
+  Partials make(Archive archive, PageScope scope, long fromMicros, long untilMicros)
+      throws IOException {
+    EntrySorter sorter = context.memory.borrowSorter();
+    List<PageView> pages = new ArrayList<>();
+    long listedBefore = scope.fromMicros();
+    long position = fromMicros;
+    long spanMicros = plan.roundMicros();
+    while (position < untilMicros
+        && spanMicros > 0
+        && (position == fromMicros || !isFullAt(position))) {
+      long start = position;
+      long end = Math.min(start + spanMicros, plan.roundEnd(start));
+      if (plan.roundEnd(start) > untilMicros) {
+        break;
+      }
+      pages.removeIf(page -> page.latest() < start);
+      pages.addAll(scope.within(listedBefore, plan.roundEnd(start)).pages(archive));
+      listedBefore = plan.roundEnd(start);
+      if (pages.isEmpty()) {
+        long next = scope.within(listedBefore, untilMicros).firstWithPages(archive);
+        listedBefore = plan.roundEnd(next) - plan.roundMicros();
+        position = listedBefore;
+      } else if (tryToAdd(archive, pages, start, end, sorter)) {
+        position = end;
+      } else {
+        spanMicros = (end - start) / 2;
+      }
+    }
+    context.memory.giveBack(sorter);
+    context.host.counters().add(Counter.VIEW_EVENTS_READ, events);
+    return new Partials(fromMicros, position, pieces);
+  }
+
+  private boolean isFullAt(long timeMicros) {
+    int parts = Math.floorMod(timeMicros, ALIGNED_ROUNDS * plan.roundMicros()) == 0 ? 4 : 1;
+    return (events + EVENTS_PER_ROUND * rounds++) * parts >= MOST_EVENTS
+        || bytes * parts >= Math.max(LEAST_FULL_BYTES, mostBytes / 4);
+  }
+
+  /** Returns false, having added nothing, if that stretch has too much. */
+  private boolean tryToAdd(
+      Archive archive, List<PageView> pages, long fromMicros, long toMicros, EntrySorter sorter)
+      throws IOException {
+    long step = plan.stepOf(fromMicros);
+    boolean beginsStep = fromMicros == plan.startOf(step);
+    long leastEarliest = beginsStep ? Micros.BEGINNING : fromMicros;
+    long limitBytes = bytes + (toMicros - fromMicros > 1 ? mostBytes : MOST_UNDIVIDED_BYTES);
+    long bytesBefore = bytes;
+    int piecesBefore = pieces.size();
+    for (PageView page : pages) {
+      if (page.overlaps(fromMicros, toMicros - 1)
+          && page.lastEarliest() >= leastEarliest
+          && bytes <= limitBytes) {
+        addPage(archive.load(page).events, page, leastEarliest, toMicros, step, sorter);
+        if (sorter.sizeBytes() > mostBytes) {
+          drain(sorter, step);
+        }
+      }
+    }
+    drain(sorter, step);
+    if (bytes > limitBytes) {
+      pieces.subList(piecesBefore, pieces.size()).clear();
+      bytes = bytesBefore;
+      return false;
+    }
+    return true;
+  }
+
+  private void addPage(
+      EventColumns page,
+      PageView view,
+      long leastEarliest,
+      long toMicros,
+      long step,
+      EntrySorter sorter) {
+    long stepStart = plan.startOf(step);
+    long stepEnd = plan.startOf(step + 1);
+    long since = plan.outline.sinceMicros();
+    long[] earliest = page.earliest();
+    long[] latest = page.latest();
+    for (int i = 0; i < view.count(); i++) {
+      if (earliest[i] >= leastEarliest
+          && earliest[i] < toMicros
+          && latest[i] >= stepStart
+          && Stamp.midpoint(earliest[i], latest[i]) >= since
+          && view.marks().counts(i)
+          && row.moveTo(page, i)) {
+        addRow(plan.view.hop().roles(earliest[i], latest[i], stepStart, stepEnd), sorter);
+      }
+    }
+    events += view.count();
+  }
+
+  private void addRow(int roles, EntrySorter sorter) {
+    key.clear();
+    row.writeKey(key);
+    boolean isWanted =
+        onlyKey != null
+            ? onlyKey.is(key.array(), 0, key.size())
+            : wantsAll
+                || wanted.get(KeyHash.partition(KeyHash.hash(key.array(), 0, key.size()), shares));
+    if (isWanted) {
+      row.writePartial(roles, sorter.out().varint(key.size()).raw(key.array(), 0, key.size()));
+      sorter.endEntry();
+    }
+  }
+
+  private void drain(EntrySorter sorter, long step) throws IOException {
+    if (sorter.count() == 0) {
+      return;
+    }
+    int likelyBytes = (sorter.sizeBytes() + 2 * sorter.count()) / wanted.cardinality();
+    WireWriter[] byShare = new WireWriter[shares];
+    wanted.stream().forEach(share -> byShare[share] = new WireWriter(likelyBytes));
+    sorter.drain(
+        step,
+        (hash, sameStep, entry, offset, length) -> {
+          int share =
+              shares == 1 ? 0 : KeyHash.partition(Entry.keyHash(entry, offset, length), shares);
+          byShare[share].varint(length).raw(entry, offset, length);
+        });
+    for (int share : wanted.stream().filter(one -> byShare[one].size() > 0).toArray()) {
+      pieces.add(new Partials.Piece(step, share, byShare[share].toBytes()));
+      bytes += byShare[share].size();
+    }
+  }
+}

@@ -1,0 +1,238 @@
+package io.tidemark.liveview;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
+import io.tidemark.owner.Owner;
+import io.tidemark.owner.answers.FinalEvents;
+import io.tidemark.query.Answer;
+import io.tidemark.result.ViewKey;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Slices;
+import io.tidemark.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the partials of this node's partitions to the {@link PartialFeed}s that ask, its own too.
+ *
+ * <p>A new round is made once for all shares, and kept a moment for those that ask late. Older ones
+ * are read from the archive a few jobs at a time, each for all who wait for it by then. Nothing
+ * else is remembered of a feed. Used on the node's loop.
+ */
+final class PartialSource {
+  /** How long an ask waits for its windows to become final. */
+  static final long WAIT_MICROS = Timing.EXPIRY_MICROS;
+
+  private static final int OLD_SCANS_AT_ONCE = 2;
+  private static final long MOST_MICROS = 86_400 * Micros.SECOND;
+  private static final int REPLY_BYTES = 1 << 20;
+
+  private static final Answer OTHER_VERSION =
+      new Answer.Unavailable("It has another version of the view.");
+  private static final Answer LINK_IS_BUSY = new Answer.Unavailable("The link from it is busy.");
+  private static final Answer TOO_LARGE =
+      new Answer.Unavailable(
+          "The events with one and the same 'earliest' give the view over %d MB, which is the limit."
+              .formatted(PartialMaker.MOST_UNDIVIDED_BYTES >> 20));
+
+  /** Asks that agree in this can share a job. */
+  private record Scan(long view, int aggregates, @Nullable ViewKey onlyKey, Exchange.Want want) {}
+
+  private record Made(Partials partials, long atMicros) {}
+
+  private final ViewContext context;
+  private final Host host;
+  private final Owner owner;
+  private final ViewMemory.Holding holding;
+  private final Map<Scan, List<Gathering>> waiting = new HashMap<>();
+  private final Map<Scan, Made> recent = new LinkedHashMap<>();
+  private final Deque<Runnable> oldScans = new ArrayDeque<>();
+  private int oldScansRunning;
+  private long recentBytes;
+
+  PartialSource(ViewContext context, Owner owner) {
+    this.context = context;
+    this.host = context.host;
+    this.owner = owner;
+    holding = context.memory.open();
+  }
+
+  /** {@code plan} is this node's, if it has one. */
+  void serve(int node, Exchange.Ask ask, @Nullable ViewPlan plan) {
+    Gathering reply = new Gathering(node, ask);
+    for (Exchange.Want want : ask.wants()) {
+      Scan scan = new Scan(ask.view(), ask.aggregates(), ask.onlyKey(), want);
+      Made made = recent.get(scan);
+      List<Gathering> others = waiting.get(scan);
+      if (plan == null
+          || plan.aggregates() != ask.aggregates()
+          || ask.share() >= shares(plan, scan)) {
+        reply.add(new Exchange.Outcome(want, null, OTHER_VERSION));
+      } else if (made != null) {
+        reply.add(new Exchange.Outcome(want, made.partials(), null));
+      } else if (others == null) {
+        waiting.put(scan, new ArrayList<>(List.of(reply)));
+        begin(plan, scan);
+      } else if (others.stream()
+          .anyMatch(other -> other.node == node && other.ask.feed() == ask.feed())) {
+        reply.leaveOut();
+      } else {
+        others.add(reply);
+      }
+    }
+  }
+
+  /** Forgets the rounds that were made before that time of the loop. */
+  void forgetBefore(long loopMicros) {
+    for (Iterator<Made> oldest = recent.values().iterator(); oldest.hasNext(); ) {
+      Made made = oldest.next();
+      if (made.atMicros() >= loopMicros && recentBytes <= 2 * context.memory.jobBytes()) {
+        break;
+      }
+      recentBytes -= made.partials().sizeBytes();
+      oldest.remove();
+    }
+    holding.set(recentBytes);
+  }
+
+  private int shares(ViewPlan plan, Scan scan) {
+    return plan.outline.followsEvents() || scan.onlyKey() != null
+        ? 1
+        : plan.outline.shares(host.layout().partitions());
+  }
+
+  private void begin(ViewPlan plan, Scan scan) {
+    if (plan.isCurrent(scan.want().fromMicros(), context.frontierMicros())) {
+      BitSet all = new BitSet();
+      all.set(0, shares(plan, scan));
+      read(plan, scan, all, WAIT_MICROS, () -> {});
+      return;
+    }
+    oldScans.add(
+        () -> {
+          BitSet wanted = new BitSet();
+          requireNonNull(waiting.get(scan)).forEach(reply -> wanted.set(reply.ask.share()));
+          read(
+              plan,
+              scan,
+              wanted,
+              0,
+              () -> {
+                oldScansRunning--;
+                beginOldScan();
+              });
+        });
+    beginOldScan();
+  }
+
+  private void beginOldScan() {
+    if (oldScansRunning < OLD_SCANS_AT_ONCE && !oldScans.isEmpty()) {
+      oldScansRunning++;
+      oldScans.remove().run();
+    }
+  }
+
+  private void read(ViewPlan plan, Scan scan, BitSet wanted, long waitMicros, Runnable over) {
+    Exchange.Want want = scan.want();
+    int shares = shares(plan, scan);
+    // A feed may get so much from every partition at once.
+    long mostBytes =
+        context.memory.jobBytes() * Math.min(shares, 4L * wanted.cardinality()) / shares;
+
+    Consumer<Exchange.Outcome> end =
+        outcome -> {
+          over.run();
+          finish(plan, scan, wanted, outcome);
+        };
+    owner.read(
+        want.partition(),
+        new FinalEvents.Request<Partials>(
+            want.fromMicros(),
+            plan.roundEnd(want.fromMicros()),
+            plan.settings.windowOf(want.fromMicros() + MOST_MICROS),
+            waitMicros,
+            (archive, scope, until) ->
+                new PartialMaker(context, plan, scan.onlyKey(), wanted, shares, mostBytes)
+                    .make(archive, scope, want.fromMicros(), until),
+            partials ->
+                end.accept(
+                    partials.untilMicros() > want.fromMicros()
+                        ? new Exchange.Outcome(want, partials, null)
+                        : new Exchange.Outcome(want, null, TOO_LARGE)),
+            refusal -> end.accept(new Exchange.Outcome(want, null, refusal))));
+  }
+
+  private void finish(ViewPlan plan, Scan scan, BitSet wanted, Exchange.Outcome outcome) {
+    if (outcome.partials() != null
+        && wanted.cardinality() == shares(plan, scan)
+        && wanted.cardinality() > 1) {
+      recent.put(scan, new Made(outcome.partials(), host.loop().nowMicros()));
+      recentBytes += outcome.partials().sizeBytes();
+      forgetBefore(Long.MIN_VALUE);
+    } else if (outcome.refusal() instanceof Answer.Missing missing) {
+      owner.demand(scan.want().partition(), missing.fromMicros());
+    }
+    List<Gathering> cameLate = new ArrayList<>();
+    for (Gathering reply : requireNonNull(waiting.remove(scan))) {
+      if (wanted.get(reply.ask.share())) {
+        reply.add(outcome);
+      } else {
+        cameLate.add(reply);
+      }
+    }
+    if (!cameLate.isEmpty()) {
+      waiting.put(scan, cameLate);
+      begin(plan, scan);
+    }
+  }
+
+  /** The reply to one ask. It goes once it has an outcome for each partition, or is large. */
+  private final class Gathering {
+    final int node;
+    final Exchange.Ask ask;
+    private final List<Exchange.Outcome> outcomes = new ArrayList<>();
+    private int left;
+    private int bytes;
+
+    Gathering(int node, Exchange.Ask ask) {
+      this.node = node;
+      this.ask = ask;
+      left = ask.wants().size();
+    }
+
+    void add(Exchange.Outcome outcome) {
+      // Lanes and feeds share the link, and must find room in it.
+      if (outcome.partials() != null
+          && host.network().backlogBytes(node) > host.busyLinkBytes() / 2) {
+        outcomes.add(new Exchange.Outcome(outcome.want(), null, LINK_IS_BUSY));
+      } else {
+        outcomes.add(outcome);
+        bytes += outcome.partials() == null ? 0 : outcome.partials().sizeBytes(ask.share());
+      }
+      leaveOut();
+    }
+
+    /** One partition needs nothing more of this reply. */
+    void leaveOut() {
+      if ((--left == 0 || bytes >= REPLY_BYTES) && !outcomes.isEmpty()) {
+        WireWriter message =
+            new Exchange.Reply(ask.feed(), outcomes)
+                .toMessage(ask.share(), bytes + 64 * (1 + outcomes.size()));
+        host.network().send(node, new Slices().add(message.array(), 0, message.size()), bytes);
+        outcomes.clear();
+        bytes = 0;
+      }
+    }
+  }
+}

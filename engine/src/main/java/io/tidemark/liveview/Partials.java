@@ -1,0 +1,47 @@
+package io.tidemark.liveview;
+
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.List;
+
+/**
+ * What one partition's events add to a view in a stretch of time. It depends on nothing but those
+ * events, so any owner's will do, and stretches from several owners can be put end to end.
+ *
+ * <p>An event is in each step that its stamp touches. Within that step, it belongs to the stretch
+ * that has its {@code earliest}, or to the first if the stamp began before.
+ *
+ * @param pieces each of one step and one share of the keys. Empty ones are left out
+ */
+record Partials(long fromMicros, long untilMicros, List<Piece> pieces) {
+
+  /** {@linkplain Entry Entries}, each after its length. */
+  @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares it.
+  record Piece(long step, int share, byte[] entries) {}
+
+  long sizeBytes() {
+    return pieces.stream().mapToLong(piece -> piece.entries().length).sum();
+  }
+
+  int sizeBytes(int share) {
+    int bytes = 0;
+    for (Piece piece : pieces) {
+      bytes += piece.share() == share ? piece.entries().length : 0;
+    }
+    return bytes;
+  }
+
+  WireWriter writeShare(int share, WireWriter out) {
+    return out.int64(fromMicros)
+        .int64(untilMicros)
+        .list(
+            pieces.stream().filter(piece -> piece.share() == share).toList(),
+            (to, piece) -> to.zigzag(piece.step()).bytes(piece.entries()));
+  }
+
+  static Partials read(WireReader in) {
+    return new Partials(
+        Micros.read(in), Micros.read(in), in.list(one -> new Piece(one.zigzag(), 0, one.bytes())));
+  }
+}

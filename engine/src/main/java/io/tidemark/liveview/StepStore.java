@@ -1,0 +1,244 @@
+package io.tidemark.liveview;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.owner.archive.Run;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+
+/**
+ * The steps of one {@link ViewShard}, as {@link Run}s of {@linkplain Entry entries}. An entry's key
+ * there is its {@linkplain KeyOrder hash}, and its time is the number of its step.
+ *
+ * <p>Each step is kept by itself until it leaves the window, so that it can be read in one sweep
+ * then. For reading one key, neighbouring steps are also merged into longer runs, so that a window
+ * of any size lies in some dozens. Any job may use it.
+ */
+final class StepStore {
+  private static final int MOST_MERGED = 64;
+  private static final int SPAN_BYTES = 160;
+
+  /** The runs of some steps. */
+  private static final class Span {
+    final long firstStep;
+    final long untilStep;
+    final List<Run> runs = new ArrayList<>(1);
+
+    /** How many of the first runs are the result of a merge. */
+    int merged;
+
+    /** In how many of the two maps it is. */
+    int uses;
+
+    Span(long firstStep, long untilStep, int uses) {
+      this.firstStep = firstStep;
+      this.untilStep = untilStep;
+      this.uses = uses;
+    }
+  }
+
+  private record Merge(long firstStep, long untilStep, List<Run> runs, boolean isOfOneStep) {}
+
+  private final ViewScratch scratch;
+
+  /** The steps that have not left the window, and have any entries. */
+  private final NavigableMap<Long, Span> bySteps = new TreeMap<>();
+
+  /** All that it keeps, by first step. */
+  private final NavigableMap<Long, Span> forKeys = new TreeMap<>();
+
+  private final NavigableSet<Long> stepsInPieces = new TreeSet<>();
+
+  /** For each level of merging, how many steps a run has, and before which step it is done. */
+  private final long[] widths;
+
+  private final long[] mergedBefore;
+
+  private long keptFromStep;
+  private long closedBeforeStep;
+  private long heapBytes;
+
+  /**
+   * It will be given all steps from {@code firstStep} on, or all that there are if it is {@code
+   * whole}.
+   */
+  StepStore(ViewScratch scratch, long stepsInWindow, long firstStep, boolean isWhole) {
+    this.scratch = scratch;
+    keptFromStep = isWhole ? Long.MIN_VALUE : firstStep;
+    closedBeforeStep = firstStep;
+    int levels = 1;
+    for (long steps = MOST_MERGED; steps < stepsInWindow; steps *= MOST_MERGED) {
+      levels++;
+    }
+    long factor = (long) Math.ceil(StrictMath.pow((double) stepsInWindow, 1.0 / levels));
+    widths = LongStream.iterate(factor, width -> width * factor).limit(levels - 1).toArray();
+    mergedBefore =
+        LongStream.of(widths).map(width -> Math.floorDiv(firstStep, width) * width).toArray();
+  }
+
+  synchronized void add(long step, Run run) {
+    if (step < closedBeforeStep) {
+      throw new IllegalStateException(
+          "Step %d of a view would grow after its end.".formatted(step));
+    }
+    Span span = bySteps.computeIfAbsent(step, unused -> new Span(step, step + 1, 2));
+    forKeys.put(step, span);
+    if (!span.runs.isEmpty()) {
+      stepsInPieces.add(step);
+    }
+    hold(span, span.runs.size(), run);
+  }
+
+  /** The runs of those steps alone. None may have left the window. */
+  synchronized List<Run> steps(long firstStep, long lastStep) {
+    return runsOf(bySteps.subMap(firstStep, true, lastStep, true).values());
+  }
+
+  /**
+   * Few runs that have those steps, and others too, oldest first. Empty if some are no longer kept.
+   */
+  synchronized Optional<List<Run>> covering(long firstStep, long lastStep) {
+    if (firstStep < keptFromStep) {
+      return Optional.empty();
+    }
+    Map.Entry<Long, Span> before = forKeys.floorEntry(firstStep);
+    long from =
+        before != null && before.getValue().untilStep > firstStep ? before.getKey() : firstStep;
+    return Optional.of(runsOf(forKeys.subMap(from, true, lastStep, true).values()));
+  }
+
+  /** Whether the open step and the window before it are empty. */
+  synchronized boolean isIdle() {
+    return bySteps.isEmpty();
+  }
+
+  synchronized boolean keeps(long step) {
+    return step >= keptFromStep;
+  }
+
+  synchronized long heapBytes() {
+    return heapBytes;
+  }
+
+  /**
+   * No earlier step will grow. Those before the other two are no longer swept, and no longer read.
+   */
+  synchronized void advance(long openStep, long sweptFromStep, long readFromStep) {
+    closedBeforeStep = openStep;
+    keptFromStep = Math.max(keptFromStep, readFromStep);
+    while (!bySteps.isEmpty() && bySteps.firstKey() < sweptFromStep) {
+      release(bySteps.pollFirstEntry().getValue());
+    }
+    while (!forKeys.isEmpty() && forKeys.firstEntry().getValue().untilStep <= keptFromStep) {
+      release(forKeys.pollFirstEntry().getValue());
+    }
+    stepsInPieces.headSet(sweptFromStep).clear();
+  }
+
+  void clear() {
+    advance(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  boolean needsMerge() {
+    return nextMerge().isPresent();
+  }
+
+  /** Does one merge, if any is due. One job at a time may call it. */
+  boolean merge() throws IOException {
+    Optional<Merge> due = nextMerge();
+    if (due.isPresent()) {
+      Run run =
+          scratch.write(
+              writer -> {
+                Combiner combiner = new Combiner(writer);
+                Run.readMerged(due.get().runs(), combiner);
+                combiner.flush();
+              });
+      install(due.get(), run);
+    }
+    return due.isPresent();
+  }
+
+  private synchronized Optional<Merge> nextMerge() {
+    if (!stepsInPieces.isEmpty()) {
+      Span span = requireNonNull(bySteps.get(stepsInPieces.first()));
+      boolean isClosed = span.firstStep < closedBeforeStep;
+      if (isClosed || span.runs.size() - span.merged >= MOST_MERGED) {
+        int from = isClosed || span.merged >= MOST_MERGED ? 0 : span.merged;
+        return Optional.of(
+            new Merge(
+                span.firstStep,
+                span.untilStep,
+                List.copyOf(span.runs.subList(from, span.runs.size())),
+                true));
+      }
+    }
+    for (int level = 0; level < widths.length; level++) {
+      for (Long next; (next = forKeys.ceilingKey(mergedBefore[level])) != null; ) {
+        long from = Math.floorDiv(next, widths[level]) * widths[level];
+        long until = from + widths[level];
+        if (until > closedBeforeStep) {
+          break;
+        }
+        Collection<Span> spans = forKeys.subMap(from, until).values();
+        if (spans.size() > 1) {
+          return Optional.of(new Merge(from, until, runsOf(spans), false));
+        }
+        mergedBefore[level] = until;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private synchronized void install(Merge merge, Run run) {
+    Span step = bySteps.get(merge.firstStep());
+    if (merge.isOfOneStep() ? step == null : merge.untilStep() <= keptFromStep) {
+      scratch.retire(run);
+    } else if (step != null && merge.isOfOneStep()) {
+      int place = step.runs.indexOf(merge.runs().get(0));
+      step.runs.subList(place, place + merge.runs().size()).clear();
+      merge.runs().forEach(this::retire);
+      hold(step, place, run);
+      step.merged = place + 1;
+      if (step.runs.size() == 1) {
+        stepsInPieces.remove(step.firstStep);
+      }
+    } else {
+      Map<Long, Span> replaced = forKeys.subMap(merge.firstStep(), merge.untilStep());
+      replaced.values().forEach(this::release);
+      replaced.clear();
+      Span span = new Span(merge.firstStep(), merge.untilStep(), 1);
+      hold(span, 0, run);
+      forKeys.put(span.firstStep, span);
+    }
+  }
+
+  private void hold(Span span, int place, Run run) {
+    span.runs.add(place, run);
+    heapBytes += SPAN_BYTES + run.heapBytes();
+  }
+
+  private void release(Span span) {
+    if (--span.uses == 0) {
+      span.runs.forEach(this::retire);
+    }
+  }
+
+  private void retire(Run run) {
+    heapBytes -= SPAN_BYTES + run.heapBytes();
+    scratch.retire(run);
+  }
+
+  private static List<Run> runsOf(Collection<Span> spans) {
+    return spans.stream().flatMap(span -> span.runs.stream()).toList();
+  }
+}

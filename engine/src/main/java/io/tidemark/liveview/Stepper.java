@@ -1,0 +1,156 @@
+package io.tidemark.liveview;
+
+import io.tidemark.host.Counter;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.owner.archive.Run;
+import io.tidemark.time.Micros;
+import io.tidemark.views.AlertRule;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a {@link ViewShard} that runs in its jobs, one at a time: it stores partials, and
+ * closes steps in order. A job that the disk has failed can be followed by another, which goes on
+ * from what was stored.
+ */
+final class Stepper {
+  final StepStore store;
+  final AlertLog alerts;
+
+  /** The pieces that are still to be stored, by step. The loop adds to them between jobs. */
+  final NavigableMap<Long, List<Partials.Piece>> pending = new TreeMap<>();
+
+  private final ViewContext context;
+  private final ViewMemory.Holding holding;
+  private final long firstGradedStep;
+  private @Nullable Grader grader;
+  private long openStep;
+
+  /** It is given the events from that time on, and finds the alerts from that end on. */
+  Stepper(ViewContext context, ViewPlan plan, long fromMicros, long firstEndMicros) {
+    this.context = context;
+    holding = context.memory.open();
+    openStep = plan.stepOf(fromMicros);
+    firstGradedStep = plan.stepOf(firstEndMicros) - 1;
+    store =
+        new StepStore(
+            context.scratch,
+            plan.stepsInWindow(),
+            openStep,
+            fromMicros == plan.neededFromMicros(Micros.BEGINNING));
+    alerts = new AlertLog(context.scratch, firstEndMicros);
+  }
+
+  /** Stores all pending pieces. They must include all before that time. Returns the open step. */
+  long advance(ViewPlan plan, long completeBeforeMicros) throws IOException {
+    try {
+      for (storePending(plan); openStep < plan.stepOf(completeBeforeMicros); storePending(plan)) {
+        if (store.isIdle()) {
+          dropGrader();
+          open(
+              plan,
+              Math.min(
+                  plan.stepOf(completeBeforeMicros),
+                  pending.isEmpty() ? Long.MAX_VALUE : pending.firstKey()));
+        } else {
+          closeStep(plan);
+        }
+      }
+      return openStep;
+    } catch (IOException | DiskUnavailableException e) {
+      dropGrader();
+      throw e;
+    }
+  }
+
+  /** Does what need not wait for the step's end. Returns the open step. */
+  long prepare() throws IOException {
+    try {
+      if (grader != null) {
+        grader.watchSuspects();
+      }
+      return openStep;
+    } catch (IOException | DiskUnavailableException e) {
+      dropGrader();
+      throw e;
+    }
+  }
+
+  /** Frees its memory and its disk. */
+  long clear() {
+    grader = null;
+    holding.close();
+    store.clear();
+    alerts.clear();
+    return openStep;
+  }
+
+  private void storePending(ViewPlan plan) throws IOException {
+    List<Partials.Piece> pieces = pending.getOrDefault(openStep, List.of());
+    while (!pieces.isEmpty()) {
+      Grader current = graderFor(plan);
+      EntrySorter sorter = context.memory.borrowSorter();
+      int taken = 0;
+      while (taken < pieces.size() && sorter.sizeBytes() < context.memory.jobBytes()) {
+        sorter.addAll(pieces.get(taken++).entries());
+      }
+      Run.Entries graded = current == null ? null : current.entering(sorter.count());
+      Run run =
+          context.scratch.write(
+              writer ->
+                  sorter.drain(
+                      openStep,
+                      (hash, step, entry, offset, length) -> {
+                        writer.add(hash, step, entry, offset, length);
+                        if (graded != null) {
+                          graded.add(hash, step, entry, offset, length);
+                        }
+                      }));
+      store.add(openStep, run);
+      pieces.subList(0, taken).clear();
+      context.memory.giveBack(sorter);
+    }
+    pending.remove(openStep);
+  }
+
+  private void closeStep(ViewPlan plan) throws IOException {
+    long endMicros = plan.startOf(openStep + 1);
+    Grader current = graderFor(plan);
+    if (current != null) {
+      try (AlertLog.Window window = alerts.new Window(endMicros, context.memory.jobBytes())) {
+        current.closeStep(window);
+        context.host.counters().add(Counter.VIEW_ALERTS, window.finish());
+      }
+    }
+    open(plan, openStep + 1);
+  }
+
+  private void open(ViewPlan plan, long step) {
+    openStep = step;
+    long oldestEnd = plan.startOf(step) - context.recentMicros();
+    store.advance(
+        openStep, openStep - plan.stepsInWindow(), plan.stepOf(oldestEnd) - plan.stepsInWindow());
+    alerts.forgetBefore(plan.startOf(plan.stepOf(oldestEnd)));
+  }
+
+  /** Null if the open step can have no alerts that are wanted. */
+  private @Nullable Grader graderFor(ViewPlan plan) throws IOException {
+    AlertRule rule = plan.ruleOf(openStep);
+    if (openStep < firstGradedStep
+        || (rule.equals(AlertRule.never()) && rule.equals(plan.ruleOf(openStep - 1)))) {
+      dropGrader();
+    } else if (grader == null || !grader.serves(rule)) {
+      dropGrader();
+      grader = new Grader(context, plan, store, holding, openStep);
+    }
+    return grader;
+  }
+
+  private void dropGrader() {
+    grader = null;
+    holding.set(0);
+  }
+}

@@ -1,0 +1,69 @@
+package io.tidemark.liveview;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+
+/**
+ * What all views on a node share. Jobs may use its fields, and only the node's loop its methods.
+ */
+final class ViewContext {
+  final Host host;
+  final KeyOrder order;
+  final ViewMemory memory;
+  final ViewScratch scratch;
+  final ViewJobs jobs;
+
+  private final LongSupplier frontier;
+  private final IntFunction<List<Integer>> computing;
+  private final Map<Integer, List<Integer>> owners = new HashMap<>();
+
+  /** {@code computing} gives the nodes that compute a partition. */
+  ViewContext(Host host, LongSupplier frontier, IntFunction<List<Integer>> computing) {
+    this.host = host;
+    this.frontier = frontier;
+    this.computing = computing;
+    order = new KeyOrder(host.tableHash().of("views"));
+    memory = new ViewMemory(host.memory(), order);
+    scratch = new ViewScratch(host.disk(), host.random().nextLong());
+    jobs = new ViewJobs(host, scratch);
+  }
+
+  /** Every lane has passed this time, and this node knows every change to the views up to it. */
+  long frontierMicros() {
+    return frontier.getAsLong();
+  }
+
+  /** For how long after its end a shard can answer for a window. Jobs may call this too. */
+  long recentMicros() {
+    long keep = host.layout().settings().keepMicros();
+    long recent = host.tuning().get(SizeLimit.RECENT_VIEW_SECONDS) * Micros.SECOND;
+    return keep == 0 ? recent : Math.min(keep, recent);
+  }
+
+  /** Nearest first, and never empty. */
+  List<Integer> ownersOf(int partition) {
+    return owners.computeIfAbsent(
+        partition,
+        unused -> {
+          Cluster cluster = host.layout().cluster();
+          List<Integer> nodes = new ArrayList<>(computing.apply(partition));
+          nodes.sort(
+              Comparator.comparingLong(
+                  node -> node == host.self() ? -1 : cluster.roundTripMicros(host.self(), node)));
+          return nodes.isEmpty() ? List.of(host.self()) : nodes;
+        });
+  }
+
+  void forgetOwners() {
+    owners.clear();
+  }
+}

@@ -1,0 +1,107 @@
+package io.tidemark.liveview;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.Host;
+import io.tidemark.host.Worker;
+import io.tidemark.owner.archive.DamagedException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The few workers on which a node computes all its views, so that no number of views can crowd out
+ * its other work. Used on the node's loop.
+ */
+final class ViewJobs {
+  enum Line {
+    /** Moves on the views that follow the present. */
+    CURRENT(4),
+    /** Moves on those that are behind, whether they are catching up or are too costly. */
+    BEHIND(2),
+    MERGE(1),
+    READ_ALERTS(1),
+    READ_KEYS(2);
+
+    private final int mostWorkers;
+
+    Line(int mostWorkers) {
+      this.mostWorkers = mostWorkers;
+    }
+  }
+
+  private static final class Pool {
+    final Deque<Worker> idle = new ArrayDeque<>();
+
+    /** By whom they are for. The first has the next turn. */
+    final Map<String, Deque<Consumer<Worker>>> queues = new LinkedHashMap<>();
+
+    int workers;
+  }
+
+  private final Host host;
+  private final ViewScratch scratch;
+  private final Map<Line, Pool> pools = new EnumMap<>(Line.class);
+
+  ViewJobs(Host host, ViewScratch scratch) {
+    this.host = host;
+    this.scratch = scratch;
+  }
+
+  /**
+   * Runs the job once. Jobs for different parties, such as views or tokens, take turns.
+   *
+   * @param failed is given a {@link DamagedException} or a {@link DiskUnavailableException}
+   */
+  <T> void run(
+      Line line, String party, Worker.Job<T> job, Consumer<T> done, Consumer<Exception> failed) {
+    Pool pool = pools.computeIfAbsent(line, unused -> new Pool());
+    Worker.Job<Runnable> guarded =
+        () -> {
+          try {
+            T value = scratch.during(job);
+            return () -> done.accept(value);
+          } catch (DamagedException | DiskUnavailableException e) {
+            return () -> failed.accept(e);
+          }
+        };
+    pool.queues
+        .computeIfAbsent(party, unused -> new ArrayDeque<>())
+        .add(
+            worker ->
+                worker.submit(
+                    guarded,
+                    outcome -> {
+                      pool.idle.push(worker);
+                      beginNext(line, pool);
+                      outcome.run();
+                    }));
+    beginNext(line, pool);
+  }
+
+  private void beginNext(Line line, Pool pool) {
+    if (pool.queues.isEmpty() || (pool.idle.isEmpty() && pool.workers >= mostWorkers(line))) {
+      return;
+    }
+    if (pool.idle.isEmpty()) {
+      String name = "views-" + line.name().toLowerCase(Locale.ROOT) + "-" + pool.workers++;
+      pool.idle.push(host.worker(name, host.loop()));
+    }
+    String party = pool.queues.keySet().iterator().next();
+    Deque<Consumer<Worker>> queue = requireNonNull(pool.queues.remove(party));
+    queue.remove().accept(pool.idle.pop());
+    if (!queue.isEmpty()) {
+      pool.queues.put(party, queue);
+    }
+  }
+
+  /** A node has about a core for each partition that it owns. */
+  private int mostWorkers(Line line) {
+    return Math.min(line.mostWorkers, 1 + host.layout().partitionsOf(host.self()).length);
+  }
+}

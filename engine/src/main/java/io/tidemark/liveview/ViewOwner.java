@@ -1,0 +1,195 @@
+package io.tidemark.liveview;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.cluster.Schema;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
+import io.tidemark.owner.Owner;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.ViewOutline;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import io.tidemark.views.LiveViews;
+import io.tidemark.wire.WireReader;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the cluster's views for the partitions that this node computes, and answers queries
+ * about them. While there is no view it has no timer, thread, file or memory. Use it on the node's
+ * loop.
+ */
+public final class ViewOwner {
+  /** The answer about a view that has been dropped, or replaced by one that starts afresh. */
+  public static final Answer.Invalid DROPPED = new Answer.Invalid("The view has been dropped.");
+
+  /**
+   * How views stand on this node.
+   *
+   * @param lagMicros by name, how far the slowest share here of each view is behind the frontier
+   */
+  public record Load(Map<String, Long> lagMicros, long diskBytes) {}
+
+  /** All that exists only while there are views. */
+  private record Running(
+      ViewContext context,
+      PartialSource source,
+      ViewShards shards,
+      ViewAnswers answers,
+      List<Cancellable> timers) {}
+
+  private final Host host;
+  private final Owner owner;
+  private final LongSupplier knownBeforeMicros;
+  private final LiveViews decoder = new LiveViews();
+  private Map<Long, ViewPlan> plans = Map.of();
+  private int schemaVersion;
+  private @Nullable Running running;
+
+  /** The host's layout has every change from before {@code knownBeforeMicros}. */
+  public ViewOwner(Host host, Owner owner, LongSupplier knownBeforeMicros) {
+    this.host = host;
+    this.owner = owner;
+    this.knownBeforeMicros = knownBeforeMicros;
+    followSchema();
+  }
+
+  /** Must be called whenever the host has adopted a layout, before it counts as known. */
+  public void followSchema() {
+    Schema schema = host.layout().schema();
+    if (schema.version() == schemaVersion) {
+      return;
+    }
+    schemaVersion = schema.version();
+    plans = new LinkedHashMap<>();
+    decoder
+        .of(schema)
+        .forEach(
+            view ->
+                plans.put(
+                    view.id(), new ViewPlan(view, schema.fields(), host.layout().settings())));
+    if (running == null && !plans.isEmpty()) {
+      running = start();
+    }
+    arrange();
+    if (running != null && plans.isEmpty()) {
+      running.timers().forEach(Cancellable::cancel);
+      running.context().memory.close();
+      running = null;
+    }
+  }
+
+  private Running start() {
+    ViewContext context = new ViewContext(host, knownBeforeMicros, owner::computing);
+    ViewShards shards = new ViewShards(context);
+    Settings settings = host.layout().settings();
+    return new Running(
+        context,
+        new PartialSource(context, owner),
+        shards,
+        new ViewAnswers(context, shards, owner.incomplete(), id -> plans.get(id)),
+        List.of(
+            host.loop().every(settings.paced(Timing.HEARTBEAT_MICROS), shards::goOn),
+            host.loop().every(settings.paced(Timing.RETRY_MICROS), this::arrange)));
+  }
+
+  private void arrange() {
+    if (running != null) {
+      running.context().forgetOwners();
+      running.source().forgetBefore(host.loop().nowMicros() - Timing.SILENCE_MICROS);
+      running.shards().arrange(plans, owner.partitions(), owner.caughtUpPartitions());
+    }
+  }
+
+  /** As {@link Owner#ask}. */
+  public Cancellable ask(
+      Query.OfView query, String token, long waitMicros, Consumer<Answer> reply) {
+    ViewPlan plan = plans.get(query.view());
+    Answer refusal = plan == null ? whyUnknown(query) : objection(plan.outline, query);
+    return refusal != null
+        ? host.loop().schedule(0, () -> reply.accept(refusal))
+        : requireNonNull(running).answers().ask(query, token, waitMicros, reply);
+  }
+
+  private Answer whyUnknown(Query.OfView query) {
+    return query.view() <= host.layout().schema().viewsMade()
+        ? DROPPED
+        : new Answer.Missing(
+            "This node has not heard of that view yet.",
+            Micros.BEGINNING,
+            Micros.BEGINNING,
+            owner.computing(query.partition()));
+  }
+
+  private @Nullable Answer objection(ViewOutline view, Query.OfView query) {
+    int partitions = host.layout().partitions();
+    long end;
+    if (query instanceof Query.KeyOfView one) {
+      if (!view.fits(one.key()) || view.partitionOf(one.key(), partitions) != one.partition()) {
+        return new Answer.Invalid(
+            "That is no key of the view in partition " + one.partition() + ".");
+      }
+      end = one.endMicros() == Query.KeyOfView.NEWEST ? view.firstEndMicros() : one.endMicros();
+    } else if (Arrays.binarySearch(view.partitions(partitions), query.partition()) < 0) {
+      return new Answer.Invalid("The view has no keys in partition " + query.partition() + ".");
+    } else {
+      end = ((Query.Alerts) query).from().endMicros();
+    }
+    return end >= view.firstEndMicros() && end < Micros.NEVER && end == view.endFrom(end)
+        ? null
+        : new Answer.Invalid(
+            "No window of the view ends at %d. Give a multiple of %d, from %d on."
+                .formatted(end, view.stepMicros(), view.firstEndMicros()));
+  }
+
+  /** Takes a message of {@link MessageTopic#VIEWS}, after its topic byte. */
+  public void receive(int from, WireReader in) {
+    if (running == null) {
+      return;
+    }
+    if (in.below(Exchange.REPLY + 1) == Exchange.ASK) {
+      Exchange.Ask ask = Exchange.Ask.read(in, host.layout().partitions());
+      running.source().serve(from, ask, plans.get(ask.view()));
+    } else {
+      running.shards().take(from, Exchange.Reply.read(in));
+    }
+  }
+
+  /** Takes the hint that a peer's process has probably ended. */
+  public void connectionLost(int peer) {
+    if (running != null) {
+      running.shards().stopWaitingFor(peer);
+    }
+  }
+
+  /**
+   * Where {@code keep} may end history instead, so that views have results for as long as totals.
+   */
+  public long neededFromMicros(long timeMicros) {
+    long marginMicros = host.layout().settings().recomputeMicros();
+    return plans.values().stream()
+        .mapToLong(plan -> plan.neededFromMicros(timeMicros + marginMicros) - marginMicros)
+        .reduce(timeMicros, Math::min);
+  }
+
+  public Load load() {
+    Map<String, Long> lags = new TreeMap<>();
+    if (running != null) {
+      for (ViewShard shard : running.shards().allLive()) {
+        long due =
+            knownBeforeMicros.getAsLong() - shard.plan().roundEnd(shard.storedBeforeMicros());
+        lags.merge(shard.plan().outline.name(), Math.max(0, due), Math::max);
+      }
+    }
+    return new Load(lags, running == null ? 0 : running.context().scratch.heldBytes());
+  }
+}

@@ -1,0 +1,136 @@
+package io.tidemark.liveview;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Field;
+import io.tidemark.host.Timing;
+import io.tidemark.result.ViewOutline;
+import io.tidemark.time.Micros;
+import io.tidemark.views.Aggregate;
+import io.tidemark.views.AlertRule;
+import io.tidemark.views.Hop;
+import io.tidemark.views.LiveView;
+import io.tidemark.views.View;
+import io.tidemark.views.ViewCatalog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * How owners compute one version of a view. It is immutable.
+ *
+ * <p>Steps are numbered from the epoch. Each is gathered in <em>rounds</em> of about a second, so
+ * that the end of a long step finds little work left.
+ */
+public final class ViewPlan {
+  final ViewOutline outline;
+  final Settings settings;
+
+  /** It has the aggregates of all revisions, so that one state serves each HAVING. */
+  final View view;
+
+  private final View newest;
+  private final long roundMicros;
+
+  /** Each grades the windows that end after its time. */
+  private final NavigableMap<Long, AlertRule> rules = new TreeMap<>();
+
+  public ViewPlan(LiveView live, List<Field> fields, Settings settings) {
+    this.settings = settings;
+    newest = live.newest();
+    List<Aggregate> all = new ArrayList<>(live.revisions().get(0).view().aggregates());
+    rules.put(Long.MIN_VALUE, AlertRule.never());
+    for (LiveView.Revision revision : live.revisions()) {
+      List<Aggregate> own = revision.view().aggregates();
+      own.stream().filter(aggregate -> !all.contains(aggregate)).forEach(all::add);
+      int[] numbers = own.stream().mapToInt(all::indexOf).toArray();
+      rules.put(revision.fromMicros(), revision.view().having().renumbered(numbers));
+    }
+    Hop hop = newest.hop();
+    view =
+        new View(
+            newest.name(),
+            newest.sql(),
+            hop,
+            newest.where(),
+            newest.keyColumns(),
+            List.copyOf(all),
+            newest.valueNames(),
+            rules.lastEntry().getValue(),
+            newest.usedColumns());
+    List<Field> columns = new ViewCatalog(fields, List.of()).columns();
+    outline =
+        new ViewOutline(
+            newest.name(),
+            live.id(),
+            live.sinceMicros(),
+            hop.stepMicros(),
+            hop.sizeMicros(),
+            newest.keyColumns().stream().map(columns::get).toList(),
+            newest.valueNames());
+    long round = Math.max(settings.windowMicros(), settings.windowOf(Micros.SECOND));
+    while (hop.stepMicros() % round != 0) {
+      round -= settings.windowMicros();
+    }
+    roundMicros = round;
+  }
+
+  public ViewOutline outline() {
+    return outline;
+  }
+
+  /** As it was last defined. */
+  public View definition() {
+    return newest;
+  }
+
+  /** Partials of two plans of a view fit together if this is equal. */
+  int aggregates() {
+    return view.aggregates().size();
+  }
+
+  long stepOf(long timeMicros) {
+    return Math.floorDiv(timeMicros, outline.stepMicros());
+  }
+
+  long startOf(long step) {
+    return step * outline.stepMicros();
+  }
+
+  long stepsInWindow() {
+    return outline.sizeMicros() / outline.stepMicros();
+  }
+
+  long roundMicros() {
+    return roundMicros;
+  }
+
+  /** The end of the round that holds the time. */
+  long roundEnd(long timeMicros) {
+    return timeMicros - Math.floorMod(timeMicros, roundMicros) + roundMicros;
+  }
+
+  /**
+   * What grades the window that ends with that step. No window that ends by {@code since} has a
+   * grade.
+   */
+  AlertRule ruleOf(long step) {
+    return requireNonNull(rules.lowerEntry(startOf(step + 1))).getValue();
+  }
+
+  /** From when on events are needed for the alerts at that end: those of the window before too. */
+  long neededFromMicros(long endMicros) {
+    long firstEarliest = outline.sinceMicros() - settings.maxUncertaintyMicros() / 2 - 1;
+    return Math.max(
+        roundEnd(firstEarliest) - roundMicros,
+        endMicros - outline.sizeMicros() - outline.stepMicros());
+  }
+
+  /** Whether a computation that has come so far follows the present. */
+  boolean isCurrent(long positionMicros, long frontierMicros) {
+    long usualMicros = roundMicros + settings.maxUncertaintyMicros() + settings.withinMicros();
+    return frontierMicros - positionMicros < usualMicros + settings.paced(Timing.FAILOVER_MICROS);
+  }
+}

@@ -1,0 +1,256 @@
+package io.tidemark.liveview;
+
+import io.tidemark.host.ThresholdWaiters;
+import io.tidemark.host.Timing;
+import io.tidemark.host.Worker;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.result.ViewKey;
+import io.tidemark.time.Alarm;
+import io.tidemark.time.Micros;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Computes one partition's share of a view's keys, from some window on. It begins one window's size
+ * before that, with partials from the archives, and goes on in the same way into the present. So a
+ * new view, a restarted owner, a stand-in and a reader of old windows all need nothing else.
+ *
+ * <p>It lives on the node's loop, where it only passes what its {@link PartialFeed} brings to jobs
+ * of its {@link Stepper}.
+ */
+final class ViewShard {
+  private static final Logger LOG = LoggerFactory.getLogger(ViewShard.class);
+
+  final int partition;
+
+  /** If not null, it has only this key, and no alerts. */
+  final @Nullable ViewKey onlyKey;
+
+  /** Rises with {@link #lastEndMicros}, and to the top when the shard is closed. */
+  final ThresholdWaiters lastEnd =
+      new ThresholdWaiters(() -> isClosed() ? Long.MAX_VALUE : lastEndMicros());
+
+  private final ViewContext context;
+  private final PartialFeed feed;
+  private final Stepper stepper;
+  private final ViewMemory.Holding holding;
+  private final Alarm upkeep;
+
+  private ViewPlan plan;
+  private long wantedBeforeMicros = Micros.NEVER;
+
+  /** The stepper has been given all partials before this, and has stored those before the next. */
+  private long takenBeforeMicros;
+
+  private long storedBeforeMicros;
+  private long lastEndMicros;
+  private long retryAtMicros = Long.MIN_VALUE;
+  private @Nullable Exception failure;
+  private boolean isStepping;
+  private boolean isMerging;
+  private boolean isClosed;
+
+  ViewShard(
+      ViewContext context,
+      ViewPlan plan,
+      int partition,
+      @Nullable ViewKey onlyKey,
+      long firstEndMicros) {
+    this.context = context;
+    this.plan = plan;
+    this.partition = partition;
+    this.onlyKey = onlyKey;
+    storedBeforeMicros =
+        plan.neededFromMicros(firstEndMicros + (onlyKey == null ? 0 : plan.outline.stepMicros()));
+    takenBeforeMicros = storedBeforeMicros;
+    lastEndMicros = plan.startOf(plan.stepOf(storedBeforeMicros));
+    feed = new PartialFeed(context, plan, partition, onlyKey, storedBeforeMicros);
+    stepper =
+        new Stepper(
+            context, plan, storedBeforeMicros, onlyKey == null ? firstEndMicros : Micros.NEVER);
+    holding = context.memory.open();
+    upkeep = new Alarm(context.host.loop(), this::doUpkeep);
+  }
+
+  ViewPlan plan() {
+    return plan;
+  }
+
+  /** Takes a newer plan that has the same aggregates. */
+  void follow(ViewPlan newer) {
+    plan = newer;
+  }
+
+  PartialFeed feed() {
+    return feed;
+  }
+
+  StepStore store() {
+    return stepper.store;
+  }
+
+  AlertLog alerts() {
+    return stepper.alerts;
+  }
+
+  /** The end of the last step that is whole and graded. */
+  long lastEndMicros() {
+    return lastEndMicros;
+  }
+
+  /** Its store has every event with a lower {@code earliest}. */
+  long storedBeforeMicros() {
+    return storedBeforeMicros;
+  }
+
+  /** Whether it has all steps of the window with that end, or will have. */
+  boolean covers(long endMicros) {
+    return stepper.store.keeps(plan.stepOf(endMicros) - plan.stepsInWindow());
+  }
+
+  boolean isCurrent() {
+    return plan.isCurrent(storedBeforeMicros, context.frontierMicros());
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Whether its runs can't be read, so that a new shard must take its place. */
+  boolean isDamaged() {
+    return failure instanceof DamagedException;
+  }
+
+  /** For a reader that it can't answer yet. */
+  String whyBehind() {
+    return "This owner has computed the view %s up to %d, which is %d s behind.%s"
+        .formatted(
+            plan.outline.name(),
+            storedBeforeMicros,
+            Math.max(0, context.frontierMicros() - storedBeforeMicros) / Micros.SECOND,
+            failure == null ? feed.trouble() : " " + failure.getMessage());
+  }
+
+  /** It goes no further than that time. */
+  void limitTo(long timeMicros) {
+    wantedBeforeMicros = timeMicros;
+  }
+
+  /** Starts whatever can be started now. */
+  void goOn() {
+    if (isClosed || isDamaged()) {
+      return;
+    }
+    // Beyond the frontier, a change of HAVING may still be unknown here.
+    long limit = Math.min(context.frontierMicros(), wantedBeforeMicros);
+    long complete = Math.max(takenBeforeMicros, Math.min(feed.completeBeforeMicros(), limit));
+    boolean isDue =
+        complete >= plan.roundEnd(storedBeforeMicros)
+            || (feed.isFull() && feed.hasAnyUpTo(plan.stepOf(complete)));
+    if (!isStepping && context.host.loop().nowMicros() >= retryAtMicros) {
+      if (failure == null && isDue) {
+        feed.moveUpTo(plan.stepOf(complete), stepper.pending);
+        takenBeforeMicros = complete;
+      }
+      if (failure != null || isDue) {
+        ViewPlan present = plan;
+        long taken = takenBeforeMicros;
+        step(() -> stepper.advance(present, taken), taken);
+        upkeep.ringBy(
+            context.host.loop().nowMicros() + Math.min(plan.roundMicros(), Micros.SECOND) / 3);
+      }
+    }
+    feed.ask(wantedBeforeMicros);
+    holding.set(feed.heldBytes() + stepper.store.heapBytes());
+  }
+
+  private void step(Worker.Job<Long> job, long completeBeforeMicros) {
+    isStepping = true;
+    context.jobs.run(
+        isCurrent() ? ViewJobs.Line.CURRENT : ViewJobs.Line.BEHIND,
+        plan.outline.name(),
+        job,
+        openStep -> {
+          failure = isDamaged() ? failure : null;
+          storedBeforeMicros = completeBeforeMicros;
+          lastEndMicros = plan.startOf(openStep);
+          lastEnd.release();
+          stepped();
+        },
+        error -> {
+          fail(error);
+          stepped();
+        });
+  }
+
+  private void stepped() {
+    isStepping = false;
+    if (isClosed) {
+      clear();
+    }
+    goOn();
+  }
+
+  /** Comes a while after a round, when that round's alerts have left. */
+  private void doUpkeep() {
+    if (!isStepping && failure == null && isCurrent()) {
+      step(stepper::prepare, storedBeforeMicros);
+    }
+    merge();
+  }
+
+  private void merge() {
+    if (!isMerging && !isClosed && stepper.store.needsMerge()) {
+      isMerging = true;
+      context.jobs.run(
+          ViewJobs.Line.MERGE,
+          plan.outline.name(),
+          stepper.store::merge,
+          merged -> {
+            isMerging = false;
+            merge();
+          },
+          error -> {
+            isMerging = false;
+            readFailed(error);
+          });
+    }
+  }
+
+  /**
+   * A job that reads its runs has failed. Only damage matters, since nothing waits for that job.
+   */
+  void readFailed(Exception error) {
+    if (error instanceof DamagedException) {
+      fail(error);
+    }
+  }
+
+  private void fail(Exception error) {
+    if (failure == null) {
+      LOG.warn(
+          "The view {} waits in partition {}: {}",
+          plan.outline.name(),
+          partition,
+          error.getMessage());
+    }
+    failure = isDamaged() ? failure : error;
+    retryAtMicros = context.host.loop().nowMicros() + Timing.RETRY_MICROS;
+  }
+
+  void close() {
+    isClosed = true;
+    upkeep.cancel();
+    holding.close();
+    if (!isStepping) {
+      clear();
+    }
+    context.host.loop().execute(lastEnd::release);
+  }
+
+  private void clear() {
+    context.jobs.run(
+        ViewJobs.Line.BEHIND, plan.outline.name(), stepper::clear, done -> {}, error -> {});
+  }
+}

@@ -1,0 +1,140 @@
+package io.tidemark.owner.answers;
+
+import io.tidemark.host.ThresholdWaiters;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.PageScope;
+import io.tidemark.owner.state.PartitionView;
+import io.tidemark.owner.state.ShardContext;
+import io.tidemark.owner.state.ShardJobs;
+import io.tidemark.query.Answer;
+import io.tidemark.time.Cancellable;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Lets views read the events of a partition's final windows, in jobs. Used on the partition's loop.
+ */
+public final class FinalEvents {
+  /** The windows did not become final within the wait. */
+  public static final Answer NOT_YET = new Answer.Unavailable("Those windows are not final yet.");
+
+  /** What a job does. */
+  public interface Reading<T> {
+    /**
+     * The scope has all events that touch the time from the request's start up to {@code
+     * untilMicros}.
+     */
+    T from(Archive archive, PageScope scope, long untilMicros) throws IOException;
+  }
+
+  /**
+   * Exactly one of the last two is called, on the node's loop.
+   *
+   * @param neededBeforeMicros it waits until the windows before this are final
+   * @param wantedBeforeMicros it reads those before this too, as far as they are final and here
+   * @param waitMicros 0 for old windows, whose jobs hold up none that were waited for
+   */
+  public record Request<T>(
+      long fromMicros,
+      long neededBeforeMicros,
+      long wantedBeforeMicros,
+      long waitMicros,
+      Reading<T> reading,
+      Consumer<T> done,
+      Consumer<Answer> declined) {}
+
+  private final ShardContext context;
+  private final PartitionView state;
+  private final ShardJobs jobs;
+  private final Consumer<DamagedException> onDamage;
+  private final ThresholdWaiters finalBefore;
+  private final Map<Request<?>, Cancellable> open = new LinkedHashMap<>();
+
+  public FinalEvents(
+      ShardContext context,
+      PartitionView state,
+      ShardJobs jobs,
+      Consumer<DamagedException> onDamage) {
+    this.context = context;
+    this.state = state;
+    this.jobs = jobs;
+    this.onDamage = onDamage;
+    finalBefore = new ThresholdWaiters(state::finalBeforeMicros);
+  }
+
+  public void take(Request<?> request, boolean ownerIsCurrent) {
+    open.put(request, Cancellable.NOTHING);
+    if (finalBefore.value() >= request.neededBeforeMicros()) {
+      read(request);
+    } else if (!ownerIsCurrent || request.waitMicros() == 0) {
+      decline(request, PendingQueries.CATCHING_UP);
+    } else {
+      Cancellable sleep = finalBefore.await(request.neededBeforeMicros(), () -> read(request));
+      Runnable giveUp =
+          () -> {
+            sleep.cancel();
+            decline(request, NOT_YET);
+          };
+      open.put(request, context.loop.schedule(request.waitMicros(), giveUp));
+    }
+  }
+
+  public void wake() {
+    finalBefore.release();
+  }
+
+  public void close() {
+    List.copyOf(open.keySet()).forEach(request -> decline(request, PendingQueries.CATCHING_UP));
+  }
+
+  private <T> void read(Request<T> request) {
+    open.getOrDefault(request, Cancellable.NOTHING).cancel();
+    long first =
+        state.settings().windowOf(request.fromMicros() - state.settings().maxUncertaintyMicros());
+    long gap = state.gaps().firstFrom(first);
+    long until = Math.min(Math.min(finalBefore.value(), request.wantedBeforeMicros()), gap);
+    if (request.fromMicros() < state.oldestMicros()) {
+      decline(request, new Answer.Removed(state.oldestMicros()));
+      return;
+    } else if (until < request.neededBeforeMicros()) {
+      decline(request, PendingQueries.missing(state.gaps(), gap));
+      return;
+    }
+    PageScope all = state.scope(request.fromMicros(), until - 1);
+    long keptFrom = Math.min(until, Math.max(all.keptFromMicros(), state.exactFromMicros()));
+    PageScope scope = new PageScope(first, keptFrom, until, all.kept());
+    boolean isCold = !context.catalog.coverage().cold().within(first, until).isEmpty();
+    jobs.tryToRead(
+        isCold
+            ? ShardJobs.Line.COLD
+            : request.waitMicros() > 0 ? ShardJobs.Line.VIEWS : ShardJobs.Line.OLD_VIEWS,
+        archive -> request.reading().from(archive, scope, until),
+        (T value) -> end(request, () -> request.done().accept(value)),
+        damage -> {
+          decline(request, new Answer.Unavailable(String.valueOf(damage.getMessage())));
+          if (!isCold
+              && damage.window() >= state.neededFromMicros()
+              && !state.gaps().contains(damage.window())
+              && !context.catalog.coverage().cold().contains(damage.window())) {
+            onDamage.accept(damage);
+          }
+        },
+        error -> decline(request, new Answer.Unavailable(String.valueOf(error.getMessage()))));
+  }
+
+  private void decline(Request<?> request, Answer why) {
+    end(request, () -> request.declined().accept(why));
+  }
+
+  private void end(Request<?> request, Runnable reply) {
+    Cancellable timer = open.remove(request);
+    if (timer != null) {
+      timer.cancel();
+      context.host.loop().execute(reply);
+    }
+  }
+}

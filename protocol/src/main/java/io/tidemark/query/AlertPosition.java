@@ -1,0 +1,69 @@
+package io.tidemark.query;
+
+import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewResult;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A place among a view's alerts, which are ordered by their window's end and then by key.
+ *
+ * @param after the last key of that window that lies before this place, or null if none does
+ */
+public record AlertPosition(long endMicros, @Nullable ViewKey after)
+    implements Comparable<AlertPosition> {
+  private static final Pattern FORM = Pattern.compile("(-?\\d{1,18})-([0-9a-f]{0,2064})");
+  private static final Comparator<@Nullable ViewKey> KEYS =
+      Comparator.nullsFirst(Comparator.<ViewKey>naturalOrder());
+
+  /** Before all alerts of the windows that end at that time or later. */
+  public static AlertPosition before(long endMicros) {
+    return new AlertPosition(endMicros, null);
+  }
+
+  public static AlertPosition behind(ViewResult alert) {
+    return new AlertPosition(alert.endMicros(), alert.key());
+  }
+
+  /** Throws {@link MalformedException} unless {@link #format} made the text. */
+  public static AlertPosition parse(String text) {
+    Matcher match = FORM.matcher(text);
+    if (!match.matches() || match.group(2).length() % 2 != 0) {
+      throw new MalformedException("That is no place among a view's alerts.");
+    }
+    return of(Long.parseLong(match.group(1)), HexFormat.of().parseHex(match.group(2)));
+  }
+
+  public String format() {
+    return endMicros + "-" + HexFormat.of().formatHex(keyBytes());
+  }
+
+  static AlertPosition read(WireReader in) {
+    return of(Micros.read(in), in.bytes());
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    return out.int64(endMicros).bytes(keyBytes());
+  }
+
+  private static AlertPosition of(long endMicros, byte[] key) {
+    return new AlertPosition(endMicros, key.length == 0 ? null : ViewKey.parse(key));
+  }
+
+  private byte[] keyBytes() {
+    return after == null ? new byte[0] : after.bytes();
+  }
+
+  @Override
+  public int compareTo(AlertPosition other) {
+    int order = Long.compare(endMicros, other.endMicros);
+    return order != 0 ? order : KEYS.compare(after, other.after);
+  }
+}

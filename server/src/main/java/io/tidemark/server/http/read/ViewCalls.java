@@ -1,0 +1,141 @@
+package io.tidemark.server.http.read;
+
+import io.tidemark.cluster.Schema;
+import io.tidemark.event.Field;
+import io.tidemark.liveview.ViewPlan;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewOutline;
+import io.tidemark.server.http.call.EngineGateway;
+import io.tidemark.server.http.call.HttpCall;
+import io.tidemark.server.http.call.HttpReply;
+import io.tidemark.server.http.call.Json;
+import io.tidemark.server.http.call.NameValidator;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.time.Micros;
+import io.tidemark.views.LiveViews;
+import io.tidemark.views.ViewJson;
+import io.tidemark.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Reads of a view's results and alerts. */
+public final class ViewCalls {
+  private final EngineGateway engine;
+  private final LiveViews decoder = new LiveViews();
+  private final Map<String, ViewPlan> plans = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private int schemaVersion;
+
+  public ViewCalls(EngineGateway engine) {
+    this.engine = engine;
+  }
+
+  public CompletableFuture<HttpReply> result(HttpCall call) {
+    ViewPlan plan = planOf(call);
+    ViewOutline view = plan.outline();
+    ViewKey key = keyOf(call, view);
+    long end =
+        call.time("window_end").map(time -> requireEnd(view, time)).orElse(Query.KeyOfView.NEWEST);
+    int partition = view.partitionOf(key, engine.layout().partitions());
+    return engine
+        .ask(call, new Query.KeyOfView(partition, view.id(), key, end))
+        .thenApply(
+            answer -> {
+              Answer.ViewResults found = (Answer.ViewResults) answer;
+              byte[] body =
+                  Json.write(
+                      256,
+                      out -> {
+                        new ViewJson(plan.definition())
+                            .write(out, found.results().get(0), found.completeBeforeMicros());
+                        out.writeRaw('\n');
+                      });
+              return HttpReply.of(200, HttpReply.JSON, body);
+            });
+  }
+
+  public CompletableFuture<HttpReply> alerts(HttpCall call) {
+    return AlertEventStream.open(engine, call, planOf(call));
+  }
+
+  private synchronized ViewPlan planOf(HttpCall call) {
+    Schema schema = engine.layout().schema();
+    if (schema.version() != schemaVersion) {
+      schemaVersion = schema.version();
+      plans.clear();
+      decoder
+          .of(schema)
+          .forEach(
+              view ->
+                  plans.put(view.name(), new ViewPlan(view, schema.fields(), engine.settings())));
+    }
+    String name = call.segment("view").orElseThrow();
+    ViewPlan plan = plans.get(name);
+    if (plan == null) {
+      throw Problem.notFound(
+          "There is no view '%s'. GET /v1/views lists them."
+              .formatted(NameValidator.shortened(name)));
+    }
+    return plan;
+  }
+
+  private static ViewKey keyOf(HttpCall call, ViewOutline view) {
+    List<String> texts =
+        IntStream.rangeClosed(1, ViewKey.MAX_VALUES)
+            .boxed()
+            .flatMap(n -> call.segment("value" + n).stream())
+            .toList();
+    List<Field> columns = view.keyColumns();
+    if (texts.size() != columns.size()) {
+      throw Problem.malformed(
+          "key",
+          "Give one value for each column that the view groups by: /v1/views/%s/keys/%s."
+              .formatted(
+                  view.name(),
+                  columns.stream()
+                      .map(column -> "{" + column.name() + "}")
+                      .collect(Collectors.joining("/"))));
+    }
+    return ViewKey.of(
+        IntStream.range(0, texts.size())
+            .mapToObj(i -> valueOf(columns.get(i), texts.get(i)))
+            .toList());
+  }
+
+  private static Object valueOf(Field column, String text) {
+    if (column.type() == Field.Type.BIGINT && text.matches("-?\\d{1,18}")) {
+      return Long.valueOf(text);
+    } else if (column.type() == Field.Type.STRING
+        && WireWriter.utf8(text).length <= Field.MAX_TEXT_BYTES) {
+      return text;
+    }
+    throw Problem.malformed(
+        column.name(),
+        "'%s' is '%s'; give %s."
+            .formatted(
+                column.name(),
+                NameValidator.shortened(text),
+                column.type() == Field.Type.BIGINT
+                    ? "a whole number"
+                    : "at most " + Field.MAX_TEXT_BYTES + " bytes of UTF-8"));
+  }
+
+  private static long requireEnd(ViewOutline view, long endMicros) {
+    if (view.endFrom(endMicros) != endMicros) {
+      throw Problem.malformed(
+          "window_end",
+          "%d is no multiple of the view's step, %s. The next window ends at %d."
+              .formatted(endMicros, Micros.format(view.stepMicros()), view.endFrom(endMicros)));
+    } else if (endMicros < view.firstEndMicros()) {
+      throw Problem.notFound(
+          "The view has existed since %d, so its first window ends at %d."
+              .formatted(view.sinceMicros(), view.firstEndMicros()));
+    }
+    return endMicros;
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@OnCluster
+@Tag("slow")
+class ViewCallsTest {
+  private static final String VIEW = "/v1/views/spree";
+  private static final String SQL =
+      """
+      CREATE VIEW spree AS SELECT device, amount, COUNT(*) AS n, COUNT(DISTINCT key) AS shops
+      FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '2' SECOND))
+      WHERE device IN ('a/b', 'z') GROUP BY device, amount, window_start, window_end HAVING shops >= 2
+      """;
+
+  private final HttpTestClient node = SharedClusters.node(0);
+  private final HttpTestClient other = SharedClusters.node(SharedClusters.NODES - 1);
+  private final OpenApiDescription description = OpenApiDescription.of(node);
+
+  @Test
+  void aViewIsMadeReadFollowedAndDropped() {
+    assertThat(node.post("/v1/sql", SQL).status()).isEqualTo(200);
+    long start = SavedEventsFixture.holdFreshWindow(node, "spree");
+    long end = start + Micros.SECOND;
+    ArrayNode events = HttpTestClient.JSON.createArrayNode();
+    for (int shop = 0; shop < 2; shop++) {
+      SavedEventsFixture.add(events, "shop" + shop, "a1", start, 100, 104)
+          .put("amount", 7)
+          .put("device", "z");
+      SavedEventsFixture.add(events, "shop" + shop, "a2", start, 700, 900 + 200 * shop)
+          .put("amount", -5)
+          .put("device", "a/b");
+    }
+    SavedEventsFixture.save(node, events);
+    String path = VIEW + "/keys/a%2Fb/-5?window_end=" + end;
+    assertThat(described("getViewResult", other.get(path).json()).get("status").asText())
+        .isEqualTo("provisional");
+    node.call("DELETE", "/v1/holds/spree", "");
+
+    JsonNode straddling = described("getViewResult", other.get(path + "&wait=60s").json());
+    assertThat(straddling)
+        .isEqualTo(
+            HttpTestClient.parse(
+                """
+                {"view": "spree", "key": ["a/b", -5], "window_start": %d, "window_end": %d, "status": "final", "grade": "likely",
+                 "values": {"n": {"value": 2, "low": 1, "high": 2}, "shops": {"value": 2, "low": 1, "high": 2}}}
+                """
+                    .formatted(end - 2 * Micros.SECOND, end)));
+    assertThat(other.get(VIEW + "/keys/idle/1?wait=60s").json().at("/values/n/high").asText())
+        .isEqualTo("0");
+
+    String stream = VIEW + "/alerts?from=0&to=" + (end + 4 * Micros.SECOND);
+    List<HttpTestClient.SentEvent> alerts = node.firstEvents(99, stream);
+    assertThat(alerts.get(0).data()).isEqualTo(straddling);
+    assertThat(
+            alerts.stream().map(alert -> summary(described("streamAlerts", alert.data()), start)))
+        .containsExactly("1 a/b likely", "1 z certain", "2 a/b certain", "3 a/b none", "3 z none");
+    assertThat(other.firstEvents(99, stream, "Last-Event-ID", alerts.get(0).id()))
+        .isEqualTo(alerts.subList(1, 5));
+
+    assertThat(node.get(VIEW + "/keys/z").problem()).isEqualTo("400 malformed");
+    assertThat(node.get(VIEW + "/keys/z/seven").problem()).isEqualTo("400 malformed");
+    assertThat(node.get(VIEW + "/keys/z/7?window_end=" + (end + 1)).problem())
+        .isEqualTo("400 malformed");
+    assertThat(node.get(VIEW + "/keys/z/7?window_end=0").problem()).isEqualTo("404 not-found");
+    assertThat(node.get(VIEW + "/alerts", "Last-Event-ID", "1-00").problem())
+        .isEqualTo("400 malformed");
+
+    try (Stream<HttpTestClient.SentEvent> open =
+        other.events(VIEW + "/alerts?from=" + (end + 4 * Micros.SECOND))) {
+      assertThat(node.post("/v1/sql", "DROP VIEW spree").status()).isEqualTo(200);
+      assertThat(open.map(event -> event.data().path("code").asText()))
+          .containsExactly("not-found");
+    }
+    assertThat(other.get(path).problem()).isEqualTo("404 not-found");
+  }
+
+  private static String summary(JsonNode alert, long start) {
+    return "%d %s %s"
+        .formatted(
+            (alert.get("window_end").asLong() - start) / Micros.SECOND,
+            alert.at("/key/0").asText(),
+            alert.get("grade").asText());
+  }
+
+  private JsonNode described(String operation, JsonNode value) {
+    description.check(
+        description.operations().stream()
+            .filter(one -> one.id().equals(operation))
+            .findFirst()
+            .orElseThrow(),
+        200,
+        operation.equals("streamAlerts") ? "text/event-stream" : "application/json",
+        List.of(value));
+    return value;
+  }
+}

@@ -1,0 +1,293 @@
+package io.tidemark.simulator.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.cluster.Schema;
+import io.tidemark.event.Event;
+import io.tidemark.event.Names;
+import io.tidemark.history.Ranges;
+import io.tidemark.liveview.ViewOwner;
+import io.tidemark.query.AlertPosition;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.AlertGrade;
+import io.tidemark.result.Status;
+import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewOutline;
+import io.tidemark.result.ViewResult;
+import io.tidemark.testkit.oracle.Oracle;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Holds every answer about a view, and all that subscribers of alerts got, to {@link ModelView}.
+ */
+public final class ViewChecker {
+  /** One view's revisions, and its events by key in the contract's order. */
+  private record Truth(
+      NavigableMap<Long, ModelView> revisions,
+      Map<List<Object>, List<Event>> events,
+      Map<Long, List<ViewResult>> alerts) {
+    ModelView first() {
+      return revisions.firstEntry().getValue();
+    }
+
+    ViewResult result(List<Object> key, long end) {
+      return requireNonNull(revisions.lowerEntry(end))
+          .getValue()
+          .result(key, events.getOrDefault(key, List.of()), end);
+    }
+
+    List<ViewResult> alertsAt(long end) {
+      long before = end - first().stepMicros();
+      return alerts.computeIfAbsent(
+          end,
+          unused ->
+              events.keySet().stream()
+                  .map(key -> result(key, end))
+                  .filter(
+                      now ->
+                          now.grade()
+                              != (before > revisions.firstKey()
+                                  ? result(now.key().values(), before).grade()
+                                  : AlertGrade.NONE))
+                  .toList());
+    }
+  }
+
+  private final World world;
+  private final ReplicationChecker replication;
+  private final LossChecker losses;
+  private final Map<String, ModelView> bySql = new HashMap<>();
+  private final Map<Long, Truth> truths = new HashMap<>();
+  private final Map<Long, ViewOutline> outlines = new HashMap<>();
+  private final List<Runnable> checks = new ArrayList<>();
+  private long resultsChecked;
+
+  ViewChecker(World world, ReplicationChecker replication, LossChecker losses) {
+    this.world = world;
+    this.replication = replication;
+    this.losses = losses;
+  }
+
+  /** An operator is about to run its SQL. */
+  public void proposed(ModelView view) {
+    bySql.put(view.sql(), view);
+  }
+
+  /** Clients are about to ask. Returns the view as it was last defined. */
+  public ModelView opened(ViewOutline outline, String sql) {
+    outlines.put(outline.id(), outline);
+    return requireNonNull(bySql.get(sql), sql);
+  }
+
+  public long resultsChecked() {
+    return resultsChecked;
+  }
+
+  void heard(int owner, Query.OfView query, long askedAtMicros, Answer answer) {
+    long now = world.nowMicros();
+    String what = "%s from node %d at %d us".formatted(query, owner, now - World.EPOCH_MICROS);
+    if (answer instanceof Answer.Invalid) {
+      boolean exists =
+          world.layout().schema().views().stream().anyMatch(view -> view.id() == query.view());
+      Promise.RIGHT_ANSWERS.require(
+          !exists && answer.equals(ViewOwner.DROPPED), "%s: %s", what, answer);
+    } else if (answer instanceof Answer.Removed) {
+      judgeRemoval(query, askedAtMicros, answer, what);
+    } else if (answer instanceof Answer.ViewResults found && found.status() != Status.PROVISIONAL) {
+      checks.add(() -> judge(query, found, now, what));
+    }
+  }
+
+  /** All that a subscriber got between two places, and the ends that it was told are incomplete. */
+  public void followed(
+      long view, AlertPosition from, AlertPosition to, Ranges incomplete, List<ViewResult> got) {
+    checks.add(
+        () ->
+            requireAlerts(
+                Promise.GAPLESS_SUBSCRIPTIONS,
+                view,
+                from,
+                to,
+                key -> true,
+                incomplete,
+                got,
+                "a subscriber"));
+  }
+
+  private void judgeRemoval(Query.OfView query, long askedAtMicros, Answer removed, String what) {
+    if (IntStream.range(0, world.machines().size())
+        .anyMatch(
+            node -> replication.allowances().removedByOwnKeep(node, askedAtMicros, removed))) {
+      return;
+    }
+    long end =
+        query instanceof Query.Alerts alerts
+            ? alerts.from().endMicros()
+            : ((Query.KeyOfView) query).endMicros();
+    long keep = world.layout().settings().keepMicros();
+    long now = world.nowMicros();
+    checks.add(
+        () ->
+            Promise.KEPT_LONG_ENOUGH.require(
+                keep > 0 && now - replication.closedAt(end) >= keep - keep / 10,
+                "%s: %s",
+                what,
+                removed));
+  }
+
+  void compareWith(Oracle oracle) {
+    if (checks.isEmpty()) {
+      return;
+    }
+    Map<Long, Schema.SavedView> saved = new HashMap<>();
+    Layout layout = new Layout(world.layout().founding());
+    for (Proposal accepted : world.layout().history()) {
+      layout = layout.after(accepted);
+      layout.schema().views().forEach(view -> saved.put(view.id(), view));
+    }
+    List<Event> counted =
+        oracle.keysByWindow(Micros.BEGINNING, Micros.NEVER).values().stream()
+            .flatMap(Set::stream)
+            .distinct()
+            .flatMap(key -> oracle.counted(key).stream())
+            .toList();
+    saved.forEach((id, view) -> truths.put(id, truthOf(view, counted)));
+    checks.forEach(Runnable::run);
+  }
+
+  private Truth truthOf(Schema.SavedView view, List<Event> counted) {
+    Truth truth =
+        new Truth(new TreeMap<>(), new TreeMap<>(ViewChecker::compareKeys), new HashMap<>());
+    view.revisions()
+        .forEach(
+            one ->
+                truth
+                    .revisions()
+                    .put(one.fromMicros(), requireNonNull(bySql.get(one.view().sql()))));
+    for (Event event : counted) {
+      if (event.savedStamp().midpoint() >= view.sinceMicros()) {
+        truth
+            .first()
+            .keyOf(event)
+            .ifPresent(
+                key -> truth.events().computeIfAbsent(key, unused -> new ArrayList<>()).add(event));
+      }
+    }
+    return truth;
+  }
+
+  private static int compareKeys(List<Object> one, List<Object> other) {
+    int order = 0;
+    for (int i = 0; i < one.size() && order == 0; i++) {
+      order =
+          one.get(i) instanceof Long number
+              ? number.compareTo((Long) other.get(i))
+              : Names.ORDER.compare((String) one.get(i), (String) other.get(i));
+    }
+    return order;
+  }
+
+  private void judge(
+      Query.OfView query, Answer.ViewResults answer, long heardAtMicros, String what) {
+    ViewOutline view = requireNonNull(outlines.get(query.view()));
+    long last = answer.next().endMicros() - (answer.next().after() == null ? view.stepMicros() : 0);
+    long first = query instanceof Query.Alerts alerts ? alerts.from().endMicros() : last;
+    Promise.NOT_EARLY.require(
+        !answer.isFinal() || replication.closedAt(last) <= heardAtMicros,
+        "%s was final too soon",
+        what);
+    for (long end = first; end <= last && !answer.isFinal(); end += view.stepMicros()) {
+      Promise.INCOMPLETE_ONLY_WHERE_LOST.require(
+          losses.mayTouch(end - view.sizeMicros(), end), "%s is incomplete at %d", what, end);
+    }
+    if (query instanceof Query.Alerts alerts) {
+      Predicate<ViewKey> isHere =
+          key -> view.partitionOf(key, world.layout().partitions()) == query.partition();
+      Ranges incomplete = answer.isFinal() ? Ranges.NONE : Ranges.of(first, last + 1);
+      requireAlerts(
+          Promise.RIGHT_ANSWERS,
+          view.id(),
+          alerts.from(),
+          answer.next(),
+          isHere,
+          incomplete,
+          answer.results(),
+          what);
+    } else if (answer.isFinal()) {
+      Query.KeyOfView one = (Query.KeyOfView) query;
+      long end = one.endMicros() == Query.KeyOfView.NEWEST ? last : one.endMicros();
+      require(
+          Promise.RIGHT_ANSWERS,
+          answer.results(),
+          List.of(requireNonNull(truths.get(view.id())).result(one.key().values(), end)),
+          what);
+    }
+  }
+
+  private void requireAlerts(
+      Promise promise,
+      long id,
+      AlertPosition from,
+      AlertPosition to,
+      Predicate<ViewKey> isWanted,
+      Ranges incomplete,
+      List<ViewResult> got,
+      String what) {
+    Truth truth = requireNonNull(truths.get(id));
+    ModelView view = truth.first();
+    AlertPosition previous = from;
+    for (ViewResult alert : got) {
+      AlertPosition place = AlertPosition.behind(alert);
+      promise.require(
+          previous.compareTo(place) < 0
+              && place.compareTo(to) <= 0
+              && incomplete.contains(alert.endMicros()) == (alert.status() == Status.INCOMPLETE),
+          "%s: %s came unannounced, twice or out of order",
+          what,
+          alert);
+      previous = place;
+    }
+    Map<Long, List<ViewResult>> byEnd =
+        got.stream().collect(Collectors.groupingBy(ViewResult::endMicros));
+    for (long next = from.endMicros();
+        AlertPosition.before(next).compareTo(to) < 0;
+        next += view.stepMicros()) {
+      long end = next;
+      long start = end - view.sizeMicros();
+      List<ViewResult> given = byEnd.getOrDefault(end, List.of());
+      if (incomplete.contains(end)) {
+        continue;
+      }
+      // Which keys have an alert also depends on the window before, and that may be incomplete.
+      Stream<ViewResult> expected =
+          losses.mayTouch(start - view.stepMicros(), start)
+              ? given.stream().map(alert -> truth.result(alert.key().values(), end))
+              : truth.alertsAt(end).stream()
+                  .filter(alert -> isWanted.test(alert.key()))
+                  .filter(alert -> from.compareTo(AlertPosition.behind(alert)) < 0)
+                  .filter(alert -> AlertPosition.behind(alert).compareTo(to) <= 0);
+      require(promise, given, expected.toList(), what);
+    }
+  }
+
+  private void require(
+      Promise promise, List<ViewResult> got, List<ViewResult> expected, String what) {
+    resultsChecked += got.size();
+    promise.require(got.equals(expected), "%s: got %s instead of %s", what, got, expected);
+  }
+}

@@ -1,0 +1,129 @@
+package io.tidemark.simulator.client;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Field;
+import io.tidemark.event.Kind;
+import io.tidemark.simulator.check.ModelView;
+import io.tidemark.simulator.fault.RandomDraws;
+import io.tidemark.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Invents views whose alerts come and go under the {@link EventGenerator}'s events. */
+public final class ViewGenerator {
+  private static final ModelView.Column KEY = new ModelView.Column("key", Event::key);
+  private static final ModelView.Column ID = new ModelView.Column("id", Event::id);
+  private static final ModelView.Column DEVICE = new ModelView.Column("device", Event::device);
+  private static final ModelView.Column KIND =
+      new ModelView.Column("kind", event -> Settings.DEFAULTS.nameOf(event.kind()));
+  private static final ModelView.Column AMOUNT =
+      new ModelView.Column(
+          "amount", event -> isSignal(event) ? null : Long.valueOf(event.amount()));
+
+  private final World world;
+  private final RandomDraws draws;
+
+  public ViewGenerator(World world, RandomDraws draws) {
+    this.world = world;
+    this.draws = draws;
+  }
+
+  public ModelView view(String name) {
+    long step = world.layout().settings().windowMicros() * draws.pick(1, 1, 1, 2, 3, 5);
+    List<ModelView.Column> groups =
+        draws.oneIn(3)
+            ? List.of(KEY)
+            : draws.shuffled(columns()).subList(0, draws.pick(1, 1, 1, 2, 4));
+    List<ModelView.Sum> aggregates =
+        Stream.generate(this::aggregate).limit(draws.between(1, 3)).toList();
+    ModelView view =
+        new ModelView(
+            name,
+            step,
+            step * draws.pick(1, 1, 2, 3, 7, 70),
+            draws.oneIn(2) ? filters().get(0) : draws.pick(filters()),
+            groups,
+            aggregates,
+            List.of());
+    return withOtherHaving(view);
+  }
+
+  public ModelView withOtherHaving(ModelView view) {
+    return view.with(
+        Stream.generate(() -> comparisons(view)).limit(draws.pick(0, 1, 1, 1, 1, 2, 2)).toList());
+  }
+
+  /** The first is false for an empty window. */
+  private List<ModelView.Limit> comparisons(ModelView view) {
+    ModelView.Sum first = draws.oneIn(4) ? aggregate() : draws.pick(view.aggregates());
+    ModelView.Limit decisive =
+        isCount(first) || !draws.oneIn(3)
+            ? new ModelView.Limit(first, true, limitFor(first))
+            : new ModelView.Limit(first, false, -1 - limitFor(first) / 8);
+    ModelView.Sum second = draws.pick(view.aggregates());
+    return draws.oneIn(2)
+        ? List.of(decisive)
+        : List.of(decisive, new ModelView.Limit(second, draws.oneIn(2), limitFor(second)));
+  }
+
+  private long limitFor(ModelView.Sum aggregate) {
+    return draws.roughly(1, isCount(aggregate) ? 12 : 60_000) - 1;
+  }
+
+  private static boolean isCount(ModelView.Sum aggregate) {
+    return aggregate.column() == null || aggregate.isDistinct();
+  }
+
+  private ModelView.Sum aggregate() {
+    ModelView.Filter filter = draws.oneIn(3) ? draws.pick(filters()) : null;
+    return switch (draws.below(3)) {
+      case 0 -> new ModelView.Sum(null, false, filter);
+      case 1 -> new ModelView.Sum(draws.pick(columns()), true, filter);
+      default ->
+          new ModelView.Sum(
+              draws.pick(Stream.concat(Stream.of(AMOUNT), fields(Field.Type.BIGINT)).toList()),
+              false,
+              filter);
+    };
+  }
+
+  private List<ModelView.Filter> filters() {
+    List<ModelView.Filter> all = new ArrayList<>();
+    for (ModelView.Column column : columns()) {
+      all.add(
+          new ModelView.Filter(
+              column.sql() + " IS NOT NULL", event -> column.value().apply(event) != null));
+    }
+    all.add(new ModelView.Filter("kind = 'authorization'", event -> !isSignal(event)));
+    all.add(
+        new ModelView.Filter(
+            "NOT amount > 9000", event -> !isSignal(event) && event.amount() <= 9000));
+    all.add(new ModelView.Filter("device IN ('d1')", event -> "d1".equals(event.device())));
+    return all;
+  }
+
+  private List<ModelView.Column> columns() {
+    return Stream.concat(
+            Stream.of(KEY, ID, DEVICE, KIND, AMOUNT),
+            Stream.of(Field.Type.values()).flatMap(this::fields))
+        .toList();
+  }
+
+  private Stream<ModelView.Column> fields(Field.Type type) {
+    List<Field> fields = world.layout().schema().fields();
+    return IntStream.range(0, fields.size())
+        .filter(i -> fields.get(i).type() == type)
+        .mapToObj(
+            i ->
+                new ModelView.Column(
+                    fields.get(i).name(),
+                    event -> i < event.fields().size() ? event.fields().get(i) : null));
+  }
+
+  private static boolean isSignal(Event event) {
+    return event.kind() == Kind.SIGNAL;
+  }
+}

@@ -1,0 +1,226 @@
+package io.tidemark.simulator.client;
+
+import io.tidemark.cluster.Schema;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
+import io.tidemark.liveview.ViewPlan;
+import io.tidemark.query.AlertPosition;
+import io.tidemark.query.Answer;
+import io.tidemark.query.HedgedReads;
+import io.tidemark.query.Query;
+import io.tidemark.result.Status;
+import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewOutline;
+import io.tidemark.simulator.check.ModelView;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.fault.RandomDraws;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import io.tidemark.views.LiveView;
+import io.tidemark.views.LiveViews;
+import io.tidemark.views.sql.SqlChange;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes, changes and drops views at any moment, reads their keys, and follows their alerts. */
+public final class ViewUsers {
+  private static final Logger LOG = LoggerFactory.getLogger(ViewUsers.class);
+  private static final List<String> NAMES = List.of("v0", "v1", "v2");
+
+  private record Open(ModelView model, AlertSubscriber subscriber) {}
+
+  private final SimulatedCluster nodes;
+  private final World world;
+  private final RandomDraws draws;
+  private final EventGenerator events;
+  private final ViewGenerator generator;
+  private final LiveViews decoder = new LiveViews();
+  private final Map<Long, Open> open = new TreeMap<>();
+  private Cancellable changing = Cancellable.NOTHING;
+
+  public ViewUsers(SimulatedCluster nodes, EventGenerator events, RandomDraws draws) {
+    this.nodes = nodes;
+    this.world = nodes.world();
+    this.events = events;
+    this.draws = draws;
+    generator = new ViewGenerator(world, draws);
+  }
+
+  /**
+   * With small ones, a short run comes to old windows, and to windows that take several answers.
+   */
+  public Map<SizeLimit, Integer> sizes() {
+    return Map.of(
+        SizeLimit.RECENT_VIEW_SECONDS, draws.pick(8, 8, SizeLimit.RECENT_VIEW_SECONDS.usual()),
+        SizeLimit.ALERT_PAGE_BYTES, draws.pick(1 << 14, SizeLimit.ALERT_PAGE_BYTES.usual()));
+  }
+
+  public void start() {
+    changing = world.loop().every(700 * Micros.MILLI, this::change);
+    world.loop().every(250 * Micros.MILLI, this::read);
+    world
+        .loop()
+        .every(
+            draws.between(2 * Micros.SECOND, 5 * Micros.SECOND),
+            () -> open.values().forEach(one -> one.subscriber().moveTo(anyReads())));
+  }
+
+  /**
+   * Ends the changes before a disaster, which could lose one. The world has only one list of them.
+   */
+  public void settle() {
+    world.runFor(3 * Micros.SECOND);
+    stopChanging();
+    world.runFor(world.layout().settings().graceMicros() + 2 * Micros.SECOND);
+  }
+
+  public void stopChanging() {
+    changing.cancel();
+  }
+
+  /** The subscribers that have not had all alerts up to that time. */
+  public List<String> behind(long timeMicros) {
+    return open.values().stream()
+        .filter(one -> one.subscriber().nextEndMicros() <= timeMicros)
+        .map(one -> "%s at %d".formatted(one.subscriber().view, one.subscriber().nextEndMicros()))
+        .toList();
+  }
+
+  /**
+   * Asks every owner for its alerts of about that time. Returns the asks that are still unanswered.
+   */
+  public Set<String> askAllOwners(long timeMicros) {
+    Set<String> left = new TreeSet<>();
+    for (Open one : open.values()) {
+      ViewOutline view = one.subscriber().view;
+      long end = view.endFrom(timeMicros - view.stepMicros());
+      for (int partition : view.partitions(world.layout().partitions())) {
+        Query query =
+            new Query.Alerts(
+                partition, view.id(), AlertPosition.before(Math.max(end, view.firstEndMicros())));
+        IntStream.of(world.layout().owners(partition))
+            .forEach(owner -> askUntilAnswered(owner, query, left));
+      }
+    }
+    return left;
+  }
+
+  private void askUntilAnswered(int owner, Query query, Set<String> left) {
+    String name = "node " + owner + ": " + query;
+    left.add(name);
+    Consumer<Answer> take =
+        answer -> {
+          if (answer instanceof Answer.Removed
+              || answer instanceof Answer.Invalid
+              || (answer instanceof Answer.ViewResults page
+                  && page.status() != Status.PROVISIONAL)) {
+            left.remove(name);
+          }
+        };
+    world
+        .loop()
+        .every(
+            Timing.RETRY_MICROS,
+            () -> {
+              if (left.contains(name)) {
+                nodes.querySender(owner).ask(owner, query, Timing.RETRY_MICROS, take);
+              }
+            });
+  }
+
+  public void close() {
+    open.values().forEach(one -> one.subscriber().close());
+  }
+
+  private void change() {
+    Schema schema = world.layout().schema();
+    String name = draws.pick(NAMES);
+    Optional<ModelView> present =
+        open.values().stream()
+            .map(Open::model)
+            .filter(view -> view.name().equals(name))
+            .findFirst();
+    if (present.isPresent() && !draws.oneIn(5)) {
+      return;
+    }
+    ModelView view =
+        present
+            .filter(any -> !draws.oneIn(4))
+            .map(generator::withOtherHaving)
+            .orElseGet(() -> generator.view(name));
+    nodes.views().proposed(view);
+    String sql = present.isPresent() && draws.oneIn(5) ? "DROP VIEW IF EXISTS " + name : view.sql();
+    SqlChange.compile(sql, schema, world.layout().settings(), 0)
+        .ifPresent(
+            change ->
+                nodes.call(
+                    anyNode(),
+                    node ->
+                        node.propose(
+                            change,
+                            outcome ->
+                                LOG.info("{}: {}", outcome.getClass().getSimpleName(), sql))));
+  }
+
+  private void read() {
+    follow(world.layout().schema());
+    if (open.isEmpty()) {
+      return;
+    }
+    Open one = draws.pick(List.copyOf(open.values()));
+    ViewOutline view = one.subscriber().view;
+    Optional<List<Object>> values = one.model().keyOf(events.earlier());
+    long end =
+        Math.max(
+            view.firstEndMicros(),
+            view.endFrom(
+                world.nowMicros()
+                    + Micros.SECOND
+                    - draws.roughly(Micros.MILLI * 300, 30 * Micros.SECOND)));
+    if (values.isPresent()) {
+      ViewKey key = ViewKey.of(values.get());
+      Query query =
+          new Query.KeyOfView(
+              view.partitionOf(key, world.layout().partitions()),
+              view.id(),
+              key,
+              draws.oneIn(4) ? Query.KeyOfView.NEWEST : end);
+      anyReads().ask(query, draws.pick(0, 2) * Micros.SECOND, answer -> {});
+    }
+  }
+
+  private void follow(Schema schema) {
+    Map<Long, Open> gone = new TreeMap<>(open);
+    for (LiveView live : decoder.of(schema)) {
+      ViewOutline view = new ViewPlan(live, schema.fields(), world.layout().settings()).outline();
+      ModelView model = nodes.views().opened(view, live.newest().sql());
+      Open before = gone.remove(live.id());
+      open.put(
+          live.id(),
+          new Open(
+              model,
+              before != null
+                  ? before.subscriber()
+                  : new AlertSubscriber(nodes, view, 0, anyReads())));
+    }
+    gone.values().forEach(one -> one.subscriber().close());
+    open.keySet().removeAll(gone.keySet());
+  }
+
+  private HedgedReads anyReads() {
+    return nodes.reads(anyNode(), draws.oneIn(4));
+  }
+
+  private int anyNode() {
+    return draws.pick(world.layout().members());
+  }
+}

@@ -1,0 +1,227 @@
+package io.tidemark.views;
+
+import io.tidemark.wire.WireReader;
+import java.util.Arrays;
+
+/**
+ * Tells the many keys for which a rule can't hold from the few for which it may, in about 16 bytes
+ * a key.
+ *
+ * <p>It keeps no key and no distinct value. For each hash it has only ceilings: how far all
+ * partials that it holds could raise or lower each aggregate of the rule. Keys that share a hash
+ * share their ceilings, which errs on the safe side. So when memory is short, it just uses fewer of
+ * each hash's bits. Slots are in the order of the hashes, so sorted partials go through it in one
+ * sweep.
+ */
+public final class AlertScreen {
+  /** Hashes have so many bits. */
+  public static final int HASH_BITS = 30;
+
+  private static final int LEAST_SLOTS = 16;
+  private static final int NO_CEILING = -1;
+
+  private final AlertRule rule;
+
+  /**
+   * For each aggregate, where in a slot its ceilings lie: of what raises it, and what lowers it.
+   */
+  private final int[] places;
+
+  /** By aggregate, whether a ceiling takes two ints. One that has become full stays full. */
+  private final boolean[] isWide;
+
+  private final int slotInts;
+  private final Partial.Terms adder =
+      (aggregate, roles, weight, value, offset, length) -> change(aggregate, weight, 1);
+  private final Partial.Terms subtracter =
+      (aggregate, roles, weight, value, offset, length) -> change(aggregate, weight, -1);
+  private final AlertRule.Measures ceilings =
+      (aggregate, measure, limit) -> Long.compare(extreme(aggregate, measure), limit);
+  private final AlertRule.Measures nearCeilings =
+      (aggregate, measure, limit) -> Long.compare(extreme(aggregate, measure), limit - limit / 4);
+
+  /** Each begins with the used bits of its hash, plus one. */
+  private int[] slots;
+
+  private int capacity = LEAST_SLOTS;
+  private int usedBits = HASH_BITS;
+  private int size;
+
+  /** Where the slot begins that is being looked at. */
+  private int at;
+
+  public AlertScreen(View view, AlertRule rule) {
+    this.rule = rule;
+    isWide = new boolean[view.aggregates().size()];
+    places = new int[2 * isWide.length];
+    Arrays.fill(places, NO_CEILING);
+    int ints = 1;
+    for (AlertRule.Threshold one : rule.thresholds().toList()) {
+      Aggregate aggregate = view.aggregates().get(one.aggregate());
+      isWide[one.aggregate()] =
+          aggregate.function() == Aggregate.Function.SUM
+              && aggregate.operand() instanceof Condition.Column;
+      int side = 2 * one.aggregate() + (one.comparison().holds(1) ? 0 : 1);
+      boolean holdsWhenEmpty = one.comparison().holds(Long.compare(0, one.limit()));
+      if (!holdsWhenEmpty && places[side] == NO_CEILING) {
+        places[side] = ints;
+        ints += isWide[one.aggregate()] ? 2 : 1;
+      }
+    }
+    slotInts = ints;
+    slots = new int[capacity * slotInts];
+  }
+
+  /** Makes room for so many more hashes. To stay within {@code mostBytes} it gives up bits. */
+  public void reserve(long hashes, long mostBytes) {
+    long most = Math.max(LEAST_SLOTS, Math.min(mostBytes / Integer.BYTES, 1 << 30) / slotInts);
+    long needed = Math.min(size + hashes, 1L << usedBits);
+    if (needed > most * 7 / 8) {
+      int bits = Long.SIZE - 1 - Long.numberOfLeadingZeros(most);
+      if (bits < usedBits || capacity != 1 << usedBits) {
+        resize(1 << Math.min(bits, usedBits), Math.min(bits, usedBits));
+      }
+    } else if (needed > capacity * 7L / 8 || capacity > Math.min(most, 8 * needed + LEAST_SLOTS)) {
+      int wanted = (int) Math.min(Math.min(most, 1L << usedBits), needed * 7 / 4 + LEAST_SLOTS);
+      if (wanted != capacity) {
+        resize(wanted, usedBits);
+      }
+    }
+  }
+
+  /** Adds a written partial, for which room was reserved. Returns {@link #mayHold} after that. */
+  public boolean add(int hash, WireReader partial) {
+    claim(hash >>> (HASH_BITS - usedBits));
+    Partial.read(partial, adder);
+    boolean mayHold = rule.holds(ceilings, Measure.HIGH);
+    releaseIfUnused();
+    return mayHold;
+  }
+
+  /** Takes out what has been added, however it was merged. Returns {@link #mayHold} before that. */
+  public boolean subtract(int hash, WireReader partial) {
+    boolean mayHold = mayHold(hash);
+    if (slots[at] != 0) {
+      Partial.read(partial, subtracter);
+      releaseIfUnused();
+    }
+    return mayHold;
+  }
+
+  /** False only if no choice of the partials that it holds gives a key of this hash a grade. */
+  public boolean mayHold(int hash) {
+    find(hash >>> (HASH_BITS - usedBits));
+    return rule.holds(ceilings, Measure.HIGH);
+  }
+
+  /** Whether the ceilings come within about a quarter of what the rule asks for. */
+  public boolean isNear(int hash) {
+    find(hash >>> (HASH_BITS - usedBits));
+    return slots[at] != 0 && rule.holds(nearCeilings, Measure.HIGH);
+  }
+
+  /** Whether it has given up bits. */
+  public boolean isCoarse() {
+    return usedBits < HASH_BITS;
+  }
+
+  public long heapBytes() {
+    return (long) Integer.BYTES * slots.length;
+  }
+
+  private long extreme(int aggregate, Measure measure) {
+    return measure == Measure.LOW
+        ? -get(slots, at, 2 * aggregate + 1)
+        : get(slots, at, 2 * aggregate);
+  }
+
+  private long get(int[] table, int slot, int side) {
+    if (places[side] == NO_CEILING) {
+      return 0;
+    }
+    int place = slot + places[side];
+    return isWide[side / 2]
+        ? ((long) table[place + 1] << Integer.SIZE) | Integer.toUnsignedLong(table[place])
+        : table[place];
+  }
+
+  private void change(int aggregate, long weight, int sign) {
+    long amount = weight == Long.MIN_VALUE ? Long.MAX_VALUE : Math.abs(weight);
+    raise(2 * aggregate + (weight < 0 ? 1 : 0), sign * amount);
+  }
+
+  private void raise(int side, long amount) {
+    long full = isWide[side / 2] ? Long.MAX_VALUE : Integer.MAX_VALUE;
+    long before = get(slots, at, side);
+    if (places[side] == NO_CEILING || before == full) {
+      return;
+    }
+    long after = amount > full - before ? full : before + amount;
+    if (after < 0) {
+      throw new IllegalStateException("A partial left a screen that it had not entered.");
+    }
+    slots[at + places[side]] = (int) after;
+    if (isWide[side / 2]) {
+      slots[at + places[side] + 1] = (int) (after >>> Integer.SIZE);
+    }
+  }
+
+  private int homeOf(int bits) {
+    return (int) (((long) bits * capacity) >>> usedBits) * slotInts;
+  }
+
+  private int next(int slot) {
+    return slot + slotInts == slots.length ? 0 : slot + slotInts;
+  }
+
+  /** Goes to the slot with those bits, or to the empty one that they would get. */
+  private void find(int bits) {
+    int slot = homeOf(bits);
+    while (slots[slot] != 0 && slots[slot] != bits + 1) {
+      slot = next(slot);
+    }
+    at = slot;
+  }
+
+  private void claim(int bits) {
+    find(bits);
+    size += slots[at] == 0 ? 1 : 0;
+    slots[at] = bits + 1;
+  }
+
+  private void releaseIfUnused() {
+    for (int i = 1; i < slotInts; i++) {
+      if (slots[at + i] != 0) {
+        return;
+      }
+    }
+    int free = at;
+    // With a slot for every hash, none is away from its home.
+    for (int slot = next(at); capacity < (1 << usedBits) && slots[slot] != 0; slot = next(slot)) {
+      int fromHome = Math.floorMod(slot - homeOf(slots[slot] - 1), slots.length);
+      if (fromHome >= Math.floorMod(slot - free, slots.length)) {
+        System.arraycopy(slots, slot, slots, free, slotInts);
+        free = slot;
+      }
+    }
+    Arrays.fill(slots, free, free + slotInts, 0);
+    size--;
+  }
+
+  private void resize(int newCapacity, int newBits) {
+    int[] old = slots;
+    int droppedBits = usedBits - newBits;
+    capacity = newCapacity;
+    usedBits = newBits;
+    slots = new int[capacity * slotInts];
+    size = 0;
+    for (int slot = 0; slot < old.length; slot += slotInts) {
+      if (old[slot] != 0) {
+        claim((old[slot] - 1) >>> droppedBits);
+        for (int side = 0; side < places.length; side++) {
+          raise(side, get(old, slot, side));
+        }
+      }
+    }
+  }
+}
