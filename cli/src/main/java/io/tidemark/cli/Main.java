@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import io.tidemark.cli.audit.AuditCommand;
 import io.tidemark.cli.demo.DemoCommand;
+import io.tidemark.cli.importing.ImportCommand;
 import io.tidemark.cli.operate.DownCommand;
 import io.tidemark.cli.operate.FaultCommand;
 import io.tidemark.cli.operate.InitCommand;
@@ -22,6 +23,7 @@ import io.tidemark.cli.use.SendCommand;
 import io.tidemark.cli.use.SqlCommand;
 import io.tidemark.cli.use.StatusCommand;
 import io.tidemark.cli.use.TailCommand;
+import io.tidemark.host.ColdStoreException;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.wire.Build;
 import java.io.IOException;
@@ -59,6 +61,7 @@ public final class Main {
           SqlCommand.class,
           AdoptCommand.class,
           RestoreCommand.class,
+          ImportCommand.class,
           AuditCommand.class,
           ReplayCommand.class,
           SendCommand.class,
@@ -144,7 +147,9 @@ public final class Main {
 
   /** The user's mistakes get their message alone. Ours get a stack trace. */
   private static int explain(Exception failure, CommandLine command) throws Exception {
-    if (failure instanceof SetupException || failure instanceof IllegalArgumentException) {
+    if (failure instanceof SetupException
+        || failure instanceof ColdStoreException
+        || failure instanceof IllegalArgumentException) {
       command.getErr().println(failure.getMessage());
     } else if (failure instanceof IOException || failure instanceof UncheckedIOException) {
       command.getErr().println(failure);

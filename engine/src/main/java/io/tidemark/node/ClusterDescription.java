@@ -1,11 +1,15 @@
 package io.tidemark.node;
 
+import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.history.ColdStore;
 import io.tidemark.history.Epoch;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
+import io.tidemark.host.Counters;
+import io.tidemark.host.ObjectStore;
 import io.tidemark.lane.fenced.LaneEnding;
+import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.loss.LossRecord;
 import io.tidemark.loss.LossRecords;
 import io.tidemark.loss.RecordsNotice;
@@ -14,6 +18,8 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** What the cold store says of its cluster, so that it can be read without any node. */
 public record ClusterDescription(String clusterId, Layout layout, LossRecords losses)
@@ -23,6 +29,28 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
 
   public static ClusterDescription read(WireReader in) {
     return new ClusterDescription(in.string(), Layout.read(in), LossRecords.read(in));
+  }
+
+  /**
+   * The newest description of the cluster with that identity. It blocks, and throws as the {@link
+   * ColdStore} does.
+   */
+  public static Optional<ClusterDescription> in(ObjectStore objects, int identity) {
+    return new ColdStore(objects, new Counters(), 0)
+        .enter(identity)
+        .description(ClusterDescription::read);
+  }
+
+  /** Why nodes with those founders and settings can't go on with this history. */
+  public Optional<String> objectionTo(Cluster founding) {
+    Map<String, String> stored = SavedCluster.factsOf(layout.founding());
+    return SavedCluster.factsOf(founding).entrySet().stream()
+        .filter(fact -> !fact.getValue().equals(stored.get(fact.getKey())))
+        .findFirst()
+        .map(
+            fact ->
+                "%s is %s in the cluster file, but the cluster in the cold store was founded with %s."
+                    .formatted(fact.getKey(), fact.getValue(), stored.get(fact.getKey())));
   }
 
   /** What its writer would tell a peer. */

@@ -164,9 +164,11 @@ final class ClusterIdentity {
     offered = offer;
   }
 
-  /** Makes this node the first of a new cluster, and calls back when that is saved. */
+  /**
+   * Makes this node the first of a cluster, and calls back when that is saved. Its lanes begin anew
+   * only if that identity is {@linkplain #expect expected}.
+   */
   void found(int number, Runnable done) {
-    expect(number);
     join(
         number,
         State.CONFIRMED,

@@ -10,6 +10,8 @@ public record FoundOutcome(Kind kind, String detail) {
     FOUNDED,
     ALREADY_FOUNDED,
     WRONG_CODE,
+    /** The cold store has no such cluster, or these nodes are not configured as it was. */
+    NOT_RESTORABLE,
     /** A node did not answer, or another attempt is under way. The code is still good. */
     TRY_AGAIN
   }

@@ -6,10 +6,12 @@ import io.tidemark.host.OneTimeCode;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.Timing;
 import io.tidemark.node.FoundOutcome.Kind;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,12 +43,17 @@ final class FoundingPoll {
 
   private static final class Poll {
     final int offer;
+
+    /** The offer, or that of a cluster in the cold store. No node expects such a one. */
+    final int identity;
+
     final String code;
     final Consumer<FoundOutcome> done;
     final BitSet silent = new BitSet();
     boolean codeIsGood;
 
-    Poll(int offer, String code, Consumer<FoundOutcome> done) {
+    Poll(int offer, int identity, String code, Consumer<FoundOutcome> done) {
+      this.identity = identity;
       this.offer = offer;
       this.code = code;
       this.done = done;
@@ -89,12 +96,60 @@ final class FoundingPoll {
   }
 
   void found(String given, Consumer<FoundOutcome> done) {
+    poll(given, OptionalInt.empty(), done);
+  }
+
+  /** As {@link NodeService#foundAgain}. It may be repeated. */
+  void foundAgain(String given, int stored, Consumer<FoundOutcome> done) {
+    host.worker("cold-description", host.loop())
+        .attempt(
+            () -> objectionTo(stored),
+            objection -> {
+              if (objection.isPresent()) {
+                done.accept(
+                    new FoundOutcome(
+                        Kind.NOT_RESTORABLE, objection.get() + " Nothing was changed."));
+              } else if (identity.number() == stored) {
+                done.accept(founded(stored));
+              } else {
+                poll(given, OptionalInt.of(stored), done);
+              }
+            },
+            failure ->
+                done.accept(
+                    new FoundOutcome(Kind.TRY_AGAIN, String.valueOf(failure.getMessage()))));
+  }
+
+  /** It blocks. */
+  private Optional<String> objectionTo(int stored) {
+    try {
+      return host.coldStore()
+          .flatMap(objects -> ClusterDescription.in(objects, stored))
+          .map(described -> described.objectionTo(host.layout().founding()))
+          .orElse(
+              Optional.of(
+                  "%s finds no cluster %08x in its cold store. Set cold to that store's URL, and restart the nodes."
+                      .formatted(name(host.self()), stored)));
+    } catch (MalformedException e) {
+      return Optional.ofNullable(e.getMessage());
+    }
+  }
+
+  private void poll(String given, OptionalInt stored, Consumer<FoundOutcome> done) {
     Optional<String> member = identity.knownMember();
     if (member.isPresent() || running != null) {
       done.accept(member.map(FoundOutcome::alreadyFounded).orElse(ANOTHER_RUNS));
       return;
     }
-    Poll poll = new Poll(SavedIdentity.draw(host.random()), given, done);
+    if (stored.isEmpty() && host.layout().version() > 0) {
+      done.accept(
+          new FoundOutcome(
+              Kind.ALREADY_FOUNDED,
+              "These nodes know of changes to a cluster that is founded already. If all its disks are lost, see 'tidemark restore --help'. Nothing was changed."));
+      return;
+    }
+    int offer = SavedIdentity.draw(host.random());
+    Poll poll = new Poll(offer, stored.orElse(offer), given, done);
     running = poll;
     IntStream.of(host.layout().members()).forEach(poll.silent::set);
     take(poll, host.self(), consent(poll.offer, given));
@@ -179,11 +234,13 @@ final class FoundingPoll {
               "No waiting node shows that code. A node draws a new one at each start, and shows it in its log, its status and /readyz. Nothing was changed."));
     } else {
       running = null;
-      var founded =
-          new FoundOutcome(
-              Kind.FOUNDED, "Founded a cluster with the identity %x.".formatted(poll.offer));
-      identity.found(poll.offer, () -> poll.done.accept(founded));
+      identity.found(poll.identity, () -> poll.done.accept(founded(poll.identity)));
     }
+  }
+
+  private static FoundOutcome founded(int number) {
+    return new FoundOutcome(
+        Kind.FOUNDED, "Founded a cluster with the identity %x.".formatted(number));
   }
 
   private void end(Poll poll, FoundOutcome outcome) {

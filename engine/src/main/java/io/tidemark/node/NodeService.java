@@ -74,6 +74,12 @@ public interface NodeService {
   /** Founds a cluster, if every member waits for that and one of them shows this code. */
   void found(String code, Consumer<FoundOutcome> done);
 
+  /**
+   * As {@link #found}, but the nodes become the cluster that has this identity in the cold store.
+   * All their lanes then wait for an accepted loss.
+   */
+  void foundAgain(String code, int identity, Consumer<FoundOutcome> done);
+
   /** Reaches any node's owner, this one's included. */
   QuerySender querySender();
 

@@ -4,6 +4,7 @@ import io.tidemark.wire.LittleEndian;
 import io.tidemark.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for ids, keys and devices. A device has that of a key. */
@@ -100,5 +101,15 @@ public final class Names {
       }
     }
     return Integer.compare(one.length(), other.length());
+  }
+
+  /**
+   * What is wrong with an event's id, key or device. A file can hold more names than a cluster
+   * takes.
+   */
+  public static Optional<String> faultOf(Event event) {
+    return Optional.ofNullable(idFault("id", event.id()))
+        .or(() -> Optional.ofNullable(keyFault("key", event.key())))
+        .or(() -> Optional.ofNullable(event.device()).map(name -> keyFault("device", name)));
   }
 }

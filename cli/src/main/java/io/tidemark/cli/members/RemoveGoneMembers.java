@@ -64,7 +64,11 @@ public final class RemoveGoneMembers {
     EventsAtRisk lost = requireAllowed(list());
     int lossesBefore = lost.losses();
     if (!lost.isEmpty()) {
-      waiting.say("Going on without these saved events, which may be lost:" + lost.describe());
+      String doubt =
+          client.status().hasNonNull("cold")
+              ? "unless the cold store has them"
+              : "which may be lost";
+      waiting.say("Going on without these saved events, " + doubt + ":" + lost.describe());
     }
     waiting.until(
         () -> {

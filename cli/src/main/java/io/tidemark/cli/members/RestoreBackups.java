@@ -8,6 +8,7 @@ import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.StoppedFolder;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Carries out {@code restore}: an accepted loss in which no member is given up. */
@@ -24,9 +25,10 @@ public final class RestoreBackups {
 
   /**
    * Starts the nodes of a local cluster that do not run, and waits until they answer. If none runs,
-   * their folders are first marked as backups, since a block snapshot does not look like one.
+   * their folders are first marked as backups, since a block snapshot does not look like one. They
+   * then start with those settings.
    */
-  public void start(LocalCluster local) {
+  public void start(LocalCluster local, Map<String, String> settings) {
     if (!local.file().simulated()) {
       return;
     }
@@ -36,7 +38,7 @@ public final class RestoreBackups {
                 local.file(), local.dir().resolve(ClusterFile.NAME), local.cluster().name(node))
             .ifPresent(StoppedFolder::declareBackup);
       }
-      LocalCluster.start(new LocalSpec(local.dir()).detached(true));
+      LocalCluster.start(new LocalSpec(local.dir()).settings(settings).detached(true));
     } else {
       local.nodes().stream().filter(node -> !local.running(node)).forEach(local::startNode);
     }
@@ -75,6 +77,16 @@ public final class RestoreBackups {
     return loss.declare().retain("at_risk", "losses", "incomplete");
   }
 
+  /** Returns once every node has learnt what the cold store has, so that all of it can be read. */
+  public void awaitWhole() {
+    waiting.until(
+        () ->
+            client.poll().nodes().stream().allMatch(row -> row.path("whole").asBoolean())
+                ? Optional.empty()
+                : Optional.of(
+                    "Waiting until every node is whole. If this lasts, see `tidemark status`."));
+  }
+
   private Optional<String> unheardMembers() {
     MembersResponse members = client.list();
     List<String> unheard =
@@ -84,7 +96,7 @@ public final class RestoreBackups {
             .toList();
     if (members.urls().stream().allMatch(this::waitsToBeFounded)) {
       throw new SetupException(
-          "Every data folder is empty. Stop the nodes, and put the backups in place first.");
+          "Every data folder is empty. Stop the nodes, and put the backups in place first. Or give --cold.");
     }
     return unheard.isEmpty()
         ? Optional.empty()

@@ -1,13 +1,10 @@
 package io.tidemark.cli.use;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.server.runtime.ClusterFile;
-import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -31,10 +28,6 @@ import picocli.CommandLine.Option;
       "%nExits with 0 if it founded the cluster; 3 if that was refused; " + ExitCodes.USUAL
     })
 public final class FoundCommand implements Callable<Integer> {
-  /** Nodes that were started just before the command take a while to listen. */
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
-
-  private static final long RETRY_MILLIS = 250;
   private static final String NOTE = "founded";
 
   @Mixin private ClusterOptions options;
@@ -49,10 +42,9 @@ public final class FoundCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeHttp cluster = options.connect();
+    var word = new FoundingWord(options, code);
     if (code == null && options.dir().isEmpty()) {
-      throw options.misspelt(
-          "With --url, give --code too. A waiting node shows it in its log, its status and /readyz.");
+      throw options.misspelt(FoundingWord.NEEDS_CODE);
     }
     Optional<Path> note = note();
     if (code == null && note.filter(Files::exists).isPresent()) {
@@ -66,14 +58,14 @@ public final class FoundCommand implements Callable<Integer> {
           false, "Can't write " + note.get() + ", so give the --code that a waiting node shows.");
     }
     try {
-      String detail = foundWhenAllAnswer(cluster).path("detail").asText();
+      String detail = word.give(Map.of()).path("detail").asText();
       note.ifPresent(this::write);
       return report(true, detail);
     } catch (NodeHttp.Refused e) {
       if (e.status != HttpURLConnection.HTTP_CONFLICT) {
         throw e;
       }
-      if (shownCode(cluster).isEmpty()) {
+      if (word.shownCode().isEmpty()) {
         // It was founded from elsewhere, which this folder must remember too.
         note.ifPresent(this::write);
       }
@@ -98,27 +90,6 @@ public final class FoundCommand implements Callable<Integer> {
     } catch (IOException e) {
       options.err().println("Can't note that the cluster is founded: " + e);
     }
-  }
-
-  private JsonNode foundWhenAllAnswer(NodeHttp cluster) throws IOException, InterruptedException {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
-    for (boolean first = true; ; first = false) {
-      try {
-        return cluster.post("/v1/found", Map.of("code", code != null ? code : shownCode(cluster)));
-      } catch (SetupException e) {
-        if (System.nanoTime() > deadline) {
-          throw e;
-        } else if (first) {
-          options.err().printf("Trying for %d s. %s%n", PATIENCE.toSeconds(), e.getMessage());
-        }
-        Thread.sleep(RETRY_MILLIS);
-      }
-    }
-  }
-
-  /** Empty if the node belongs to a cluster. */
-  private static String shownCode(NodeHttp cluster) throws IOException {
-    return cluster.get("/v1/status").path("found_code").asText("");
   }
 
   private int report(boolean founded, String detail) {

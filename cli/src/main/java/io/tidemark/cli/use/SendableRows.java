@@ -46,7 +46,7 @@ final class SendableRows {
     }
     // A pipe's times are left to the node, whose receipt has the contract's code for each fault.
     Optional<String> fault =
-        nameFault(sound.event()).or(() -> live ? Optional.empty() : timeFault(sound.event()));
+        Names.faultOf(sound.event()).or(() -> live ? Optional.empty() : timeFault(sound.event()));
     return fault.isEmpty() ? row : new InputRow.Faulty(row.line(), row.id(), fault.get());
   }
 
@@ -84,13 +84,6 @@ final class SendableRows {
 
   private static SetupException nothingSent(IllegalArgumentException cause) {
     return new SetupException(cause.getMessage() + "\nNothing was sent.", cause);
-  }
-
-  /** A cluster takes fewer names than a file can hold. */
-  private static Optional<String> nameFault(Event event) {
-    return Optional.ofNullable(Names.idFault("id", event.id()))
-        .or(() -> Optional.ofNullable(Names.keyFault("key", event.key())))
-        .or(() -> Optional.ofNullable(event.device()).map(name -> Names.keyFault("device", name)));
   }
 
   /** What every node would refuse, whatever its clock says. */

@@ -1,17 +1,18 @@
 package io.tidemark.lane.store;
 
-import io.tidemark.host.Worker;
 import io.tidemark.history.Catalog;
+import io.tidemark.host.Timing;
+import io.tidemark.host.Worker;
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
+import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.function.Consumer;
-import io.tidemark.host.Timing;
-import java.io.IOException;
-import io.tidemark.lane.LaneEntry;
 import java.util.List;
+import java.util.function.Consumer;
+
 /**
  * Reads the entries of one lane that only the cold store has. Use it on the node's loop.
  *
@@ -40,7 +41,10 @@ final class ColdChunks {
 
   /** As {@link LaneLog#read}. */
   void read(long after, long upTo, int maxBytes, Consumer<List<LaneEntry>> done) {
-    worker.attempt(() -> first(runAfter(after, upTo, maxBytes), upTo, maxBytes), done, error -> done.accept(List.of()));
+    worker.attempt(
+        () -> first(runAfter(after, upTo, maxBytes), upTo, maxBytes),
+        done,
+        error -> done.accept(List.of()));
     forgetting.cancel();
     forgetting = loop.schedule(Timing.GIVE_UP_MICROS, this::forget);
   }
@@ -56,7 +60,8 @@ final class ColdChunks {
         return run.subList((int) index, run.size());
       }
     }
-    List<StoredEntry> run = Chunks.read(catalog.coldReader(), after, upTo, Math.max(maxBytes, READ_AHEAD_BYTES));
+    List<StoredEntry> run =
+        Chunks.read(catalog.coldReader(), after, upTo, Math.max(maxBytes, READ_AHEAD_BYTES));
     if (!run.isEmpty()) {
       runs.addFirst(run);
     }
@@ -77,9 +82,11 @@ final class ColdChunks {
   }
 
   private void forget() {
-    worker.submit(() -> {
-      runs.clear();
-      return runs;
-    }, forgotten -> {});
+    worker.submit(
+        () -> {
+          runs.clear();
+          return runs;
+        },
+        forgotten -> {});
   }
 }

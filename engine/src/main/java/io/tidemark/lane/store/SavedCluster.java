@@ -121,6 +121,13 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     Map<String, String> facts = new LinkedHashMap<>();
     facts.put("The cluster's id", clusterId);
     facts.put("The node's name", cluster.name(node));
+    facts.putAll(factsOf(cluster));
+    return facts;
+  }
+
+  /** All of a cluster that its history depends on, by names for an operator. */
+  public static Map<String, String> factsOf(Cluster cluster) {
+    Map<String, String> facts = new LinkedHashMap<>();
     cluster.settings().binding().forEach((name, value) -> facts.put("The setting " + name, value));
     facts.put("The number of nodes", String.valueOf(cluster.size()));
     for (int i = 0; i < cluster.size(); i++) {

@@ -2,14 +2,18 @@ package io.tidemark.server.launch;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.history.ColdStore;
+import io.tidemark.host.ColdStoreException;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.ObjectStore;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.loss.LossRecords;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.node.BadSectors;
+import io.tidemark.node.ClusterDescription;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.FolderDisk;
@@ -47,7 +51,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The file also tells a node that its disk is behind: it lists added or removed nodes that the
  * disk does not know. A node whose disk is empty then waits for a peer, since the cluster is not
- * new.
+ * new. If no peer has a disk either, it takes the layout from the cold store, so that it can be
+ * restored.
  *
  * @param cluster the identity of the cluster whose layout that is, or {@link SavedIdentity#NONE}
  * @param losses how many accepted losses that layout has come through
@@ -56,6 +61,8 @@ record NodeIdentity(Layout layout, int cluster, int losses, int self, NodeEntry 
   private static final Logger LOG = LoggerFactory.getLogger("Node");
   private static final int ASKED_AT_ONCE = 8;
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
+
+  private static final int ROUNDS_BEFORE_STORE = 25;
 
   /** A name that neither the file nor the cluster knows after this long is taken as a mistake. */
   private static final Duration UNLISTED_TIMEOUT = Duration.ofSeconds(20);
@@ -203,8 +210,8 @@ record NodeIdentity(Layout layout, int cluster, int losses, int self, NodeEntry 
         "{}: Its disk is empty, and the cluster file lists {}. It waits for a peer that knows of that. If it never happened, take them out of the file and restart it.",
         name,
         listing);
-    while (true) {
-      Shown answer = askPeers(shared, name, known).orElse(known);
+    for (int round = 1; ; round++) {
+      Shown answer = askPeersOrStore(shared, name, known, round).orElse(known);
       if (showsChange.test(answer.layout())) {
         return answer;
       }
@@ -215,8 +222,8 @@ record NodeIdentity(Layout layout, int cluster, int losses, int self, NodeEntry 
   private static Shown awaitMembership(
       ProcessContext shared, String name, Shown known, boolean listed) {
     long deadline = System.nanoTime() + UNLISTED_TIMEOUT.toNanos();
-    while (true) {
-      Optional<Shown> answer = askPeers(shared, name, known);
+    for (int round = 1; ; round++) {
+      Optional<Shown> answer = askPeersOrStore(shared, name, known, round);
       if (answer.isPresent() && answer.get().layout().cluster().numberOf(name) >= 0) {
         return answer.get();
       } else if (!listed && (answer.isEmpty() || System.nanoTime() > deadline)) {
@@ -226,6 +233,38 @@ record NodeIdentity(Layout layout, int cluster, int losses, int self, NodeEntry 
         throw answer.isEmpty() ? new RetriableSetupException(message) : new SetupException(message);
       }
       LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
+    }
+  }
+
+  private static Optional<Shown> askPeersOrStore(
+      ProcessContext shared, String name, Shown known, int round) {
+    Optional<Shown> answer = askPeers(shared, name, known);
+    if (round % ROUNDS_BEFORE_STORE != 0 || answer.orElse(known).identity() != SavedIdentity.NONE) {
+      return answer;
+    }
+    return shared
+        .coldStore()
+        .flatMap(objects -> storedLayout(objects, shared.file(), name))
+        .map(stored -> new Shown(known.layout().upTo(stored.history()), SavedIdentity.NONE, 0))
+        .or(() -> answer);
+  }
+
+  /** That of the one cluster in the store that has this file's id and founders. */
+  private static Optional<Layout> storedLayout(ObjectStore objects, ClusterFile file, String name) {
+    try {
+      List<Layout> layouts =
+          ColdStore.identitiesIn(objects).stream()
+              .flatMap(identity -> ClusterDescription.in(objects, identity).stream())
+              .filter(
+                  one ->
+                      one.clusterId().equals(file.id())
+                          && one.objectionTo(file.cluster()).isEmpty())
+              .map(ClusterDescription::layout)
+              .toList();
+      return layouts.size() == 1 ? Optional.of(layouts.get(0)) : Optional.empty();
+    } catch (ColdStoreException | MalformedException e) {
+      LOG.info("{}: Nor can the cold store say who the members are. {}", name, e.getMessage());
+      return Optional.empty();
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.server.local;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
 import io.tidemark.host.Timing;
 import io.tidemark.server.local.NodesFile.Row;
 import io.tidemark.server.runtime.ClockSpec;
@@ -106,6 +107,12 @@ public final class LocalCluster implements AutoCloseable {
     ClusterFile file = ClusterFile.read(folder.resolve(ClusterFile.NAME));
     Path dir = realFolder(folder);
     return new LocalCluster(dir, file, new NodeProcesses(dir, true));
+  }
+
+  /** Gives a new folder a stopped cluster with those members, whose data folders are empty. */
+  public static void describe(Path folder, String id, Layout layout) throws IOException {
+    Path dir = realFolder(folder);
+    LocalPlan.fileOf(dir, id, layout).write(dir.resolve(ClusterFile.NAME));
   }
 
   public Path dir() {

@@ -3,6 +3,7 @@ package io.tidemark.server.local;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Settings;
 import io.tidemark.server.runtime.ClockSpec;
@@ -16,6 +17,7 @@ import io.tidemark.server.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,35 @@ final class LocalPlan {
         ? new ClusterFile(id, cluster, nodes, true, wan, 0, security)
         : new ClusterFile(
             id, cluster, before.joined(), before.removed(), nodes, true, wan, 0, security);
+  }
+
+  /** The file with which a cluster that has had those members runs on this machine. */
+  static ClusterFile fileOf(Path dir, String id, Layout layout) {
+    Cluster all = layout.cluster();
+    int port = Ports.findFree(2 * all.size());
+    List<ClockSpec> clocks = ClockSpec.standard(all.size());
+    List<NodeEntry> nodes = new ArrayList<>();
+    List<ClusterFile.Joined> joined = new ArrayList<>();
+    Set<String> removed = new TreeSet<>();
+    for (int node = 0; node < all.size(); node++) {
+      Member member = all.members().get(node);
+      nodes.add(
+          new NodeEntry(
+              HostPort.loopback(port + all.size() + node),
+              HostPort.loopback(port + node),
+              null,
+              dir.resolve("data").resolve(member.name()),
+              clocks.get(node)));
+      if (node >= layout.founding().size()) {
+        joined.add(
+            new ClusterFile.Joined(
+                member.name(), all.regions().names().get(member.region()), member.zone()));
+      }
+      if (!layout.isMember(node)) {
+        removed.add(member.name());
+      }
+    }
+    return new ClusterFile(id, layout.founding(), joined, removed, nodes, true, false, 0, null);
   }
 
   /** For each node, its process. A process fills up from one region, so its end is survivable. */

@@ -161,6 +161,10 @@ public final class EngineGateway {
     return await((service, done) -> service.found(code, done));
   }
 
+  public CompletableFuture<FoundOutcome> foundAgain(String code, int identity) {
+    return await((service, done) -> service.foundAgain(code, identity, done));
+  }
+
   /** Gives the reason if that is refused. */
   public CompletableFuture<Optional<String>> adopt(String code) {
     return await((service, done) -> service.adopt(code, done));

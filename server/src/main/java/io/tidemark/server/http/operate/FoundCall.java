@@ -17,11 +17,20 @@ public final class FoundCall {
   private FoundCall() {}
 
   public static CompletableFuture<HttpReply> answer(EngineGateway engine, HttpCall call) {
-    JsonNode code = call.object("{\"code\": \"3f9a-07c1\"}").path("code");
+    JsonNode body = call.object("{\"code\": \"3f9a-07c1\"}", "identity");
+    JsonNode code = body.path("code");
     if (!code.isTextual() || code.textValue().length() > MAX_CODE_LENGTH) {
       throw Problem.malformed("code", "'code' must be the code that a waiting node shows.");
     }
-    return engine.found(code.textValue()).thenApply(FoundCall::reply);
+    JsonNode identity = body.path("identity");
+    if (identity.isMissingNode()) {
+      return engine.found(code.textValue()).thenApply(FoundCall::reply);
+    } else if (!identity.isTextual() || !identity.textValue().matches("[0-9a-f]{8}")) {
+      throw Problem.malformed("identity", "'identity' must be eight hexadecimal digits.");
+    }
+    return engine
+        .foundAgain(code.textValue(), Integer.parseUnsignedInt(identity.textValue(), 16))
+        .thenApply(FoundCall::reply);
   }
 
   private static HttpReply reply(FoundOutcome outcome) {
@@ -29,6 +38,7 @@ public final class FoundCall {
       case FOUNDED -> HttpReply.json(Json.object().put("detail", outcome.detail()));
       case ALREADY_FOUNDED -> throw new Problem(409, "already-founded", outcome.detail());
       case WRONG_CODE -> throw new Problem(409, "wrong-code", outcome.detail());
+      case NOT_RESTORABLE -> throw new Problem(409, "not-restorable", outcome.detail());
       case TRY_AGAIN -> throw Problem.refused(Refusal.UNAVAILABLE, outcome.detail());
     };
   }

@@ -1,0 +1,251 @@
+package io.tidemark.cli.importing;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.ColdUrl;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.cluster.Settings;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.ClusterTimes;
+import io.tidemark.history.ColdImport;
+import io.tidemark.history.ColdStore;
+import io.tidemark.host.Counters;
+import io.tidemark.host.ObjectStore;
+import io.tidemark.host.SavedIdentity;
+import io.tidemark.input.InputFile;
+import io.tidemark.loss.LossRecords;
+import io.tidemark.node.ClusterDescription;
+import io.tidemark.owner.archive.InfluenceBounds;
+import io.tidemark.server.cold.ObjectStores;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.FolderDisk;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.sort.ScratchFolder;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import io.tidemark.views.sql.SqlChange;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "import",
+    description = {
+      "Makes a history in a cold store from what `audit --records` of any release wrote.",
+      "It needs no node, and computes every final. `restore --cold` then starts a cluster from it. Give the settings that the old cluster had, or the results will differ. If it is interrupted, run it again."
+    },
+    footer = {
+      "%nExamples:",
+      "  tidemark import --records saved.ndjson --cold file:/mnt/history --set window=10s",
+      "  tidemark import --records saved.ndjson --cold s3://payments/tidemark --dir prod"
+    })
+public final class ImportCommand implements Callable<Integer> {
+  private static final int USUAL_NODES = 6;
+  private static final int MAX_THREADS = 4;
+  private static final long MIN_THREAD_BYTES = 96 << 20;
+
+  /** It works on disk, so more would gain little. */
+  private static final long HEAP_BYTES = Math.min(1 << 30, Runtime.getRuntime().maxMemory());
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--records",
+      paramLabel = "FILE",
+      required = true,
+      description = "The export, in any order; - for standard input.")
+  private Path records;
+
+  @Option(
+      names = "--cold",
+      paramLabel = "URL",
+      required = true,
+      description = "The store, as the setting cold names it.")
+  private String cold;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "The folder from `init` of the cluster that is to go on with this history.")
+  private @Nullable Path dir;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Instead, the size of a local cluster. Default: 6.")
+  private @Nullable Integer nodes;
+
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "A setting of that local cluster.")
+  private Map<String, String> settings = new HashMap<>();
+
+  @Option(
+      names = "--sql",
+      paramLabel = "FILE",
+      description =
+          "Statements that add the records' fields, in the order in which they were added.")
+  private @Nullable Path sql;
+
+  @Option(
+      names = "--scratch",
+      paramLabel = "FOLDER",
+      description = "Needs about as much room as the export. Default: the temporary folder.")
+  private Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Override
+  public Integer call() throws Exception {
+    ObjectStore objects = ObjectStores.at(ColdUrl.parse(cold));
+    Layout founding = new Layout(cluster());
+    Optional<MemberChange.Define> statements =
+        sql == null
+            ? Optional.empty()
+            : SqlChange.compile(Files.readString(sql), founding.schema(), founding.settings(), 0);
+    LongFunction<Layout> definedAt =
+        micros ->
+            statements
+                .map(change -> founding.after(new Proposal(micros, 1, change)))
+                .orElse(founding);
+    var input = new InputFile(records);
+    if (!input.isReadable() || !Files.isDirectory(scratch)) {
+      throw new SetupException(
+          input.isReadable()
+              ? "--scratch " + scratch + " is not a folder."
+              : "Can't read " + records + ".");
+    }
+    List<Integer> others = ColdStore.identitiesIn(objects);
+    try (var folder = new ScratchFolder(scratch, "tidemark-import");
+        InputStream in = input.open()) {
+      var sorted = new SortedRecords(definedAt.apply(0), folder.path(), HEAP_BYTES / 4);
+      // The same input gives the same cluster, so a second run goes on with the first one's
+      // objects.
+      UUID name = sorted.read(in, System.currentTimeMillis() * Micros.MILLI);
+      int identity = SavedIdentity.draw(new SplittableRandom(name.getMostSignificantBits()));
+      long endMicros = endAfter(sorted.span(), founding.settings());
+      var store = new ColdStore(objects, new Counters(), 0).enter(identity);
+      store.note(new ClusterTimes(sorted.span().earliest(), endMicros));
+      var cluster =
+          new ClusterDescription(
+              file().map(ClusterFile::id).orElse(name.toString()),
+              definedAt.apply(endMicros - 1),
+              LossRecords.NONE);
+      writeAll(sorted, endMicros, folder.path(), store, cluster);
+      spec.commandLine()
+          .getOut()
+          .printf(
+              Locale.ROOT,
+              "Imported %,d records, from %s until %s, as the cluster %08x.%nNext: ./tidemark restore --cold '%s' --dir %s%s%n",
+              sorted.count(),
+              time(sorted.span().earliest()),
+              time(endMicros),
+              identity,
+              cold,
+              dir == null ? "NEW_FOLDER" : dir,
+              others.stream().allMatch(other -> other == identity)
+                  ? ""
+                  : " --identity %08x".formatted(identity));
+    }
+    return 0;
+  }
+
+  private Optional<ClusterFile> file() {
+    return Optional.ofNullable(dir)
+        .map(folder -> ClusterFile.read(folder.resolve(ClusterFile.NAME)));
+  }
+
+  private Cluster cluster() {
+    if (dir != null && (nodes != null || !settings.isEmpty())) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "The cluster file in --dir has the nodes and the settings. Leave out --nodes and --set.");
+    } else if (file()
+        .filter(one -> !one.joined().isEmpty() || !one.removed().isEmpty())
+        .isPresent()) {
+      throw new SetupException(
+          "The cluster in "
+              + dir
+              + " has had changes to its members. Make a new one with `tidemark init`.");
+    } else if (nodes != null && (nodes < 1 || nodes > 4_000)) {
+      throw new ParameterException(spec.commandLine(), "--nodes must be from 1 to 4000.");
+    }
+    return file()
+        .map(ClusterFile::cluster)
+        .orElseGet(
+            () -> Cluster.standard(nodes == null ? USUAL_NODES : nodes, Settings.of(settings)));
+  }
+
+  /**
+   * The time after the end will be incomplete, and with it the pairs of the windows just before.
+   */
+  private static long endAfter(Stamp span, Settings settings) {
+    var influence = new InfluenceBounds(settings);
+    return influence.roundUp(span.latest() + 1) + influence.marginMicros();
+  }
+
+  private static void writeAll(
+      SortedRecords sorted,
+      long endMicros,
+      Path folder,
+      ColdStore store,
+      ClusterDescription cluster)
+      throws Exception {
+    int threads = (int) Math.max(1, Math.min(MAX_THREADS, HEAP_BYTES * 3 / 4 / MIN_THREAD_BYTES));
+    ExecutorService pool = Executors.newFixedThreadPool(threads);
+    try {
+      List<Callable<Integer>> jobs = new ArrayList<>();
+      for (int lane : cluster.layout().members()) {
+        jobs.add(
+            () -> {
+              var host =
+                  new OfflineHost(cluster, new FolderDisk(folder), HEAP_BYTES * 3 / 4 / threads);
+              int[] partitions =
+                  IntStream.range(0, cluster.layout().partitions())
+                      .filter(partition -> sorted.laneOf(partition) == lane)
+                      .toArray();
+              var uploads = new ColdImport(store, cluster, host.tuning(), host.random());
+              for (Catalog series :
+                  new LaneImport(host, lane, partitions, endMicros).write(sorted.of(lane))) {
+                uploads.upload(series);
+              }
+              return lane;
+            });
+      }
+      for (Future<Integer> job : pool.invokeAll(jobs)) {
+        job.get();
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof Exception cause ? cause : e;
+    } finally {
+      pool.shutdownNow();
+    }
+  }
+
+  private static Instant time(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+  }
+}

@@ -1,0 +1,172 @@
+package io.tidemark.cli.operate;
+
+import static io.tidemark.cli.operate.OperatorCalls.succeed;
+import static io.tidemark.cli.operate.OperatorCalls.tidemark;
+import static io.tidemark.cli.operate.OperatorCalls.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.server.cold.S3Server;
+import io.tidemark.server.local.Folders;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import io.tidemark.time.Micros;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every node of a cluster of real processes is lost, and only its cold store is left. */
+@Tag("slow")
+@Timeout(300)
+class ColdRestoreTest {
+  private final OperatorCalls calls = new OperatorCalls(null, null);
+
+  @TempDir Path root;
+
+  @AfterEach
+  void stopTheNodes() {
+    Stream.of("lost", "new").forEach(name -> tidemark("down", "--dir", root.resolve(name)));
+  }
+
+  @Test
+  void runningEmptyNodesGoOnFromABucketOnlyWithTheirCode() throws Exception {
+    try (S3Server s3 = new S3Server()) {
+      LocalCluster cluster = start(3, s3.url());
+      String node = cluster.address(0);
+      String old = calls.save(node, "old", 1_200);
+      Map<String, JsonNode> finals = finalsOf(node, old);
+      uploadAll(cluster);
+      s3.close();
+      String lost = calls.save(node, "lost", 77);
+      calls.awaitFinalSum(node, lost, 77);
+      cluster.nodes().forEach(cluster::wipe);
+      s3.start();
+      cluster.nodes().forEach(cluster::startNode);
+      until(() -> calls.get(node + "/v1/status").hasNonNull("found_code"));
+
+      assertThat(tidemark("restore", "--cold", s3.url(), "--url", node).exit()).isEqualTo(2);
+      assertThat(tidemark("restore", "--cold", s3.url(), "--url", node, "--code", "0").err())
+          .contains("No waiting node shows that code");
+      String code = calls.get(node + "/v1/status").path("found_code").asText();
+      succeed("restore", "--cold", s3.url(), "--url", node, "--code", code);
+
+      assertThatAllGive(cluster, finals);
+      calls.awaitSum(node, lost, "incomplete", 0);
+      saveAFinal(node, "new");
+      assertThatTheAuditPasses(cluster, s3.url(), 2);
+    }
+  }
+
+  @Test
+  void membersStatementsAndEarlierLossesComeBackFromAFolder() throws Exception {
+    String url = "file:" + root.resolve("store");
+    LocalCluster cluster = start(3, url);
+    Path dir = cluster.dir();
+    succeed("members", "add", "--dir", dir);
+    succeed("members", "remove", "--dir", dir, "virginia-0");
+    Path sql =
+        Files.writeString(
+            root.resolve("view.sql"),
+            """
+        ALTER TABLE events ADD COLUMN card STRING;
+        CREATE VIEW cards AS SELECT card, COUNT(*) AS n
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
+        GROUP BY card, window_start, window_end;
+        """);
+    succeed("sql", "--dir", dir, sql);
+    cluster.reload();
+    String added = cluster.address(3);
+    JsonNode views = calls.get(added + "/v1/views");
+    Map<String, JsonNode> finals = finalsOf(added, calls.save(added, "first", 1_200));
+    uploadAll(cluster);
+    cluster.nodes().forEach(cluster::wipe);
+
+    succeed("restore", "--cold", url, "--dir", dir);
+    finals.putAll(finalsOf(added, saveAFinal(added, "second")));
+    JsonNode incomplete = calls.get(added + "/v1/status").path("incomplete");
+    uploadAll(cluster);
+    cluster.stop();
+    Folders.delete(dir);
+    succeed("restore", "--cold", url, "--dir", root.resolve("new"));
+
+    LocalCluster restored = LocalCluster.open(root.resolve("new"));
+    assertThat(restored.nodes()).containsExactly(1, 2, 3);
+    assertThatAllGive(restored, finals);
+    String node = restored.address(3);
+    assertThat(calls.get(node + "/v1/views")).hasSize(1).isEqualTo(views);
+    assertThat(calls.get(node + "/v1/status").path("incomplete"))
+        .containsAll(incomplete)
+        .hasSizeGreaterThan(incomplete.size());
+    saveAFinal(node, "third");
+    assertThatTheAuditPasses(restored, url, 3);
+  }
+
+  private LocalCluster start(int nodes, String url) {
+    var settings = Map.of("cold", url, "horizon", "2s", "window", "100ms");
+    return LocalCluster.start(new LocalSpec(root.resolve("lost")).nodes(nodes).settings(settings))
+        .awaitReady();
+  }
+
+  /** By their paths, a window's result, and that of a key which was idle in it. */
+  private Map<String, JsonNode> finalsOf(String node, String path) throws Exception {
+    until(() -> result(node + path).at("/pairs/status").asText().equals("final"));
+    return new HashMap<>(
+        Map.of(path, result(node + path), path + "-idle", result(node + path + "-idle")));
+  }
+
+  private JsonNode result(String url) throws Exception {
+    return ((ObjectNode) calls.get(url + "?wait=10s")).without("computed_by");
+  }
+
+  private void assertThatAllGive(LocalCluster cluster, Map<String, JsonNode> finals)
+      throws Exception {
+    for (String node : cluster.addresses()) {
+      until(() -> calls.get(node + "/v1/status").path("whole").asBoolean());
+      for (var expected : finals.entrySet()) {
+        assertThat(result(node + expected.getKey())).isEqualTo(expected.getValue());
+      }
+    }
+  }
+
+  private String saveAFinal(String node, String id) throws Exception {
+    until(
+        () -> {
+          JsonNode status = calls.get(node + "/v1/status");
+          return status
+              .path("incomplete")
+              .valueStream()
+              .allMatch(
+                  span ->
+                      span.path("until").asLong(Long.MAX_VALUE) < status.path("frontier").asLong());
+        });
+    String path = calls.save(node, id, 5);
+    calls.awaitFinalSum(node, path, 5);
+    return path;
+  }
+
+  private static void uploadAll(LocalCluster cluster) throws InterruptedException {
+    long laterMicros = (System.currentTimeMillis() + 1_000) * Micros.MILLI;
+    assertThat(cluster.awaitUploads(laterMicros, Duration.ofMinutes(1))).isTrue();
+  }
+
+  private static void assertThatTheAuditPasses(LocalCluster cluster, String url, int events)
+      throws InterruptedException {
+    uploadAll(cluster);
+    cluster.stop();
+    for (var audit :
+        List.of(tidemark("audit", "--cold", url), tidemark("audit", "--dir", cluster.dir()))) {
+      assertThat(audit.exit()).as(audit.out() + audit.err()).isZero();
+      assertThat(audit.out()).contains("of " + events + " events", "match to the cent");
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.tidemark.cli.operate;
+
+import static io.tidemark.cli.operate.OperatorCalls.succeed;
+import static io.tidemark.cli.operate.OperatorCalls.tidemark;
+import static io.tidemark.cli.operate.OperatorCalls.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.server.local.Folders;
+import io.tidemark.server.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The exports are those of real clusters of two earlier commits, with repeats and conflicting
+ * copies. Beside each are the finals that its cluster gave over HTTP.
+ */
+@Tag("slow")
+@Timeout(300)
+class ImportTest {
+  private static final Path EXPORTS = Path.of("src/test/resources/exports");
+
+  private final OperatorCalls calls = new OperatorCalls(null, null);
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @CsvSource({"b356b388, 3", "926ea8bf, 1"})
+  void aRestoredImportGivesTheOldClustersFinals(String commit, int nodes) throws Exception {
+    succeed("import", "--records", recordsOf(commit), "--cold", url(), "--nodes", nodes);
+    var audit = tidemark("audit", "--cold", url(), "--records", root.resolve("again"));
+    assertThat(audit.exit()).as(audit.out() + audit.err()).isZero();
+    assertThat(Files.readAllLines(root.resolve("again")))
+        .containsExactlyInAnyOrderElementsOf(Files.readAllLines(recordsOf(commit)));
+
+    Path dir = root.resolve("new");
+    try {
+      succeed("restore", "--cold", url(), "--dir", dir);
+      String node = LocalCluster.open(dir).address(0);
+      List<JsonNode> expected =
+          results(Files.readString(EXPORTS.resolve(commit + "-finals.ndjson")));
+      List<JsonNode> given = new ArrayList<>();
+      for (JsonNode window : expected.stream().map(one -> one.get("window")).distinct().toList()) {
+        given.addAll(results(calls.call("GET", node + "/v1/windows/" + window, "").body()));
+      }
+      assertThat(given).hasSizeGreaterThan(50).containsExactlyInAnyOrderElementsOf(expected);
+      until(() -> calls.get(node + "/v1/status").path("whole").asBoolean());
+      calls.awaitSum(node, calls.save(node, "new", 5), "incomplete", 5);
+    } finally {
+      tidemark("down", "--dir", dir);
+    }
+  }
+
+  @Test
+  void aSecondRunFinishesAnInterruptedOne() throws Exception {
+    succeed("import", "--records", recordsOf("b356b388"), "--cold", url());
+    try (Stream<Path> clusters = Files.list(root.resolve("store"))) {
+      for (Path cluster : clusters.toList()) {
+        Folders.delete(cluster.resolve("lane-1"));
+        Folders.delete(cluster.resolve("archive-2"));
+      }
+    }
+
+    succeed("import", "--records", recordsOf("b356b388"), "--cold", url());
+
+    assertThat(tidemark("audit", "--cold", url()).out())
+        .contains("270 saved copies", "All 62 stored finals match");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      "sent": 1799426949053689                                         | needs 'earliest'
+      "earliest": 1799426949000000, "latest": 1799426950000000         | max_uncertainty
+      "earliest": 4799426949000000, "latest": 4799426949000000         | in the future
+      "earliest": 1799426949000000, "latest": 1799426949000000, "c": 1 | 'c'
+      """)
+  void aBadRecordIsNamedAndNothingIsStored(String members, String fault) throws Exception {
+    Path file =
+        Files.writeString(
+            root.resolve("bad"),
+            Files.readString(recordsOf("b356b388"))
+                + "{\"id\": \"a\", \"key\": \"m\", \"kind\": \"signal\", "
+                + members
+                + "}\n");
+
+    var outcome = tidemark("import", "--records", file, "--cold", url());
+
+    assertThat(outcome.exit()).isEqualTo(1);
+    assertThat(outcome.err()).contains("Line 271", fault);
+    assertThat(tidemark("audit", "--cold", url()).err()).contains("has no history");
+  }
+
+  private String url() {
+    return "file:" + root.resolve("store");
+  }
+
+  private static Path recordsOf(String commit) {
+    return EXPORTS.resolve(commit + "-records.ndjson");
+  }
+
+  private static List<JsonNode> results(String lines) throws IOException {
+    List<JsonNode> results = new ArrayList<>();
+    for (String line : lines.lines().toList()) {
+      results.add(((ObjectNode) OperatorCalls.JSON.readTree(line)).without("computed_by"));
+    }
+    return results;
+  }
+}
