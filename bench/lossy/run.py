@@ -14,6 +14,7 @@ import fcntl
 import os
 import re
 import signal
+import ssl
 import struct
 import subprocess
 import sys
@@ -30,7 +31,6 @@ CLONE_NEWNET = 0x40000000
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x1, 0x1000
 COUNTERS = ["tcp_retransmissions", "tail_probes", "spare_bytes_sent", "spare_first_arrivals"]
 LIBC = ctypes.CDLL(None, use_errno=True)
-HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def run(*command: object) -> None:
@@ -75,8 +75,12 @@ class Trial(contextlib.ExitStack):
 
     def write_cluster_file(self) -> None:
         hosts = ",".join(f"10.8.{node % REGIONS}.1" for node in range(self.options.nodes))
+        security = ""
+        if self.options.secure:
+            run(TIDEMARK, "init", "--dir", self.folder, "--hosts", hosts)
+            security = "".join("\n\n" + part for part in self.config.read_text().split("\n\n") if "[security" in part)
         run(TIDEMARK, "bench", "cluster-file", self.options.workload, "--hosts", hosts, "--out", self.config)
-        self.config.write_text(self.config.read_text().replace("[[node]]", '[[node]]\nlisten = "0.0.0.0"'))
+        self.config.write_text(self.config.read_text().replace("[[node]]", '[[node]]\nlisten = "0.0.0.0"') + security)
 
     def start(self, log: str, *command: object, keep_open: tuple[int, ...] = ()) -> subprocess.Popen[bytes]:
         with open(self.folder / f"{log}.log", "wb") as out:
@@ -112,14 +116,23 @@ class Trial(contextlib.ExitStack):
         run(TIDEMARK, "found", "--dir", self.folder)
         self.ask_all("/readyz")
 
+    def ask(self, address: str) -> str:
+        request, tls = urllib.request.Request(f"http://{address}"), None
+        if self.options.secure:
+            token = (self.folder / "tokens/administer.token").read_text().strip()
+            request = urllib.request.Request(f"https://{address}", headers={"Authorization": f"Bearer {token}"})
+            tls = ssl.create_default_context(cafile=self.folder / "tls/ca.pem")
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
+        return str(opener.open(request, timeout=5).read().decode())
+
     def ask_all(self, path: str) -> str:
         """Every node's answer. It waits for those that give none yet."""
-        deadline = time.monotonic() + 120
+        deadline = time.monotonic() + 60
         answers: list[str] = []
         while len(answers) < self.options.nodes:
             node = self.cluster["node"][len(answers)]
             try:
-                answers.append(HTTP.open(f"http://{node['client']}{path}", timeout=5).read().decode())
+                answers.append(self.ask(node["client"] + path))
             except OSError as error:
                 if time.monotonic() > deadline:
                     sys.exit(f"{node['name']} does not answer {path}: {error}. --keep saves its log.")
@@ -163,6 +176,7 @@ def main() -> int:
     parser.add_argument("--rate", type=int, default=60_000, help="events a second")
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--lose-one-in", type=int, default=0, metavar="PACKETS", help="default: lose none")
+    parser.add_argument("--secure", action="store_true", help="with TLS and tokens")
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--sysctl", action="append", default=[], help="of net.ipv4, as tcp_slow_start_after_idle=0")
     parser.add_argument("--keep", metavar="FOLDER", help="a new folder, in which the data and the logs stay")
