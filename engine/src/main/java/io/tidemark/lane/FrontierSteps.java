@@ -94,6 +94,11 @@ public final class FrontierSteps {
         : window + settings.windowMicros();
   }
 
+  /** Whether finals wait for a frontier's move from one time to the other. */
+  public static boolean isAwaited(Layout layout, long fromMicros, long toMicros) {
+    return toMicros > fromMicros && nextAwaitedMicros(layout, fromMicros) <= toMicros;
+  }
+
   /** Whether a frontier that moves from one time to the other reaches a step. */
   public static boolean passes(Layout layout, long fromMicros, long toMicros) {
     return toMicros > fromMicros && toMicros >= after(layout, fromMicros);

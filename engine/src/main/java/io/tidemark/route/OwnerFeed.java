@@ -173,6 +173,9 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
 
   /** The mark has the relay's barrier, and the owner is sent its own. */
   private void send(StreamMark mark, Slices sections) {
+    if (restMicros == 0) {
+      sender.expediteIfAwaited(sentFrontier, mark);
+    }
     sentFrontier = sentFrontier.max(mark.frontier());
     barriers.pass(mark.barrier());
     sender.send(

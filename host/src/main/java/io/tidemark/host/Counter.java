@@ -45,6 +45,9 @@ public enum Counter {
   CROSS_REGION_BYTES_SENT("Bytes of all kinds to nodes in other regions."),
   TCP_RETRANSMISSIONS("Packets to other nodes that TCP sent again. Only Linux tells."),
   CROSS_REGION_RESULT_BYTES_SENT("Bytes of results to nodes in other regions, for their readers."),
+  TAIL_PROBES("Tiny messages to near nodes, sent so that TCP would notice a lost packet at once."),
+  SPARE_BYTES_SENT("Bytes that were also sent on a spare connection, in case a packet was lost."),
+  SPARE_FIRST_ARRIVALS("Copies on spare connections that came before their originals."),
   MALFORMED_MESSAGES("Messages from other nodes that could not be read.");
 
   private final String help;

@@ -25,8 +25,9 @@ public interface Network {
   }
 
   /**
-   * Says that a final waits for what has been sent to that node so far. The network may then spend
-   * bytes so that a lost packet does not delay it. Nothing else about the messages changes.
+   * Says that a final waits for what is sent to that node up to the end of this turn. The network
+   * may then spend bytes so that a lost packet does not delay it. Nothing else about the messages
+   * changes.
    */
   default void expedite(int to) {}
 

@@ -69,7 +69,25 @@ final class SyncNotices {
     while (!due.isEmpty() && due.peek().number() <= number) {
       finalsWait |= due.poll().finalsWait();
     }
+    if (finalsWait) {
+      expedite();
+    }
     return receivers(finalsWait);
+  }
+
+  /**
+   * Guards the quickest way to each commit against a lost packet: the leader's entries and notices,
+   * the notices that feeding followers need, and the acknowledgements that the leader needs.
+   */
+  private void expedite() {
+    int leader = holders.ownerOf(holders.replica.log.term());
+    for (LanePeer to : holders.otherVoters()) {
+      if (leader == holders.self
+          || ((to.node == leader || to.current().is(HolderReport.FEEDS))
+              && isNeeded(leader, to.node, 0))) {
+        host.network().expedite(to.node);
+      }
+    }
   }
 
   private List<LanePeer> receivers(boolean finalsWait) {

@@ -3,6 +3,8 @@ package io.tidemark.route.stream;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.Frontier;
+import io.tidemark.lane.FrontierSteps;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireWriter;
@@ -61,6 +63,14 @@ public final class StreamSender {
       host.counters().add(Counter.FEED_CREDIT_WAITS, 1);
     }
     host.network().send(consumerNode, Slices.of(head).add(sections), sections.sizeBytes());
+  }
+
+  /** Guards what is sent in this turn against a lost packet, if finals wait for its mark. */
+  public void expediteIfAwaited(Frontier before, StreamMark mark) {
+    if (mark.current()
+        && FrontierSteps.isAwaited(host.layout(), before.micros(), mark.frontier().micros())) {
+      host.network().expedite(consumerNode);
+    }
   }
 
   /** Sends a mark without events, if a message is allowed. The next mark says all that it would. */

@@ -52,7 +52,8 @@ public final class PeerPort implements FuzzTarget {
 
   @Override
   public List<byte[]> seeds() {
-    byte[] hello = network(1, new EmbeddedChannel()).handshake().hello(0).encode();
+    byte[] hello =
+        network(1, new EmbeddedChannel()).handshake().hello(0, 1, PeerHello.NO_CONNECTION).encode();
     return List.of(
         new WireWriter().int8(255).raw(hello).toBytes(),
         new WireWriter().int8(4).raw(framed(hello)).raw(framed(new byte[] {1, 2, 3})).toBytes());

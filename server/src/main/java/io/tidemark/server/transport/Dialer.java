@@ -2,13 +2,17 @@ package io.tidemark.server.transport;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.util.NetUtil;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.time.Micros;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,10 +22,14 @@ final class Dialer {
   private static final long MIN_PAUSE_MICROS = 100 * Micros.MILLI;
   private static final long MAX_PAUSE_MICROS = Micros.SECOND;
 
+  /** To all peers together. Each takes a file at both ends. */
+  private static final int MAX_SPARES = 128;
+
   private final PeerNetwork network;
   private final PeerSetup setup;
   private final Bootstrap bootstrap;
   private int unreachable;
+  private int spares;
 
   Dialer(PeerNetwork network, PeerSetup setup) {
     this.network = network;
@@ -31,13 +39,36 @@ final class Dialer {
 
   /** The link hears later that it is established, or that the dial has failed. */
   void dial(int peer, int failures) {
-    HostPort address = setup.addresses().peerToDial(peer, failures);
+    resolve(setup.addresses().peerToDial(peer, failures), address -> connect(peer, address));
+  }
+
+  private void resolve(HostPort address, Consumer<InetSocketAddress> then) {
     if (NetUtil.isValidIpV4Address(address.host())) {
-      connect(peer, address.resolve());
+      then.accept(address.resolve());
     } else {
       CompletableFuture.supplyAsync(address::resolve, setup.blocking())
-          .thenAccept(resolved -> setup.loop().execute(() -> connect(peer, resolved)));
+          .thenAccept(resolved -> setup.loop().execute(() -> then.accept(resolved)));
     }
+  }
+
+  /** Nobody is told of a failure: the connection works without spares, and asks again. */
+  void dialSpare(PeerConnection original) {
+    resolve(
+        setup.addresses().peer(original.peer()),
+        address -> {
+          if (!address.isUnresolved() && spares < MAX_SPARES && original.channel().isActive()) {
+            spares++;
+            open(original.peer(), address, original::newSpare)
+                .addListener(
+                    (ChannelFuture attempt) -> {
+                      if (attempt.isSuccess()) {
+                        attempt.channel().closeFuture().addListener(closed -> spares--);
+                      } else {
+                        setup.loop().execute(() -> spares--);
+                      }
+                    });
+          }
+        });
   }
 
   /** How long to wait after a failure. It grows when many peers are away, as in a cold start. */
@@ -63,14 +94,7 @@ final class Dialer {
       network.link(peer).dialFailed();
       return;
     }
-    // Shorter than TCP's first retry, so that the end of a partition is noticed quickly.
-    int timeout =
-        (int) (250 + 2 * setup.cluster().roundTripMicros(setup.self(), peer) / Micros.MILLI);
-    bootstrap
-        .clone()
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeout)
-        .handler(Sockets.initializer(channel -> setUp(channel, peer)))
-        .connect(address)
+    open(peer, address, channel -> new PeerConnection(network, channel, peer))
         .addListener(
             attempt -> {
               if (!attempt.isSuccess()) {
@@ -79,8 +103,20 @@ final class Dialer {
             });
   }
 
-  private void setUp(Channel channel, int peer) {
-    setup.tls().dialPeer(channel);
-    channel.pipeline().addLast(new PeerConnection(network, channel, peer));
+  private ChannelFuture open(
+      int peer, SocketAddress address, Function<Channel, PeerConnection> connection) {
+    // Shorter than TCP's first retry, so that the end of a partition is noticed quickly.
+    int timeout =
+        (int) (250 + 2 * setup.cluster().roundTripMicros(setup.self(), peer) / Micros.MILLI);
+    return bootstrap
+        .clone()
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeout)
+        .handler(
+            Sockets.initializer(
+                channel -> {
+                  setup.tls().dialPeer(channel);
+                  channel.pipeline().addLast(connection.apply(channel));
+                }))
+        .connect(address);
   }
 }

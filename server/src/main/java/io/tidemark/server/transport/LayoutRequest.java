@@ -52,7 +52,9 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
             PeerHello.NO_LAYOUT,
             theirs,
             theirs,
-            theirs);
+            theirs,
+            PeerHello.NO_CONNECTION,
+            PeerHello.NO_CONNECTION);
   }
 
   /**

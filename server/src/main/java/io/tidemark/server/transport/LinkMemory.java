@@ -39,8 +39,13 @@ final class LinkMemory {
             && memory.heldBytes(Use.LINKS) < 2 * memory.ceilingBytes(Use.LINKS));
   }
 
+  /** Whether so much may be kept for copies, which must leave most of the room to messages. */
+  boolean canSpare(int bytes) {
+    return memory.heldBytes(Use.LINKS) + bytes < memory.roomBytes(Use.LINKS) / 3;
+  }
+
   void charge(PeerLink link) {
-    long bytes = link.backlogBytes();
+    long bytes = link.heldBytes();
     Long before = bytes == 0 ? charged.remove(link) : charged.put(link, bytes);
     if (bytes != 0 || before != null) {
       account.add(bytes - (before == null ? 0 : before));

@@ -35,16 +35,13 @@ final class Outbox {
     return sizeBytes == 0;
   }
 
-  /** Returns whether this is the first message since {@link #seal}. */
-  boolean add(Slices message) {
+  void add(Slices message) {
     int length = PeerFrameCodec.HEADER_BYTES + message.sizeBytes();
-    boolean first = open.isEmpty();
-    if (first || open.get(open.size() - 1).bytes.writableBytes() < length) {
+    if (open.isEmpty() || open.get(open.size() - 1).bytes.writableBytes() < length) {
       open.add(new Batch(Math.max(length, MIN_BATCH_BYTES)));
     }
     PeerFrameCodec.write(message, open.get(open.size() - 1).bytes);
     sizeBytes += length;
-    return first;
   }
 
   /**

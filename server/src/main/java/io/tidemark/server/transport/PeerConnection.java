@@ -14,11 +14,14 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Network;
 import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.runtime.Sockets;
+import io.tidemark.wire.MalformedException;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One TCP connection to a peer: the dialer's hello, the other's hello, the history of changes from
- * whichever has the newer layout, and then messages both ways.
+ * whichever has the newer layout, and then messages both ways. A {@linkplain Spares spare} is
+ * greeted in the same way, and then carries only copies, from its dialer.
  */
 final class PeerConnection extends ChannelInboundHandlerAdapter {
   static final int UNKNOWN = -1;
@@ -37,6 +40,14 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final boolean dialed;
   private final PeerFrameCodec frames = new PeerFrameCodec(PeerHello.MAX_BYTES);
+  private final long number = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+  private final LossGuard guard;
+  private long numberAtPeer = PeerHello.NO_CONNECTION;
+
+  /** The connection whose spare this is. */
+  private @Nullable PeerConnection original;
+
+  private boolean carriesCopies;
   private int peer;
   private @Nullable PeerLink link;
   private @Nullable PeerHello ours;
@@ -59,6 +70,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.peer = peer;
     dialed = peer != UNKNOWN;
+    guard = new LossGuard(network, this, this::read);
     Sockets.giveUpAfter(channel, UNACKNOWLEDGED_MILLIS);
     channel
         .config()
@@ -67,6 +79,30 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         .config()
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(2 << 10, 4 << 10, 256 << 10).maxMessagesPerRead(4));
+  }
+
+  /** A spare for this connection, on a channel that is being dialled. */
+  PeerConnection newSpare(Channel dialled) {
+    var spare = new PeerConnection(network, dialled, peer);
+    spare.original = this;
+    return spare;
+  }
+
+  /** Whether it carries that peer's messages, and has that number here. */
+  boolean is(int peer, long number) {
+    return link != null && this.peer == peer && this.number == number;
+  }
+
+  int peer() {
+    return peer;
+  }
+
+  LossGuard guard() {
+    return guard;
+  }
+
+  TcpState tcpState() {
+    return network.tcpState(channel);
   }
 
   Channel channel() {
@@ -91,27 +127,37 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   void write(ByteBuf bytes) {
     quietSeconds = 0;
+    guard.noteWritten(bytes);
     channel.write(bytes, channel.voidPromise());
   }
 
   /** Call it once a second. It closes a connection that is of no use. */
   void age() {
-    long total = TcpState.of(channel).retransmissions();
-    if (link != null && total > retransmissions) {
+    long total = tcpState().retransmissions();
+    if ((link != null || carriesCopies) && total > retransmissions) {
       network.note(Counter.TCP_RETRANSMISSIONS, peer, total - retransmissions);
       retransmissions = total;
     }
     secondsUnheard++;
-    if (++quietSeconds > (link == null ? GREETING_SECONDS : link.idleSeconds(this))) {
+    guard.age();
+    if (++quietSeconds > idleSeconds()) {
       channel.close();
     }
+  }
+
+  private long idleSeconds() {
+    if (carriesCopies) {
+      return network.spareIdleSeconds();
+    }
+    return link == null ? GREETING_SECONDS : link.idleSeconds(this);
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     network.opened(this);
     if (dialed) {
-      say(network.handshake().hello(peer));
+      long spareFor = original == null ? PeerHello.NO_CONNECTION : original.numberAtPeer;
+      say(network.handshake().hello(peer, number, spareFor));
     }
   }
 
@@ -119,32 +165,54 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object read) {
     ByteBuf bytes = (ByteBuf) read;
     try {
-      for (byte[] message;
-          !hangingUp && channel.isOpen() && (message = frames.read(bytes)) != null; ) {
-        if (link != null || turnedAway) {
-          network.deliver(peer, message);
-        } else if (theirs == null) {
-          greet(PeerHello.decode(message));
-        } else {
-          network.learn(theirs, message);
-          admit(theirs);
-        }
-      }
-      if (link != null && channel.isOpen()) {
-        quietSeconds = secondsUnheard = 0;
-        link.heardOn(this);
-      }
+      guard.takeOriginal(bytes);
     } finally {
       bytes.release();
+    }
+  }
+
+  private void read(ByteBuf bytes) {
+    for (byte[] message;
+        !hangingUp && channel.isOpen() && (message = frames.read(bytes)) != null; ) {
+      if (link != null || turnedAway) {
+        if (message.length > 1 || message[0] != LossGuard.PROBE) {
+          network.deliver(peer, message);
+        }
+      } else if (carriesCopies) {
+        quietSeconds = 0;
+        requireNonNull(original).readCopy(message);
+      } else if (theirs == null) {
+        greet(PeerHello.decode(message));
+      } else {
+        network.learn(theirs, message);
+        admit(theirs);
+      }
+    }
+    if (link != null && channel.isOpen()) {
+      quietSeconds = secondsUnheard = 0;
+      link.heardOn(this);
+    }
+  }
+
+  /**
+   * A bad copy may have left a frame half read, so it ends this connection and not only the spare.
+   */
+  private void readCopy(byte[] copy) {
+    try {
+      guard.takeCopy(copy);
+    } catch (MalformedException e) {
+      network.failed(channel, e);
+      channel.close();
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     network.closed(this);
+    guard.close();
     if (link != null) {
       link.lost(this);
-    } else if (dialed) {
+    } else if (dialed && original == null) {
       network.link(peer).dialFailed();
     }
   }
@@ -163,7 +231,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
     if (!dialed) {
       // Even a node that differs gets an answer, so that it can say what is wrong with it.
-      say(handshake.replyTo(hello));
+      say(handshake.replyTo(hello, number));
     }
     PeerHello ours = requireNonNull(this.ours);
     network.greeted(hello);
@@ -204,9 +272,26 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     if (!dialed) {
       ClientConnection.of(channel).exempt();
     }
+    if (original != null || hello.spareFor() != PeerHello.NO_CONNECTION) {
+      becomeSpare(hello);
+      return;
+    }
+    numberAtPeer = hello.connection();
     frames.raiseLimit(Network.MAX_MESSAGE_BYTES);
     link = network.link(peer);
     link.established(this);
+  }
+
+  private void becomeSpare(PeerHello hello) {
+    if (!dialed) {
+      original = network.connectionNumbered(peer, hello.spareFor()).orElse(null);
+    }
+    carriesCopies = original != null && original.guard.attach(this);
+    if (carriesCopies) {
+      frames.raiseLimit(Long.BYTES + Spares.MAX_COPIED_BYTES);
+    } else {
+      hangUp();
+    }
   }
 
   /** Closes once all that was written has left. */
@@ -220,8 +305,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     send(hello.encode());
   }
 
-  private void send(byte[] message) {
-    ByteBuf frame = channel.alloc().buffer();
+  void sendCopy(byte[] copy) {
+    network.counters().add(Counter.SPARE_BYTES_SENT, copy.length - Long.BYTES);
+    send(copy);
+  }
+
+  void send(byte[] message) {
+    ByteBuf frame = channel.alloc().buffer(PeerFrameCodec.HEADER_BYTES + message.length);
     PeerFrameCodec.write(message, frame);
     network.count(peer, frame.readableBytes(), 0);
     write(frame);

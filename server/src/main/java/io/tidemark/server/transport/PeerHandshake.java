@@ -60,20 +60,23 @@ final class PeerHandshake {
     return met.get(peer);
   }
 
-  PeerHello hello(int to) {
-    return hello(setup.cluster().name(to), setup.addresses().peer(to), false);
+  PeerHello hello(int to, long connection, long spareFor) {
+    return hello(setup.cluster().name(to), setup.addresses().peer(to), false, connection, spareFor);
   }
 
   /** The answer to a caller, which may have joined after this node last heard of a change. */
-  PeerHello replyTo(PeerHello theirs) {
+  PeerHello replyTo(PeerHello theirs, long connection) {
     int sender = setup.cluster().numberOf(theirs.from());
     return hello(
         theirs.from(),
         sender < 0 ? theirs.peer() : setup.addresses().peer(sender),
-        hasDuplicateProcess(theirs));
+        hasDuplicateProcess(theirs),
+        connection,
+        PeerHello.NO_CONNECTION);
   }
 
-  private PeerHello hello(String to, HostPort theirAddress, boolean duplicateRuns) {
+  private PeerHello hello(
+      String to, HostPort theirAddress, boolean duplicateRuns, long connection, long spareFor) {
     return new PeerHello(
         setup.file().id(),
         network.identity(),
@@ -86,7 +89,9 @@ final class PeerHandshake {
         setup.layout().get().version(),
         setup.addresses().peer(setup.self()),
         setup.addresses().client(setup.self()),
-        theirAddress);
+        theirAddress,
+        connection,
+        spareFor);
   }
 
   /** Whether the sender is who it says, in this cluster, and so is to be answered. */

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * @param layoutVersion that of the sender's layout, or {@link #NO_LAYOUT}. The end with the higher
  *     one sends its history of changes next, if both have the same identity
  * @param yourAddress where the sender believed the receiver to be
+ * @param connection a random number by which the sender knows this connection
+ * @param spareFor the receiver's number for the connection whose {@linkplain Spares spare} this is,
+ *     or {@link #NO_CONNECTION}
  */
 public record PeerHello(
     String clusterId,
@@ -43,12 +46,16 @@ public record PeerHello(
     int layoutVersion,
     HostPort peer,
     HostPort client,
-    HostPort yourAddress) {
+    HostPort yourAddress,
+    long connection,
+    long spareFor) {
   static final int MAX_BYTES = 8 << 10;
   static final int MAX_HISTORY_BYTES = 16 << 20;
 
   /** From a process that only asks for the layout, and then hangs up. */
   static final int NO_LAYOUT = -1;
+
+  static final long NO_CONNECTION = 0;
 
   /** "TMP1". The digit is the version of this greeting and of the frames. */
   private static final int MAGIC = 0x31504D54;
@@ -105,6 +112,8 @@ public record PeerHello(
     // A greeting grows only at its end, so that any two releases can say why they don't talk.
     int identity = in.remaining() > 0 ? in.int32() : SavedIdentity.NONE;
     int losses = in.remaining() > 0 ? in.int32() : 0;
+    long connection = in.remaining() > 0 ? in.int64() : NO_CONNECTION;
+    long spareFor = in.remaining() > 0 ? in.int64() : NO_CONNECTION;
     return new PeerHello(
         clusterId,
         identity,
@@ -117,7 +126,9 @@ public record PeerHello(
         layoutVersion,
         peer,
         client,
-        yourAddress);
+        yourAddress,
+        connection,
+        spareFor);
   }
 
   public byte[] encode() {
@@ -137,6 +148,8 @@ public record PeerHello(
         .string(yourAddress.toString())
         .int32(identity)
         .int32(losses)
+        .int64(connection)
+        .int64(spareFor)
         .toBytes();
   }
 

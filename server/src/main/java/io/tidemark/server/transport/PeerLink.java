@@ -4,12 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Slices;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The way to one peer. It dials when there is something to send, and uses the peer's call too. */
 final class PeerLink {
   private static final int IDLE_SECONDS = 5;
-  private static final int SPARE_IDLE_SECONDS = 2;
+  private static final int REPLACED_IDLE_SECONDS = 2;
 
   private final PeerNetwork network;
   private final Loop loop;
@@ -17,6 +18,8 @@ final class PeerLink {
   private final Outbox outbox = new Outbox();
   private @Nullable PeerConnection current;
   private boolean dialing;
+  private boolean expedited;
+  private boolean awaitsFlush;
   private boolean unreachable;
   private boolean everReached;
   private int failedDials;
@@ -45,14 +48,37 @@ final class PeerLink {
     return outbox.sizeBytes() + (current == null ? 0 : current.unsentBytes());
   }
 
+  /** The backlog, and what is kept against lost packets. */
+  long heldBytes() {
+    return backlogBytes() + (current == null ? 0 : current.guard().heldBytes());
+  }
+
+  Optional<PeerConnection> connection() {
+    return Optional.ofNullable(current);
+  }
+
+  void expedite() {
+    if (current != null) {
+      expedited = true;
+      flushSoon();
+    }
+  }
+
   void send(Slices message) {
-    if (outbox.add(message)) {
+    outbox.add(message);
+    flushSoon();
+  }
+
+  private void flushSoon() {
+    if (!awaitsFlush) {
+      awaitsFlush = true;
       network.flushSoon(this);
     }
   }
 
   /** Ends the turn's batch. Returns when {@link #release} may send it. */
   long seal(long dueMicros) {
+    awaitsFlush = false;
     if (current == null) {
       connect();
     }
@@ -71,6 +97,10 @@ final class PeerLink {
       connection.write(bytes);
     }
     connection.channel().flush();
+    if (expedited) {
+      expedited = false;
+      connection.guard().expedite(nowMicros);
+    }
   }
 
   /** Dials, unless there is a connection or one is on its way. */
@@ -101,7 +131,7 @@ final class PeerLink {
     }
   }
 
-  /** If both dialed at once, the higher number follows the lower, and the spare one goes idle. */
+  /** If both dialed at once, the higher number follows the lower, and the other one goes idle. */
   void heardOn(PeerConnection connection) {
     if (current == null || (current != connection && peer < network.self())) {
       current = connection;
@@ -110,7 +140,7 @@ final class PeerLink {
   }
 
   int idleSeconds(PeerConnection connection) {
-    return connection == current ? IDLE_SECONDS : SPARE_IDLE_SECONDS;
+    return connection == current ? IDLE_SECONDS : REPLACED_IDLE_SECONDS;
   }
 
   void lost(PeerConnection connection) {

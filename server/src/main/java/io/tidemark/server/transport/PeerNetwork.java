@@ -21,10 +21,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
@@ -61,6 +63,7 @@ public final class PeerNetwork implements Network {
   private ObjIntConsumer<String> onGreeting = (peer, theirs) -> {};
   private @Nullable Channel listener;
   private IntFunction<List<byte[]>> duplicateNotices = node -> List.of();
+  private Function<Channel, TcpState> tcpStates = TcpState::of;
   private long nextWarningAtMicros = Long.MIN_VALUE;
 
   /** For a node whose cluster file does not change while it runs. */
@@ -179,6 +182,13 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
+  public void expedite(int to) {
+    if (to != setup.self() && talksTo(to)) {
+      link(to).expedite();
+    }
+  }
+
+  @Override
   public long backlogBytes(int to) {
     return to == setup.self() ? 0 : link(to).backlogBytes();
   }
@@ -200,6 +210,32 @@ public final class PeerNetwork implements Network {
     if (peer < 0 || talksTo(peer)) {
       onGreeting.accept(hello.from(), hello.identity());
     }
+  }
+
+  Counters counters() {
+    return counters;
+  }
+
+  LinkMemory memory() {
+    return memory;
+  }
+
+  TcpState tcpState(Channel channel) {
+    return tcpStates.apply(channel);
+  }
+
+  /** For tests, since loopback has neither distance nor losses. */
+  void readTcpStatesBy(Function<Channel, TcpState> reader) {
+    tcpStates = reader;
+  }
+
+  /** A spare is used once a window at most, and the last of several only for the largest bursts. */
+  long spareIdleSeconds() {
+    return 60 + 2 * setup.cluster().settings().windowMicros() / Micros.SECOND;
+  }
+
+  Optional<PeerConnection> connectionNumbered(int peer, long number) {
+    return connections.stream().filter(each -> each.is(peer, number)).findAny();
   }
 
   Dialer dialer() {

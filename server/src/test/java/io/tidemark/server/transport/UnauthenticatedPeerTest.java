@@ -158,7 +158,9 @@ class UnauthenticatedPeerTest {
             0,
             claimed.peer(),
             claimed.client(),
-            file.node(0).peer());
+            file.node(0).peer(),
+            1,
+            PeerHello.NO_CONNECTION);
     ByteBuf frames = Unpooled.buffer();
     PeerFrameCodec.write(hello.encode(), frames);
     PeerFrameCodec.write("gossip".getBytes(StandardCharsets.US_ASCII), frames);
