@@ -22,6 +22,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [the-usual-window.md](the-usual-window.md) | Why did an absent node delay every window's pairs, and what else makes the usual window shorter? |
 | [replication-library.md](replication-library.md) | Which consensus library, and what did it take to use it? |
 | [replication.md](replication.md) | Why did a log for one writer replace that library? |
+| [lost-packets.md](lost-packets.md) | How does a lost packet cost a final no round trip? |
 | [forwarding.md](forwarding.md) | How does every message go round a broken link, without a storm when a region is lost? |
 | [broken-links.md](broken-links.md) | How does a lane start across a broken link, or while a holder is away? |
 | [changing-holders.md](changing-holders.md) | How does a lane replace a holder, and silence a process that was replaced? What does its model show? |

@@ -10,12 +10,15 @@ import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.LimitException;
 import io.tidemark.server.limits.Resource;
 import io.tidemark.server.runtime.Caller;
+import io.tidemark.server.transport.TailProbe;
 import io.tidemark.wire.WireWriter;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The way back to one client, and the limits on what it may cost: nothing more is read from a
@@ -40,6 +43,7 @@ final class ClientChannel {
   private final AtomicLong unfinishedBytes = new AtomicLong();
   private final AtomicLong unmadeBytes = new AtomicLong();
   private final AtomicBoolean flushDue = new AtomicBoolean();
+  private final AtomicReference<@Nullable TailProbe> probeDue = new AtomicReference<>();
   private boolean midFrame;
   private boolean greeted;
 
@@ -119,6 +123,19 @@ final class ClientChannel {
   private void flush() {
     flushDue.set(false);
     channel.flush();
+    TailProbe probe = unmadeBytes.get() == 0 ? probeDue.getAndSet(null) : null;
+    if (probe != null) {
+      probe.watch();
+    }
+  }
+
+  TailProbe newProbe(Runnable send) {
+    return new TailProbe(channel, send);
+  }
+
+  /** The push that is sent next is a live final, which a lost packet must not hold up. */
+  void watchNextPush(TailProbe probe) {
+    probeDue.set(probe);
   }
 
   void sendError(long call, Frame.ErrorCode problem, String detail) {

@@ -231,7 +231,11 @@ public final class PeerNetwork implements Network {
 
   /** A spare is used once a window at most, and the last of several only for the largest bursts. */
   long spareIdleSeconds() {
-    return 60 + 2 * setup.cluster().settings().windowMicros() / Micros.SECOND;
+    return 60 + 2 * windowMicros() / Micros.SECOND;
+  }
+
+  long windowMicros() {
+    return setup.cluster().settings().windowMicros();
   }
 
   Optional<PeerConnection> connectionNumbered(int peer, long number) {

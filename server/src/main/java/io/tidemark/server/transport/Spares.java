@@ -27,6 +27,9 @@ final class Spares {
 
   private static final int TLS_RECORD_BYTES = 16 << 10;
 
+  /** In a failure or an overload, many links are used briefly. Handshakes would only add load. */
+  private static final long STEADY_USE_MICROS = Timing.EXPIRY_MICROS;
+
   private final PeerNetwork network;
   private final PeerConnection original;
   private final RecentBytes recent;
@@ -41,8 +44,7 @@ final class Spares {
     this.original = original;
     recent = new RecentBytes(offset);
     usedAtMicros = nowMicros;
-    // Just after a failure, many links are in use for a moment, and handshakes would only add load.
-    nextDialMicros = nowMicros + Timing.RETRY_MICROS;
+    nextDialMicros = nowMicros + STEADY_USE_MICROS;
   }
 
   long heldBytes() {
@@ -60,6 +62,9 @@ final class Spares {
 
   /** Copies the last so many bytes that were written, but for those that it has copied before. */
   void copy(long unacknowledgedBytes, long nowMicros) {
+    if (nowMicros - usedAtMicros > network.windowMicros() + Timing.RETRY_MICROS) {
+      nextDialMicros = nowMicros + STEADY_USE_MICROS;
+    }
     long earned = MAX_COPIED_BYTES * Math.min(Micros.SECOND, nowMicros - usedAtMicros);
     allowanceBytes = Math.min(MAX_COPIED_BYTES, allowanceBytes + earned / Micros.SECOND);
     usedAtMicros = nowMicros;
@@ -77,7 +82,7 @@ final class Spares {
       tight = copiedUpTo < recent.end() && fill(spare);
     }
     if (tight && connections.size() < MAX_CONNECTIONS && nowMicros >= nextDialMicros) {
-      nextDialMicros = nowMicros + Timing.SILENCE_MICROS;
+      nextDialMicros = nowMicros + 3 * Timing.ROUND_TRIP_MICROS;
       network.dialer().dialSpare(original);
     }
   }

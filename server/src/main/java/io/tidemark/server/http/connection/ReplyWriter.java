@@ -22,6 +22,7 @@ import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.limits.ClientDeadline;
+import io.tidemark.server.transport.TailProbe;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,7 @@ final class ReplyWriter {
   private final ChannelHandlerContext context;
   private final HttpRequest request;
   private final Runnable readyForNext;
+  private final TailProbe probe;
   private boolean keepAlive;
   private boolean streamsEvents;
   private boolean begun;
@@ -55,6 +57,7 @@ final class ReplyWriter {
     this.request = request;
     this.readyForNext = readyForNext;
     this.keepAlive = HttpUtil.isKeepAlive(request);
+    probe = new TailProbe(context.channel(), this::comment);
   }
 
   static HttpResponse whole(HttpReply reply, boolean keepAlive) {
@@ -206,6 +209,9 @@ final class ReplyWriter {
                 finishWith(LastHttpContent.EMPTY_LAST_CONTENT);
               } else {
                 send(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)), () -> pull(chunks));
+                if (streamsEvents) {
+                  probe.watch();
+                }
               }
             },
             context.executor());
@@ -215,7 +221,7 @@ final class ReplyWriter {
   private void comment() {
     if (!context.channel().isActive()) {
       comments.cancel(false);
-    } else if (context.channel().isWritable()) {
+    } else if (streamsEvents && context.channel().isWritable()) {
       context.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(COMMENT)));
     }
   }
