@@ -33,6 +33,15 @@ public final class FrontierSteps {
   /** After a window's end. Pairs wait this long for clocks that declare 100 ms either way. */
   private static final long WIDE_STAMPS_AWAITED_MICROS = 110 * Micros.MILLI;
 
+  /** After a window's end. A packet that is lost at a step between two is made good by the next. */
+  private static final long[] EXPEDITED_STEPS_MICROS = {
+    EARLY_STEPS_MICROS[0],
+    EARLY_STEPS_MICROS[1],
+    LAST_EARLY_STEP_MICROS,
+    90 * Micros.MILLI,
+    WIDE_STAMPS_AWAITED_MICROS
+  };
+
   private FrontierSteps() {}
 
   /** The usual distance between two steps, before the {@code pace} setting stretches it. */
@@ -94,9 +103,20 @@ public final class FrontierSteps {
         : window + settings.windowMicros();
   }
 
-  /** Whether finals wait for a frontier's move from one time to the other. */
-  public static boolean isAwaited(Layout layout, long fromMicros, long toMicros) {
-    return toMicros > fromMicros && nextAwaitedMicros(layout, fromMicros) <= toMicros;
+  /** Whether a frontier that moves from one time to the other is worth {@code Network.expedite}. */
+  public static boolean isExpedited(Layout layout, long fromMicros, long toMicros) {
+    Settings settings = layout.settings();
+    long window = settings.windowOf(fromMicros);
+    boolean smallGrid = lengthMicros(layout) == Timing.BATCH_MICROS;
+    for (long offset : EXPEDITED_STEPS_MICROS) {
+      long step = window + settings.paced(offset);
+      if (fromMicros < step
+          && step <= toMicros
+          && (smallGrid || offset <= LAST_EARLY_STEP_MICROS)) {
+        return true;
+      }
+    }
+    return toMicros >= window + settings.windowMicros();
   }
 
   /** Whether a frontier that moves from one time to the other reaches a step. */

@@ -26,7 +26,7 @@ final class SyncNotices {
   /** A holder that has been silent for this long is not relied on to give notice. */
   private static final long SILENT_MICROS = 2 * HolderReporter.PERIOD_MICROS;
 
-  private record Due(long number, boolean finalsWait) {}
+  private record Due(long number, boolean finalsWait, boolean expedited) {}
 
   private final Host host;
   private final AwakeClock clock;
@@ -50,7 +50,7 @@ final class SyncNotices {
     if (FrontierSteps.passes(layout, fromMicros, toMicros)
         || clock.nowMicros() - grewAtMicros > IDLE_GAP_MICROS) {
       finalsWait = FrontierSteps.nextAwaitedMicros(layout, fromMicros) <= toMicros;
-      due.add(new Due(number, finalsWait));
+      due.add(new Due(number, finalsWait, FrontierSteps.isExpedited(layout, fromMicros, toMicros)));
     }
     grewAtMicros = clock.nowMicros();
     return finalsWait;
@@ -66,10 +66,12 @@ final class SyncNotices {
       return List.of();
     }
     boolean finalsWait = false;
+    boolean expedited = false;
     while (!due.isEmpty() && due.peek().number() <= number) {
+      expedited |= due.peek().expedited();
       finalsWait |= due.poll().finalsWait();
     }
-    if (finalsWait) {
+    if (expedited) {
       expedite();
     }
     return receivers(finalsWait);

@@ -68,7 +68,7 @@ public final class StreamSender {
   /** Guards what is sent in this turn against a lost packet, if finals wait for its mark. */
   public void expediteIfAwaited(Frontier before, StreamMark mark) {
     if (mark.current()
-        && FrontierSteps.isAwaited(host.layout(), before.micros(), mark.frontier().micros())) {
+        && FrontierSteps.isExpedited(host.layout(), before.micros(), mark.frontier().micros())) {
       host.network().expedite(consumerNode);
     }
   }
