@@ -587,6 +587,53 @@ paths:
                   accepted_jump: {type: integer, format: int64, description: "Microseconds ahead, or 0 if this node sees no jump."}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/history:
+    get:
+      operationId: summarizeHistory
+      x-right: read
+      summary: The cluster's members and losses, and the series of which this node has history.
+      responses:
+        "200": {$ref: "#/components/responses/History"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/history/{series}:
+    get:
+      operationId: getHistoryExtent
+      x-right: read
+      summary: The positions of a lane or an archive that this node has.
+      parameters:
+        - {name: series, in: path, required: true, schema: {type: string}, example: lane-0}
+      responses:
+        "200": {$ref: "#/components/responses/History"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/history/{series}/boundary:
+    get:
+      operationId: seekHistory
+      x-right: read
+      summary: The last known boundary whose reach and frontier are below these times.
+      parameters:
+        - {name: series, in: path, required: true, schema: {type: string}, example: lane-0}
+        - {name: reach, in: query, required: true, schema: {type: integer}}
+        - {name: frontier, in: query, required: true, schema: {type: integer}}
+      responses:
+        "200": {$ref: "#/components/responses/History"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/history/{series}/blocks:
+    get:
+      operationId: getHistoryBlocks
+      x-right: read
+      summary: Stored blocks from a position on, less the first `skip` there, until they have `limit` bytes (at most 1 MiB).
+      parameters:
+        - {name: series, in: path, required: true, schema: {type: string}, example: lane-0}
+        - {name: position, in: query, required: true, schema: {type: integer}}
+        - {name: skip, in: query, required: true, schema: {type: integer}}
+        - {name: limit, in: query, schema: {type: integer}}
+      responses:
+        "200": {$ref: "#/components/responses/History"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/cold/upload:
     post:
       operationId: uploadNow
@@ -708,6 +755,11 @@ components:
     limit: {name: limit, in: query, description: "More than 10,000 gives 10,000.", schema: {type: integer, minimum: 1, default: 1000}}
 
   responses:
+    History:
+      description: Bytes for `audit --url` and `checkpoint --url` of the same release.
+      content:
+        application/octet-stream:
+          schema: {type: string}
     Done: {description: Done.}
     Receipts:
       description: A receipt for each event, in the same order. 200 if all were saved, else 207.

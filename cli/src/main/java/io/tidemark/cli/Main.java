@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import io.tidemark.cli.audit.AuditCommand;
+import io.tidemark.cli.audit.CheckpointCommand;
 import io.tidemark.cli.demo.DemoCommand;
 import io.tidemark.cli.importing.ImportCommand;
 import io.tidemark.cli.operate.DownCommand;
@@ -63,6 +64,7 @@ public final class Main {
           RestoreCommand.class,
           ImportCommand.class,
           AuditCommand.class,
+          CheckpointCommand.class,
           ReplayCommand.class,
           SendCommand.class,
           TailCommand.class,

@@ -3,40 +3,39 @@ package io.tidemark.history;
 import io.tidemark.host.Disk;
 import java.io.IOException;
 import java.util.Optional;
-import java.util.function.Function;
 
 /**
  * Opens history for a reader that is no node, such as the audit: in a data folder, in the cold
- * store, or in both. It writes nothing, and its calls block.
+ * store, in both, or on a running node. It writes nothing, and its calls block.
  */
-public final class Catalogs {
-  private final Optional<Disk> folder;
-  private final Function<SeriesId, Optional<ColdSeries>> cold;
-
-  private Catalogs(Optional<Disk> folder, Function<SeriesId, Optional<ColdSeries>> cold) {
-    this.folder = folder;
-    this.cold = cold;
-  }
-
+public interface Catalogs {
   /** What the node has left to the cold store can't be read. */
-  public static Catalogs on(Disk folder) {
-    return new Catalogs(Optional.of(folder), id -> Optional.empty());
-  }
-
-  /** All that the cold store has. */
-  public static Catalogs in(ColdStore store, ColdStore.Description cluster) {
-    return new Catalogs(
-        Optional.empty(), id -> Optional.of(new ColdSeries(store, id, cluster.epochOf(id))));
+  static Catalogs on(Disk folder) {
+    return new OfFolder(folder, id -> Catalog.open(folder, id));
   }
 
   /** What one node has, be it in its folder or left to this cold store. */
-  public Catalogs behind(Disk disk) {
-    return new Catalogs(Optional.of(disk), cold);
+  static Catalogs on(Disk folder, ColdStore store, ColdStore.Description cluster) {
+    return new OfFolder(
+        folder, id -> Catalog.forReader(Optional.of(folder), id, cold(store, cluster, id)));
   }
 
-  /** The data folder, if there is one. */
-  public Optional<Disk> folder() {
-    return folder;
+  /** All that the cold store has. */
+  static Catalogs in(ColdStore store, ColdStore.Description cluster) {
+    return id -> Catalog.forReader(Optional.empty(), id, cold(store, cluster, id));
+  }
+
+  /**
+   * What a running node has, which is nothing once it no longer answers. Each catalog is for one
+   * thread at a time, and holds up to two answers of about that size.
+   */
+  static Catalogs servedBy(HistoryRequest.Sender node, int answerBytes) {
+    return id -> Catalog.servedBy(id, new ServedSeries(node, id, answerBytes));
+  }
+
+  private static Optional<ColdSeries> cold(
+      ColdStore store, ColdStore.Description cluster, SeriesId id) {
+    return Optional.of(new ColdSeries(store, id, cluster.epochOf(id)));
   }
 
   /**
@@ -44,7 +43,23 @@ public final class Catalogs {
    *
    * @throws MissingHistoryException if there is no folder, and the newest manifest is damaged
    */
-  public Catalog open(SeriesId id) throws IOException {
-    return Catalog.forReader(folder, id, cold.apply(id));
+  Catalog open(SeriesId id) throws IOException;
+
+  /** The data folder, if there is one. */
+  default Optional<Disk> folder() {
+    return Optional.empty();
+  }
+
+  /** Those that have a data folder. */
+  record OfFolder(Disk disk, Catalogs catalogs) implements Catalogs {
+    @Override
+    public Catalog open(SeriesId id) throws IOException {
+      return catalogs.open(id);
+    }
+
+    @Override
+    public Optional<Disk> folder() {
+      return Optional.of(disk);
+    }
   }
 }

@@ -37,7 +37,7 @@ public final class ColdCopy {
     Ranges wanted = manifest.ranges().within(range);
     return wanted.isEmpty()
         ? List.of()
-        : reader.block(wanted.firstFrom(range.from())).records().stream()
+        : reader.block(wanted.firstFrom(range.from())).decode().records().stream()
             .filter(record -> wanted.contains(record.position()))
             .toList();
   }

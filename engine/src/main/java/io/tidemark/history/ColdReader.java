@@ -35,34 +35,25 @@ final class ColdReader {
   }
 
   /** As {@link HistoryReader#block}. */
-  Block block(long position) {
+  StoredBlock block(long position) {
     ColdRef ref = pieceAt(position);
     if (ref.isIdle()) {
-      return Block.of(ref.span().start(), List.of(), ref.range().until());
+      return StoredBlock.empty(manifest.series(), ref.range());
     }
     Entry entry = entryAt(ref, position);
     // Who reads one record after another has no use for large attachments between them.
     boolean readsAlong = entry.attachments().isEmpty() || entry.bytes() < STRETCH_BYTES / 2;
-    return read(ref, entry.block(), readsAlong).within(ref.range()).decode();
+    return read(ref, entry.block(), readsAlong).within(ref.range());
   }
 
   /** As {@link HistoryReader#attachment}. */
-  byte[] attachment(long position, int number) {
+  StoredBlock attachment(long position, int number) {
     ColdRef ref = pieceAt(position);
     List<Location> attachments = ref.isIdle() ? List.of() : entryAt(ref, position).attachments();
     if (number >= attachments.size()) {
       throw new MalformedException("The cold store has another node's copy of that record.");
     }
-    return read(ref, attachments.get(number), true).content().array();
-  }
-
-  /** Checks the block at a position, and its attachments. Returns their piece. */
-  ColdRef verify(long position) {
-    ColdRef ref = pieceAt(position);
-    if (!ref.isIdle()) {
-      entryAt(ref, position).locations(ref.range()).forEach(block -> read(ref, block, true));
-    }
-    return ref;
+    return read(ref, attachments.get(number), true);
   }
 
   /** For a position that the store has, or that follows one which it has. */
@@ -80,12 +71,12 @@ final class ColdReader {
         .filter(edge -> edge.position() == position)
         .findFirst()
         .or(() -> piece(ref).blocks().edgeAt(position))
-        .orElseGet(() -> block(position).boundaryAt(position));
+        .orElseGet(() -> block(position).decode().boundaryAt(position));
   }
 
-  /** The last edge of a block whose reach is before a time, or else where the series starts. */
-  Boundary lastBoundaryBefore(long micros) {
-    Optional<ColdRef> first = index.firstPiece(ref -> ref.span().end().reachMicros() >= micros);
+  /** The last edge of a block that the limit admits, or else where the series starts. */
+  Boundary seek(SeekLimit limit) {
+    Optional<ColdRef> first = index.firstPiece(ref -> !limit.admits(ref.span().end()));
     Stream<Span> spans =
         first.stream()
             .flatMap(
@@ -96,7 +87,7 @@ final class ColdReader {
                             .map(Entry::span)
                             .filter(span -> span.range().overlaps(ref.range())));
     return Stream.concat(manifest.spans().stream().map(Span::end), spans.map(Span::start))
-        .filter(edge -> edge.reachMicros() < micros)
+        .filter(limit::admits)
         .reduce(manifest.removed(), Boundary::orLater);
   }
 

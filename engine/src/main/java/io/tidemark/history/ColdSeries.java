@@ -12,7 +12,7 @@ import java.util.function.Function;
  * One series in the cold store: its chain of manifests, as one epoch sees it. Any thread may use
  * it. Its calls block, and throw as those of the {@link ColdStore} do.
  */
-final class ColdSeries {
+final class ColdSeries implements RemoteSeries {
   /** An older manifest serves readers if the newest is damaged. */
   static final int KEPT_MANIFESTS = 3;
 
@@ -63,6 +63,21 @@ final class ColdSeries {
     known.updateAndGet(
         other -> other.filter(one -> one.stored.sequence() > newest).or(() -> Optional.of(head)));
     return head;
+  }
+
+  @Override
+  public StoredBlock block(long position) throws MissingHistoryException {
+    return read(position, reader -> reader.block(position));
+  }
+
+  @Override
+  public StoredBlock attachment(long position, int index) throws MissingHistoryException {
+    return read(position, reader -> reader.attachment(position, index));
+  }
+
+  @Override
+  public Boundary seek(long position, SeekLimit limit) throws MissingHistoryException {
+    return read(position, reader -> reader.seek(limit));
   }
 
   /**

@@ -30,7 +30,7 @@ public final class Hash {
   }
 
   /** The hash of some bytes, outside any chain. */
-  static Hash of(byte[] bytes, int offset, int length) {
+  public static Hash of(byte[] bytes, int offset, int length) {
     MessageDigest digest = DIGEST.get();
     digest.update(bytes, offset, length);
     return new Hash(digest.digest());

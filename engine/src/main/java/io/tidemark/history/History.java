@@ -214,11 +214,21 @@ public final class History {
   }
 
   /** As {@link #catalog}, but a question about a series does not make the node keep one. */
-  private Catalog catalogOrEmpty(SeriesId id) {
+  Catalog catalogOrEmpty(SeriesId id) {
     return catalogs.containsKey(id) ? catalog(id) : new Catalog(host.disk(), id);
   }
 
-  private boolean isLoaded(SeriesId id) {
+  /** Empty if this node has nothing to do with the series. */
+  Optional<SeriesRules> rulesOf(SeriesId id) {
+    return series(id).map(one -> rules.get(id.kind()));
+  }
+
+  /** Every series that has a catalog. */
+  public List<SeriesId> ids() {
+    return List.copyOf(catalogs.keySet());
+  }
+
+  boolean isLoaded(SeriesId id) {
     return catalogs.containsKey(id) ? catalog(id).isLoaded() : isListed;
   }
 
@@ -411,8 +421,7 @@ public final class History {
 
   private Inventory inventory(SeriesId id, Survey survey) {
     Catalog catalog = catalogOrEmpty(id);
-    Optional<SeriesRules> known = series(id).map(one -> rules.get(id.kind()));
-    known.ifPresent(one -> one.onWanted(id.number()));
+    rulesOf(id).ifPresent(one -> one.onWanted(id.number()));
     Coverage coverage = catalog.coverage();
     return new Inventory(
         survey.id(),

@@ -29,29 +29,43 @@ public final class HistoryReader implements Closeable {
   private final Disk disk;
   private final Catalog catalog;
 
-  /** Empty if this reader must not wait for the cold store. */
-  private final Optional<ColdSeries> cold;
+  /** Empty if this reader must not wait for anything but its disk. */
+  private final Optional<? extends RemoteSeries> remote;
 
   private Optional<Opened> current = Optional.empty();
 
-  HistoryReader(Disk disk, Catalog catalog, Optional<ColdSeries> cold) {
-    this.cold = cold;
+  HistoryReader(Disk disk, Catalog catalog, Optional<? extends RemoteSeries> remote) {
+    this.remote = remote;
     this.disk = disk;
     this.catalog = catalog;
   }
 
   /** The block that covers a position. It may also have earlier records, or none at all. */
   public Block block(long position) throws IOException {
-    if (isCold(position)) {
-      return cold.orElseThrow().read(position, store -> store.block(position));
-    }
-    return read(position, entry(position).block(), StoredBlock::decode);
+    return block(position, StoredBlock::decode);
+  }
+
+  <T> T block(long position, Function<StoredBlock, T> decoder) throws IOException {
+    return isRemote(position)
+        ? decoded(position, remote.orElseThrow().block(position), decoder)
+        : read(position, entry(position).block(), decoder);
+  }
+
+  /** The header of {@link #block}. */
+  BlockHeader header(long position) throws IOException {
+    return isRemote(position)
+        ? block(position, StoredBlock::header)
+        : entry(position).block().header();
   }
 
   /** One attachment of the record at a position. */
   public byte[] attachment(long position, int index) throws IOException {
-    if (isCold(position)) {
-      return cold.orElseThrow().read(position, store -> store.attachment(position, index));
+    return attachment(position, index, block -> block.content().array());
+  }
+
+  <T> T attachment(long position, int index, Function<StoredBlock, T> decoder) throws IOException {
+    if (isRemote(position)) {
+      return decoded(position, remote.orElseThrow().attachment(position, index), decoder);
     }
     List<Location> attachments = entry(position).attachments();
     if (index >= attachments.size()) {
@@ -60,7 +74,29 @@ public final class HistoryReader implements Closeable {
           Range.at(position),
           "Position %d of %s has no attachment %d.".formatted(position, catalog.id(), index));
     }
-    return read(position, attachments.get(index), block -> block.content().array());
+    return read(position, attachments.get(index), decoder);
+  }
+
+  private static <T> T decoded(long position, StoredBlock block, Function<StoredBlock, T> decoder)
+      throws MissingHistoryException {
+    try {
+      return decoder.apply(block);
+    } catch (MalformedException e) {
+      long until = Math.max(position + 1, block.header().span().end().position());
+      throw new MissingHistoryException(new Range(position, until), String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** The boundary at a position, if a sound block or the coverage has it. */
+  public Optional<Boundary> findBoundaryAt(long position) throws IOException {
+    Coverage coverage = catalog.coverage();
+    try {
+      return coverage.has(position)
+          ? Optional.of(block(position).boundaryAt(position))
+          : coverage.edgeAt(position);
+    } catch (MissingHistoryException e) {
+      return Optional.empty();
+    }
   }
 
   /** The boundary at a position, from the file that covers it or the position just before it. */
@@ -74,36 +110,47 @@ public final class HistoryReader implements Closeable {
    * searches back from the end in steps that double, so recent times cost the same at any age.
    */
   public Boundary lastBoundaryBefore(long micros) throws IOException {
+    return seek(SeekLimit.byReach(micros));
+  }
+
+  /** The same, but its frontier is before that time too. */
+  public Boundary lastBoundaryWhollyBefore(long micros) throws IOException {
+    return seek(SeekLimit.byBoth(micros));
+  }
+
+  Boundary seek(SeekLimit limit) throws IOException {
     Coverage coverage = catalog.coverage();
     Boundary low = coverage.removed();
     Boundary high = coverage.end();
-    if (high.reachMicros() < micros) {
+    if (limit.admits(high)) {
       return high;
+    } else if (catalog.isServed()) {
+      return remote.orElseThrow().seek(low.position(), limit).orEarlier(high);
     }
     for (long step = 1; low.position() < high.position(); step = Math.min(2 * step, 1L << 61)) {
       long half = (high.position() - low.position() + 1) / 2;
       long position = high.position() - Math.min(step, half);
       Optional<Span> gap = coverage.gapAt(position).or(() -> coverage.coldAt(position));
       Span span = gap.isPresent() ? gap.get() : entry(position).span();
-      if (span.end().reachMicros() < micros) {
+      if (limit.admits(span.end())) {
         low = span.end();
-      } else if (span.start().reachMicros() >= micros) {
+      } else if (!limit.admits(span.start())) {
         high = span.start();
-      } else if (isCold(position)) {
+      } else if (isRemote(position)) {
         return span.start()
-            .orLater(cold.orElseThrow().read(position, store -> store.lastBoundaryBefore(micros)))
+            .orLater(remote.orElseThrow().seek(position, limit))
             .orEarlier(span.end());
       } else {
-        return gap.isPresent() ? span.start() : low.orLater(lastBefore(block(position), micros));
+        return gap.isPresent() ? span.start() : low.orLater(lastBefore(block(position), limit));
       }
     }
     return low;
   }
 
-  private static Boundary lastBefore(Block block, long micros) {
+  private static Boundary lastBefore(Block block, SeekLimit limit) {
     return block.boundaryAt(
         block.records().stream()
-            .filter(record -> record.reachMicros() >= micros)
+            .filter(record -> !limit.admitsEndOf(record))
             .mapToLong(HistoryRecord::position)
             .findFirst()
             .orElse(block.span().end().position()));
@@ -135,8 +182,10 @@ public final class HistoryReader implements Closeable {
    * its headers, and after a file's last block, the index.
    */
   public void verify(long position) throws IOException {
-    if (isCold(position)) {
-      cold.orElseThrow().read(position, store -> store.verify(position));
+    if (isRemote(position)) {
+      for (int index = 0, count = header(position).attachmentsBefore(); index < count; index++) {
+        remote.orElseThrow().attachment(position, index);
+      }
       return;
     }
     Entry entry = entry(position);
@@ -157,7 +206,7 @@ public final class HistoryReader implements Closeable {
   }
 
   /** The range of the file that covers a position. */
-  Range fileRange(long position) throws IOException {
+  public Range fileRange(long position) throws IOException {
     return open(position).outline().range();
   }
 
@@ -200,8 +249,9 @@ public final class HistoryReader implements Closeable {
     return part;
   }
 
-  private boolean isCold(long position) {
-    return cold.isPresent() && catalog.coverage().cold().contains(position);
+  private boolean isRemote(long position) {
+    return catalog.isServed()
+        || (remote.isPresent() && catalog.coverage().cold().contains(position));
   }
 
   /** Makes a call to the disk, without which that range can't be read. */
@@ -243,6 +293,7 @@ public final class HistoryReader implements Closeable {
 
   @Override
   public void close() throws IOException {
+    remote.ifPresent(RemoteSeries::forgetReadAhead);
     Optional<Opened> closing = current;
     current = Optional.empty();
     if (closing.isPresent()) {

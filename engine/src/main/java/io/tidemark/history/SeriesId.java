@@ -25,7 +25,8 @@ public record SeriesId(SeriesKind kind, int number) implements Comparable<Series
     return new SeriesId(SeriesKind.ARCHIVE, partition);
   }
 
-  static Optional<SeriesId> parse(String name) {
+  /** Reads what {@link #toString} gives. */
+  public static Optional<SeriesId> parse(String name) {
     Matcher match = NAME.matcher(name);
     return Arrays.stream(SeriesKind.values())
         .filter(kind -> match.matches() && kind.label.equals(match.group(1)))
@@ -33,11 +34,11 @@ public record SeriesId(SeriesKind kind, int number) implements Comparable<Series
         .findFirst();
   }
 
-  static SeriesId read(WireReader in) {
+  public static SeriesId read(WireReader in) {
     return new SeriesId(in.oneOf(SeriesKind.values()), in.natural());
   }
 
-  WireWriter writeTo(WireWriter out) {
+  public WireWriter writeTo(WireWriter out) {
     return out.varint(kind.ordinal()).varint(number);
   }
 

@@ -179,9 +179,20 @@ final class SeriesPolicy {
     keptFromMicros = Math.max(keptFromMicros, micros);
   }
 
-  /** This node's own {@code keep} has passed all before this time. */
+  /**
+   * This node's own {@code keep} has passed all before this time. The end of a closed lane is as
+   * old as its last event, but a checkpoint needs its hashes until {@code keep} has passed its
+   * closing.
+   */
   long keptFromMicros() {
-    return Math.min(keptFromMicros, rules.neededFromMicros(number));
+    long micros = Math.min(keptFromMicros, rules.neededFromMicros(number));
+    Boundary end = catalog.coverage().end();
+    boolean wasOpenSince =
+        end.frontierMicros() >= Micros.NEVER
+            && !catalog.coverage().range().isEmpty()
+            && end.isBefore(micros)
+            && micros <= rules.closedByMicros(number);
+    return wasOpenSince ? end.reachMicros() : micros;
   }
 
   /**

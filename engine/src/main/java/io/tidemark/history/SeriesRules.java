@@ -50,6 +50,16 @@ public interface SeriesRules {
     return Ranges.NONE;
   }
 
+  /** For lanes: a time by which it had been closed, or {@code NEVER} if none is known. */
+  default long closedByMicros(int number) {
+    return Micros.NEVER;
+  }
+
+  /** The position up to which {@link #onWanted} would bring the files, if that is known. */
+  default long endWithMemory(int number) {
+    return Micros.BEGINNING;
+  }
+
   /** Another node is looking for some of the series. What is only in memory should be appended. */
   default void onWanted(int number) {}
 

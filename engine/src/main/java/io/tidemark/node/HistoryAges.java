@@ -12,12 +12,19 @@ import java.util.List;
  * How old each part of the history is in running time, which no wall clock can change.
  *
  * <p>It is a list of marks. Each says that all windows before some time had been stored a known
- * running time ago. Old marks are thinned out, so that years take a few kilobytes. Whatever is lost
+ * running time ago. Old marks are thinned out, so that 13 months take about 50 KB. Whatever is lost
  * or thinned only makes history look younger than it is.
  */
 final class HistoryAges {
   /** History looks younger than it is by at most one part in this many. */
   private static final int RESOLUTION = 32;
+
+  /**
+   * Nor by more than this, or by the finer part if that is longer. A 32nd of a year is too late.
+   */
+  private static final long HOUR_MICROS = 3_600 * Micros.SECOND;
+
+  private static final int FINE_RESOLUTION = 1024;
 
   /** A peer's monotonic clock may run a little faster than ours, so its ages are cut by a part. */
   private static final int PEER_DISCOUNT = 500;
@@ -93,7 +100,8 @@ final class HistoryAges {
           <= (last < 0 ? Micros.BEGINNING : kept.get(last).storedBeforeMicros())) {
         continue;
       }
-      long allowedGap = (runningMicros - mark.madeAtMicros()) / RESOLUTION;
+      long age = runningMicros - mark.madeAtMicros();
+      long allowedGap = Math.min(age / RESOLUTION, Math.max(HOUR_MICROS, age / FINE_RESOLUTION));
       if (last > 0 && mark.madeAtMicros() - kept.get(last - 1).madeAtMicros() <= allowedGap) {
         kept.remove(last);
       }

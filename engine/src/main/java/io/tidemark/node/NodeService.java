@@ -6,6 +6,8 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.event.EventBatch;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
+import io.tidemark.history.HistoryRequest;
+import io.tidemark.history.HistoryService;
 import io.tidemark.liveview.ViewOwner;
 import io.tidemark.query.QuerySender;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What a node offers its clients. Call it on the node's loop; it calls back there too. */
@@ -89,6 +92,13 @@ public interface NodeService {
   NodeStatus status();
 
   ViewOwner.Load viewLoad();
+
+  /** Why clients must not go by this node's history just now, if so. */
+  Optional<String> doubtAboutHistory();
+
+  HistorySummary summarizeHistory(IntFunction<String> addressOf);
+
+  void serveHistory(HistoryRequest request, HistoryService.Asker asker);
 
   /** Has this node upload now what the cold store lacks, if there is one. */
   void hurryUploads();

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
-  private static final StateFile<HistoryAges> FILE =
+  static final StateFile<HistoryAges> FILE =
       new StateFile<>("retention/ages", Format.AGES_FILE, HistoryAges::read, HistoryAges::writeTo);
 
   /** At most this part of {@code keep} passes between two saves. */

@@ -127,8 +127,7 @@ class ColdUploadTest {
     for (int at = 0; at < part.length; at++) {
       part[at] ^= 4;
       try {
-        assertThat(series(objects).read(0, reader -> reader.block(0)).boundaryAt(4))
-            .isEqualTo(boundary(4));
+        assertThat(series(objects).block(0).decode().boundaryAt(4)).isEqualTo(boundary(4));
       } catch (MissingHistoryException e) {
         noticed++;
       }

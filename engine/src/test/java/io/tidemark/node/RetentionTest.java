@@ -88,15 +88,15 @@ class RetentionTest implements Clock {
   }
 
   @Test
-  void tenYearsOfAgesFitInAFewKilobytesAndAreRightToThreePercent() {
+  void theAgesOfFifteenMonthsFitIn64KilobytesAndAreRightToHours() {
     HistoryAges ages = new HistoryAges();
     long now = 0;
-    for (; now < 3_650 * DAY; now += DAY / 24) {
+    for (; now < 450 * DAY; now += DAY / 24) {
       ages.advance(DAY / 24, now + DAY / 24);
     }
-    assertThat(ages.writeTo(new WireWriter()).size()).isLessThan(8_000);
-    for (long keep = 2 * DAY; keep < 3_000 * DAY; keep += keep / 7) {
-      assertThat(now - ages.olderThan(keep)).isBetween(keep, keep + keep / 30);
+    assertThat(ages.writeTo(new WireWriter()).size()).isLessThan(64_000);
+    for (long keep = 2 * DAY; keep < 450 * DAY; keep += keep / 7) {
+      assertThat(now - ages.olderThan(keep)).isBetween(keep, keep + DAY / 24 + keep / 1000);
     }
   }
 

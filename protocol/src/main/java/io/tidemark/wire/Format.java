@@ -52,6 +52,10 @@ public enum Format {
   PEER_MESSAGES(Scope.PEERS, 9, 9),
   CLIENT_PROTOCOL(Scope.CLIENTS, 2, 2),
 
+  /** The answers under {@code /v1/history}. It rises with each stored format that they contain. */
+  SERVED_HISTORY(Scope.CLIENTS, 1, 1),
+
+  CHECKPOINT(Scope.USERS, 1, 1),
   PAIR_CURSOR(Scope.USERS, 1, 1),
   EVENT_CURSOR(Scope.USERS, 1, 1),
   STREAM_ID(Scope.USERS, 1, 1);

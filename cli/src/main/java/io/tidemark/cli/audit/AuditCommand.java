@@ -9,10 +9,7 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.tidemark.cli.use.TextFormats;
-import io.tidemark.cluster.ColdUrl;
-import io.tidemark.host.ColdStoreException;
 import io.tidemark.result.IncompleteSpan;
-import io.tidemark.server.cold.ObjectStores;
 import io.tidemark.server.http.read.ResultJson;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
@@ -23,13 +20,10 @@ import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -43,6 +37,7 @@ import picocli.CommandLine.Spec;
       "%nExamples:",
       "  tidemark audit --dir /tmp/six --records saved.ndjson --results results.ndjson",
       "  tidemark audit --data /backup/* --from 2027-01-04T09:00Z --to 2027-01-04T10:00Z",
+      "  tidemark audit --url https://10.0.0.7:7400 --ca ca.pem --checkpoint monday.txt",
       "  tidemark audit --cold s3://payments/tidemark --from 2027-01-04T00:00Z --to 2027-01-05T00:00Z --part 3/100"
     })
 public final class AuditCommand implements Callable<Integer> {
@@ -58,30 +53,7 @@ public final class AuditCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
-  @Option(
-      names = "--dir",
-      paramLabel = "D",
-      description = "A cluster's folder, running or stopped, or any folder of data folders.")
-  private @Nullable Path dir;
-
-  @Option(
-      names = "--data",
-      arity = "1..*",
-      paramLabel = "DIR",
-      description = "Nodes' data folders, or copies of them.")
-  private List<Path> data = new ArrayList<>();
-
-  @Option(
-      names = "--cold",
-      paramLabel = "URL",
-      description = "A cold store, as the setting cold names it. No node is needed.")
-  private @Nullable String cold;
-
-  @Option(
-      names = "--identity",
-      paramLabel = "HEX",
-      description = "With --cold: which cluster, if the store has several.")
-  private @Nullable String identity;
+  @Mixin private SourceOptions source;
 
   @Option(
       names = "--from",
@@ -102,6 +74,13 @@ public final class AuditCommand implements Callable<Integer> {
       description =
           "Only share I of N, counted from 0: a slice of the time if --from and --to are given, and else some of the partitions.")
   private String part = "0/1";
+
+  @Option(
+      names = "--checkpoint",
+      paramLabel = "FILE",
+      description =
+          "What `checkpoint` printed. Fails unless the logs still hold exactly that history, from --from on.")
+  private @Nullable Path checkpoint;
 
   @Option(
       names = "--records",
@@ -136,27 +115,15 @@ public final class AuditCommand implements Callable<Integer> {
       description = "Where to sort (default: ${DEFAULT-VALUE}).")
   private Path scratch;
 
-  @Option(names = "--json", description = "Prints the report as one line of JSON.")
-  private boolean json;
-
   @Override
   public Integer call() throws IOException {
-    PrintWriter err = spec.commandLine().getErr();
-    AuditReport report;
-    try {
-      report = prepare().progress(err::println).run();
-    } catch (IOException e) {
-      if (!(e.getCause() instanceof ColdStoreException unreachable)) {
-        throw e;
-      }
-      err.println(unreachable.getMessage());
-      return ExitCode.USAGE;
-    } catch (SetupException | ColdStoreException e) {
-      err.println(e.getMessage());
-      return ExitCode.USAGE;
-    }
+    return source.run(this::audit);
+  }
+
+  private int audit(AuditSource history) throws IOException {
+    AuditReport report = prepare(history).progress(spec.commandLine().getErr()::println).run();
     PrintWriter out = spec.commandLine().getOut();
-    if (json) {
+    if (source.json()) {
       out.println(JSON.writeValueAsString(report));
     } else {
       print(report, out);
@@ -186,7 +153,7 @@ public final class AuditCommand implements Callable<Integer> {
         .forEach(conflict -> out.println("CONFLICT  " + conflict.describe()));
     if (report.conflictingCopies() > 0) {
       out.printf(
-          "Conflicting copies: %,d. Each was saved under the id of an event with another amount or device, and is in no total. --conflicts FILE lists all.%n",
+          "Conflicting copies: %,d. Each was saved under the id of an event with another amount, device or field, and is in no total. --conflicts FILE lists all.%n",
           report.conflictingCopies());
     }
     out.printf(
@@ -206,20 +173,9 @@ public final class AuditCommand implements Callable<Integer> {
     }
   }
 
-  private Audit prepare() throws IOException {
-    List<Path> roots = new ArrayList<>(data);
-    if (dir != null) {
-      roots.add(dir);
-    }
+  private Audit prepare(AuditSource history) throws IOException {
     require(
-        !roots.isEmpty() || cold != null,
-        "Say what to audit, with --dir D or --data DIR..., or with --cold URL.");
-    require(
-        cold == null || (roots.isEmpty() && givenUp == null),
-        "--cold reads no data folder. Leave out --dir, --data and --given-up.");
-    require(
-        identity == null || (cold != null && identity.matches("[0-9a-f]{8}")),
-        "--identity goes with --cold, and takes eight hexadecimal digits.");
+        givenUp == null || history instanceof DataFolders, "--given-up needs the data folders.");
     AuditPart share = AuditPart.parse(part);
     require(Files.isDirectory(scratch), "--scratch " + scratch + " is not a folder.");
     WindowSpan span =
@@ -227,34 +183,16 @@ public final class AuditCommand implements Callable<Integer> {
             timeMicros(from, WindowSpan.ALL.fromMicros()),
             timeMicros(to, WindowSpan.ALL.toMicros()));
     require(span.fromMicros() < span.toMicros(), "--from must be before --to.");
-    return new Audit(cold == null ? folders(roots) : coldHistory(cold))
+    if (givenUp != null && history instanceof DataFolders folders) {
+      GivenUpEvents.export(folders, givenUp);
+    }
+    return new Audit(history)
+        .checkpoint(checkpoint == null ? null : Checkpoint.read(checkpoint))
         .span(span, share)
         .records(records)
         .results(results)
         .conflicts(conflicts)
         .scratch(scratch);
-  }
-
-  private DataFolders folders(List<Path> roots) throws IOException {
-    DataFolders folders = DataFolders.find(roots);
-    if (givenUp != null) {
-      GivenUpEvents.export(folders, givenUp);
-    }
-    return folders;
-  }
-
-  private ColdHistory coldHistory(String text) throws IOException {
-    ColdUrl url;
-    try {
-      url = ColdUrl.parse(text);
-    } catch (IllegalArgumentException e) {
-      throw new SetupException(String.valueOf(e.getMessage()), e);
-    }
-    return ColdHistory.find(
-        ObjectStores.at(url),
-        identity == null
-            ? OptionalInt.empty()
-            : OptionalInt.of(Integer.parseUnsignedInt(identity, 16)));
   }
 
   private static long timeMicros(String text, long absent) {

@@ -19,6 +19,7 @@ final class AuditFindings {
   private final Set<String> notes = new TreeSet<>();
   private final Map<String, AuditFindings> byFolder = new TreeMap<>();
   private final TreeSet<Conflict> conflicts = new TreeSet<>(Conflict.OLDEST_FIRST);
+  private final List<Finding> mismatches = new ArrayList<>();
   private long conflictCount;
   private long damageCount;
   private long differenceCount;
@@ -35,6 +36,21 @@ final class AuditFindings {
             node + ": " + detail + (detail.endsWith(".") ? "" : "."));
     if (!damage.contains(finding) && damageCount++ < KEPT) {
       damage.add(finding);
+    }
+  }
+
+  /** It is damage that is listed first, however much else there is. */
+  synchronized void checkpointMismatch(String detail) {
+    damageCount++;
+    if (mismatches.size() < KEPT) {
+      mismatches.add(
+          new Finding(
+              Finding.Kind.DAMAGE,
+              "the checkpoint",
+              null,
+              null,
+              null,
+              "the checkpoint: " + detail + "."));
     }
   }
 
@@ -78,6 +94,10 @@ final class AuditFindings {
     notes.add(note);
   }
 
+  synchronized boolean isEmpty() {
+    return differenceCount == 0 && damageCount == 0 && byFolder.isEmpty();
+  }
+
   synchronized AuditReport report(
       long copies,
       long events,
@@ -90,6 +110,7 @@ final class AuditFindings {
       folder.damage.stream().limit(KEPT - kept.size()).forEach(kept::add);
       allDamage += folder.damageCount;
     }
+    kept.addAll(0, mismatches);
     kept.addAll(damage);
     kept.addAll(differences);
     return new AuditReport(

@@ -1,16 +1,29 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Schema;
+import io.tidemark.event.Event;
+import io.tidemark.event.Field;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Where an audit finds one cluster's lanes and finals. */
-public abstract sealed class AuditSource permits DataFolders, ColdHistory {
-  abstract Layout layout();
+public abstract sealed class AuditSource permits DataFolders, ColdHistory, RunningCluster {
+  private Schema laterSchema = Schema.EMPTY;
+
+  public abstract Layout layout();
+
+  /** The cluster file's {@code id}. */
+  abstract String clusterId();
 
   /** The windows that accepted losses have left incomplete. */
   abstract IncompleteWindows incomplete();
@@ -42,9 +55,45 @@ public abstract sealed class AuditSource permits DataFolders, ColdHistory {
   /** One for each copy of the partition's archive. */
   abstract List<StoredFinals> openFinals(int partition, AuditFindings findings) throws IOException;
 
-  /** Starts early enough to miss no event with {@code earliest >= fromMicros}. */
-  abstract LaneEntries openLane(int lane, long fromMicros, AuditFindings findings)
-      throws IOException;
+  abstract LaneEntries openLane(int lane, AuditFindings findings) throws IOException;
+
+  /**
+   * The lane of a node that is joining, or never finished, has nothing, and nobody waits for it.
+   */
+  final int[] countedLanes() {
+    return IntStream.range(0, layout().cluster().size())
+        .filter(lane -> layout().countedFrom(lane) < Micros.NEVER)
+        .toArray();
+  }
+
+  /**
+   * An event's added fields, by name. A running cluster may have added one since the audit began.
+   */
+  public final Map<String, Object> fieldsOf(Event event) {
+    Schema schema = layout().schema();
+    return (schema.covers(event) ? schema : laterSchema(event)).named(event);
+  }
+
+  private synchronized Schema laterSchema(Event event) {
+    if (!laterSchema.covers(event)) {
+      try {
+        AuditSource now = again();
+        now.readChanges();
+        laterSchema = now.layout().schema();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    if (!laterSchema.covers(event)) {
+      // Only a forged event has such fields, and findings must be able to show it.
+      List<Field> fields = new ArrayList<>(laterSchema.fields());
+      while (fields.size() < event.fields().size()) {
+        fields.add(new Field("unknown field " + fields.size(), Field.Type.STRING));
+      }
+      laterSchema = new Schema(0, fields, List.of(), 0, 0);
+    }
+    return laterSchema;
+  }
 
   final String name(int node) {
     return node < layout().cluster().size() ? layout().cluster().name(node) : "node " + node;

@@ -10,10 +10,11 @@ import io.tidemark.lane.MissingEntries;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.node.ClusterDescription;
 import io.tidemark.owner.archive.ArchiveReader;
-import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.cold.StoredCluster;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 
 /** One cluster's history in a cold store. The store describes the cluster, so no node is needed. */
@@ -34,22 +35,12 @@ public final class ColdHistory extends AuditSource {
     this.cluster = cluster;
   }
 
-  /**
-   * Finds the cluster with that identity, or else the only one.
-   *
-   * @throws SetupException if there is no such cluster
-   */
+  /** As {@link StoredCluster#find}. */
   public static ColdHistory find(ObjectStore objects, OptionalInt identity) throws IOException {
-    List<Integer> found = ColdStore.identitiesIn(objects);
-    if (identity.isEmpty() ? found.size() != 1 : !found.contains(identity.getAsInt())) {
-      throw new SetupException(
-          found.isEmpty()
-              ? "That cold store has no history. Give the URL as it stands in the setting cold."
-              : "That cold store has the clusters %s. Name one with --identity."
-                  .formatted(found.stream().map("%08x"::formatted).toList()));
-    }
-    ColdStore store = new ColdStore(objects, new Counters(), CACHE_BYTES);
-    return new ColdHistory(store, describe(store.enter(identity.orElse(found.get(0)))));
+    StoredCluster found = StoredCluster.find(objects, identity);
+    return new ColdHistory(
+        new ColdStore(objects, new Counters(), CACHE_BYTES).enter(found.identity()),
+        found.description());
   }
 
   private static ClusterDescription describe(ColdStore store) throws IOException {
@@ -63,8 +54,13 @@ public final class ColdHistory extends AuditSource {
   }
 
   @Override
-  Layout layout() {
+  public Layout layout() {
     return cluster.layout();
+  }
+
+  @Override
+  String clusterId() {
+    return cluster.clusterId();
   }
 
   @Override
@@ -120,11 +116,11 @@ public final class ColdHistory extends AuditSource {
   }
 
   @Override
-  LaneEntries openLane(int lane, long fromMicros, AuditFindings findings) throws IOException {
-    return new ColdLane(this, lane, fromMicros, findings);
+  LaneEntries openLane(int lane, AuditFindings findings) throws IOException {
+    return new ChainedLane(this, lane, afresh -> Map.of(NAME, catalogs()), findings);
   }
 
-  Catalogs catalogs() {
+  private Catalogs catalogs() {
     return Catalogs.in(store, cluster);
   }
 }

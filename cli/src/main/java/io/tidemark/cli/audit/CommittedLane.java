@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +37,11 @@ import org.jspecify.annotations.Nullable;
 public final class CommittedLane extends LaneEntries {
   private final DataFolders folders;
   private final int lane;
-  private final String name;
-  private final AuditFindings findings;
+
   private final long last;
   private final long frontier;
   private List<FolderCopy> copies;
   private @Nullable FolderCopy best;
-  private long number;
-  private long removedReachMicros = Micros.BEGINNING;
 
   /**
    * Gives the visitor, in order, every entry that some folder knows to be committed and that {@code
@@ -55,7 +51,7 @@ public final class CommittedLane extends LaneEntries {
   public static void forEachCommitted(
       DataFolders folders, int lane, long neededFromMicros, Consumer<LaneEntry> visitor)
       throws IOException {
-    CommittedLane entries = new CommittedLane(folders, lane, Micros.BEGINNING, new AuditFindings());
+    CommittedLane entries = new CommittedLane(folders, lane, new AuditFindings());
     if (entries.removedReachMicros >= neededFromMicros) {
       throw new IOException("The setting keep has removed entries that are needed.");
     }
@@ -69,17 +65,16 @@ public final class CommittedLane extends LaneEntries {
           entries
               .next()
               .orElseThrow(
-                  () -> new IOException("No folder has a sound copy of " + entries.place() + ".")));
+                  () -> new IOException("No folder has a sound copy of " + entries.place() + "."))
+              .entry());
     }
   }
 
-  /** Starts early enough to miss no event with {@code earliest >= fromMicros}. */
-  CommittedLane(DataFolders folders, int lane, long fromMicros, AuditFindings findings)
-      throws IOException {
+  CommittedLane(DataFolders folders, int lane, AuditFindings findings) throws IOException {
+    super(folders.name(lane), findings);
     this.folders = folders;
     this.lane = lane;
-    this.findings = findings;
-    name = folders.name(lane);
+
     // Running nodes go on, so the logs must be read after this.
     Map<Integer, SeenEntries> seen = folders.seenEntries();
     DataFolders now = folders.again();
@@ -94,8 +89,7 @@ public final class CommittedLane extends LaneEntries {
     checkRollback(seen);
     passWhatKeepRemoved();
     for (FolderCopy copy : copies) {
-      Boundary start = copy.saved.seek(fromMicros);
-      number = start.reachMicros() < fromMicros ? Math.max(number, start.position()) : number;
+
       checkEnd(copy, best);
     }
   }
@@ -106,8 +100,30 @@ public final class CommittedLane extends LaneEntries {
   }
 
   @Override
-  long removedReachMicros() {
-    return removedReachMicros;
+  long committedFrontier() {
+    return copies.stream()
+        .mapToLong(copy -> copy.saved.committedFrontier())
+        .reduce(Micros.BEGINNING, Math::max);
+  }
+
+  @Override
+  List<Boundary> seek(long micros) throws IOException {
+    List<Boundary> found = new ArrayList<>();
+    for (FolderCopy copy : copies) {
+      found.add(copy.saved.seek(micros));
+    }
+    return found;
+  }
+
+  @Override
+  Optional<Boundary> boundaryAt(long position) throws IOException {
+    for (FolderCopy copy : copies) {
+      Optional<Boundary> found = copy.saved.boundaryAt(position);
+      if (found.isPresent()) {
+        return found;
+      }
+    }
+    return Optional.empty();
   }
 
   @Override
@@ -122,32 +138,16 @@ public final class CommittedLane extends LaneEntries {
 
   /** The next entry as most of its copies have it, or empty if none has it whole. */
   @Override
-  Optional<LaneEntry> next() throws IOException {
+  Optional<StoredEntry> next() throws IOException {
     number++;
-    Map<FolderCopy, byte[]> versions = new LinkedHashMap<>();
+    Map<String, StoredEntry> versions = new LinkedHashMap<>();
     for (FolderCopy copy : copies) {
-      copy.saved
-          .entry(number)
-          .filter(found -> isThisEntry(copy, found))
-          .ifPresent(found -> versions.put(copy, found.entry().bytes()));
+      Optional<StoredEntry> found = copy.saved.entry(number);
+      if (found.isPresent() && isThisEntry(copy, found.get())) {
+        versions.put(copy.node, found.get());
+      }
     }
-    ToLongFunction<byte[]> votes =
-        bytes -> versions.values().stream().filter(other -> Arrays.equals(bytes, other)).count();
-    Optional<byte[]> chosen = versions.values().stream().max(Comparator.comparingLong(votes));
-    long most = chosen.map(votes::applyAsLong).orElse(0L);
-    if (most < versions.size()) {
-      boolean isTie =
-          versions.values().stream().filter(bytes -> votes.applyAsLong(bytes) == most).count()
-              > most;
-      String doubt = isTie ? ", and no majority says which is right" : "";
-      versions.forEach(
-          (copy, bytes) -> {
-            if (isTie || votes.applyAsLong(bytes) < most) {
-              findings.damage(copy.node, place() + " differs from another holder's" + doubt);
-            }
-          });
-    }
-    return chosen.map(LaneEntry::new);
+    return choose(versions);
   }
 
   /**
@@ -174,7 +174,7 @@ public final class CommittedLane extends LaneEntries {
       startAfterRemoved(trimmed);
       return true;
     }
-    Ranges before = allRanges();
+    Ranges before = present();
     finish();
     DataFolders now = folders.again();
     open(now, now.byNode().keySet());
@@ -184,10 +184,10 @@ public final class CommittedLane extends LaneEntries {
       passWhatKeepRemoved();
     }
     if (number > absentAfter
-        || (allRanges().contains(number) && (deleted || !before.contains(number)))) {
+        || (present().contains(number) && (deleted || !before.contains(number)))) {
       return true;
     }
-    reportAbsent(absentAfter, allRanges());
+    reportAbsent(absentAfter, present());
     return true;
   }
 
@@ -208,11 +208,6 @@ public final class CommittedLane extends LaneEntries {
   private void reportAbsent(long absentAfter, Ranges present) {
     number = Math.min(last, Math.max(absentAfter + 1, present.firstFrom(absentAfter)));
     folders.reportAbsent(lane, Ranges.of(absentAfter, number), findings);
-  }
-
-  @Override
-  String place() {
-    return "entry " + number + " of lane " + name;
   }
 
   /** Reports what the chunks' own checksums have found. */
@@ -261,7 +256,8 @@ public final class CommittedLane extends LaneEntries {
     removedReachMicros = Math.max(removedReachMicros, copy.saved.removed().reachMicros());
   }
 
-  private Ranges allRanges() {
+  @Override
+  Ranges present() {
     return copies.stream().map(copy -> copy.saved.ranges()).reduce(Ranges.NONE, Ranges::with);
   }
 

@@ -1,8 +1,9 @@
 package io.tidemark.cli.audit;
 
+import io.tidemark.batch.EventColumns;
 import io.tidemark.event.Event;
 import io.tidemark.sort.ExternalSorter;
-import io.tidemark.sort.SortKey;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -13,96 +14,120 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one window's saved copies, field by field, against those that its owners stored beside its
- * finals. This shows a change to the logs that no total shows, such as another device or id. Both
- * are sorted alike, on disk if they are many.
+ * finals. This shows a change to the logs that no total shows, such as another device or id. Only
+ * if their fingerprints differ are both sorted, to name the copies.
  */
 final class CopyComparison {
   private final AuditFindings findings;
+  private final Ndjson lines;
   private final Path scratch;
   private final long budgetBytes;
-  private final List<Unmatched> unmatched = new ArrayList<>();
-  private long window;
+  private final WireWriter rows = new WireWriter();
+  private long fingerprint;
 
-  CopyComparison(AuditFindings findings, Path scratch, long budgetBytes) {
+  CopyComparison(AuditFindings findings, Ndjson lines, Path scratch, long budgetBytes) {
     this.findings = findings;
     this.scratch = scratch;
     this.budgetBytes = budgetBytes;
+    this.lines = lines;
   }
 
-  void begin(long startMicros, List<StoredFinals> owners) throws IOException {
-    window = startMicros;
+  void compare(long window, LoggedCopies logged, List<StoredFinals> owners) throws IOException {
+    List<Unmatched> unmatched = new ArrayList<>();
     for (StoredFinals owner : owners) {
-      ExternalSorter stored = new ExternalSorter(scratch, budgetBytes / owners.size());
-      if (owner.copies(window, copy -> add(stored, copy))) {
-        unmatched.add(new Unmatched(owner.node(), stored.sorted()));
+      fingerprint = 0;
+      if (owner.copies(window, this::addFingerprints) && fingerprint != logged.fingerprint()) {
+        ExternalSorter stored = new ExternalSorter(scratch, budgetBytes / owners.size());
+        if (owner.copies(window, page -> sort(window, page, stored))) {
+          unmatched.add(new Unmatched(owner.node(), window, stored.sorted()));
+        }
       }
+    }
+    if (unmatched.isEmpty()) {
+      return;
+    }
+
+    ExternalSorter.Source sorted = logged.sorted();
+    for (byte[] row = sorted.next(); row != null; row = nextAfter(row, sorted)) {
+      for (Unmatched owner : unmatched) {
+        owner.expect(row);
+      }
+    }
+    for (Unmatched owner : unmatched) {
+      owner.reportBefore(null);
+    }
+  }
+
+  private CopyRow rowsOf(EventColumns page) {
+    rows.clear();
+    for (int row = 0; row < page.count(); row++) {
+      CopyRow.write(page, row, rows);
+    }
+    return new CopyRow().over(rows.array(), 0, rows.size());
+  }
+
+  private void addFingerprints(EventColumns page) {
+    for (CopyRow copy = rowsOf(page); copy.next(); ) {
+      fingerprint += LoggedCopies.fingerprintOf(copy);
     }
   }
 
   /** A full scratch folder must not be taken for damage in the archive that is being read. */
-  private static void add(ExternalSorter stored, Event copy) {
+  private void sort(long window, EventColumns page, ExternalSorter stored) {
     try {
-      stored.add(rowOf(copy));
+      for (CopyRow copy = rowsOf(page); copy.next(); ) {
+        stored.add(LoggedCopies.rowOf(window, copy));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Takes each of the logs' distinct copies whose {@code earliest} is in the window, in order. */
-  void expect(Event logged) throws IOException {
-    byte[] row = rowOf(logged);
-    for (Unmatched owner : unmatched) {
-      owner.reportBefore(row);
-      if (Arrays.equals(owner.first, row)) {
-        owner.advance();
-      } else {
-        report(owner.node, logged, "the logs have %s, which this owner did not store");
-      }
-    }
-  }
-
-  void finish() throws IOException {
-    for (Unmatched owner : unmatched) {
-      owner.reportBefore(null);
-    }
-    unmatched.clear();
-  }
-
-  private void report(String node, Event copy, String format) {
-    findings.difference(node, copy.key(), window, 0, format.formatted(Ndjson.record(copy).strip()));
-  }
-
-  private static byte[] rowOf(Event copy) {
-    return AuditReplay.write(copy, new SortKey()).toBytes();
+  /** The next row that differs from that one. */
+  private static byte @Nullable [] nextAfter(byte[] last, ExternalSorter.Source rows)
+      throws IOException {
+    byte[] next;
+    do {
+      next = rows.next();
+    } while (Arrays.equals(next, last));
+    return next;
   }
 
   /** One owner's distinct copies that the logs have not come to yet. */
   private final class Unmatched {
     private final String node;
+    private final long window;
     private final ExternalSorter.Source rest;
     private byte @Nullable [] first;
 
-    Unmatched(String node, ExternalSorter.Source rows) throws IOException {
+    Unmatched(String node, long window, ExternalSorter.Source rows) throws IOException {
       this.node = node;
+      this.window = window;
       rest = rows;
       first = rows.next();
     }
 
-    /** Null comes after all rows. */
-    void reportBefore(byte @Nullable [] row) throws IOException {
-      for (; first != null && (row == null || Arrays.compareUnsigned(first, row) < 0); advance()) {
-        report(
-            node,
-            AuditReplay.read(new SortKey.Fields(first)),
-            "stored %s, which the logs do not have");
+    void expect(byte[] logged) throws IOException {
+      reportBefore(logged);
+      if (Arrays.equals(first, logged)) {
+        first = nextAfter(logged, rest);
+      } else {
+        report(logged, "the logs have %s, which this owner did not store");
       }
     }
 
-    void advance() throws IOException {
-      byte[] last = first;
-      do {
-        first = rest.next();
-      } while (first != null && Arrays.equals(first, last));
+    /** Null comes after all rows. */
+    void reportBefore(byte @Nullable [] row) throws IOException {
+      while (first != null && (row == null || Arrays.compareUnsigned(first, row) < 0)) {
+        report(first, "stored %s, which the logs do not have");
+        first = nextAfter(first, rest);
+      }
+    }
+
+    private void report(byte[] row, String format) {
+      Event copy = CopyRow.attachedTo(row).toEvent();
+      findings.difference(
+          node, copy.key(), window, 0, format.formatted(lines.record(copy).strip()));
     }
   }
 }

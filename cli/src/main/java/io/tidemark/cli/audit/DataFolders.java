@@ -151,6 +151,11 @@ public final class DataFolders extends AuditSource {
     return requireNonNull(layout);
   }
 
+  @Override
+  String clusterId() {
+    return clusterId;
+  }
+
   /** The folders that were found, by node number. */
   public Map<Integer, Path> byNode() {
     return new TreeMap<>(byNode);
@@ -354,8 +359,8 @@ public final class DataFolders extends AuditSource {
   }
 
   @Override
-  LaneEntries openLane(int lane, long fromMicros, AuditFindings findings) throws IOException {
-    return new CommittedLane(this, lane, fromMicros, findings);
+  LaneEntries openLane(int lane, AuditFindings findings) throws IOException {
+    return new CommittedLane(this, lane, findings);
   }
 
   /** A node's history. The cold store is reached only if the node has left some of it there. */
@@ -372,7 +377,7 @@ public final class DataFolders extends AuditSource {
             key ->
                 new ColdStore(ObjectStores.at(url.get()), new Counters(), ColdHistory.CACHE_BYTES)
                     .enter(identity));
-    return Catalogs.in(store, new ClusterDescription(clusterId, layout(), losses)).behind(disk);
+    return Catalogs.on(disk, store, new ClusterDescription(clusterId, layout(), losses));
   }
 
   private void reportUnreadable(AuditFindings findings) {
@@ -392,6 +397,10 @@ public final class DataFolders extends AuditSource {
         findings.note("There is no data folder of " + name(node) + ".");
       }
     }
+  }
+
+  static boolean areIn(Path folder) throws IOException {
+    return !search(folder, SEARCH_DEPTH).isEmpty();
   }
 
   private static List<Path> search(Path folder, int depth) throws IOException {

@@ -1,110 +1,214 @@
 package io.tidemark.cli.audit;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
+import io.tidemark.event.Field;
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
-/** Reads one lane's saved copies, and checks that each entry keeps the promises before it. */
+/** Deals one lane's saved copies out, and checks that each entry keeps the promises before it. */
 final class LaneScan {
-  interface Sink {
-    void accept(int partition, List<Event> copies) throws IOException;
-  }
+  /**
+   * A step ends after so many bytes of entries, even if the lane has not come as far as the others.
+   */
+  private static final long STEP_BYTES = 8 << 20;
 
-  private final Layout layout;
   private final String name;
+  private final long countedFromMicros;
+  private final long maxUncertaintyMicros;
   private final LaneEntries entries;
+  private final WindowSpan wanted;
+  private final List<HistoryReplay.LaneWatcher> watchers;
   private final AuditFindings findings;
-  private long frontier = Micros.BEGINNING;
+
+  /** Null for a partition that is not replayed. */
+  private final @Nullable AuditReplay[] partitions;
+
+  private volatile long frontier = Micros.BEGINNING;
   private long committedFrontier = Micros.BEGINNING;
   private long reachMicros = Micros.BEGINNING;
+  private final LongAdder copies = new LongAdder();
 
-  LaneScan(Layout layout, String name, LaneEntries entries, AuditFindings findings) {
-    this.layout = layout;
-    this.name = name;
+  /** It takes the copies whose {@code earliest} is {@code wanted}. */
+  LaneScan(
+      Layout layout,
+      int lane,
+      LaneEntries entries,
+      WindowSpan wanted,
+      Map<Integer, AuditReplay> replays,
+      List<HistoryReplay.LaneWatcher> watchers,
+      AuditFindings findings) {
     this.entries = entries;
+    this.wanted = wanted;
+    this.watchers = watchers;
     this.findings = findings;
+    name = layout.cluster().name(lane);
+    countedFromMicros = layout.countedFrom(lane);
+    maxUncertaintyMicros = layout.settings().maxUncertaintyMicros();
+    partitions = new AuditReplay[layout.partitions()];
+    replays.forEach((partition, replay) -> partitions[partition] = replay);
   }
 
-  /**
-   * Gives the sink each partition's copies of an entry if all are sound, until the frontier reaches
-   * the end.
-   */
-  void run(long endMicros, Sink sink) throws IOException {
-    while (entries.hasNext() && frontier < endMicros) {
-      Optional<LaneEntry> entry = entries.next();
-      if (entry.isEmpty() && entries.skipAbsent()) {
+  /** Nothing that is still to be read is earlier. */
+  long frontier() {
+    return Math.max(frontier, countedFromMicros);
+  }
+
+  boolean isFinished() {
+    return !entries.hasNext() || frontier >= wanted.toMicros();
+  }
+
+  long copies() {
+    return copies.sum();
+  }
+
+  LaneExtent extent() {
+    return new LaneExtent(
+        entries.removedReachMicros(),
+        Math.max(countedFromMicros, entries.frontier()),
+        Math.max(countedFromMicros, committedFrontier));
+  }
+
+  /** Takes one step. Returns false if that was too short for the frontier to reach the target. */
+  boolean readTo(long targetMicros) throws IOException {
+    EntryDecoder decoder =
+        new EntryDecoder(
+            partition -> partition >= partitions.length || partitions[partition] != null);
+    for (long bytes = 0; !isFinished() && frontier() < targetMicros; ) {
+      if (bytes >= STEP_BYTES) {
+        return false;
+      }
+      Optional<StoredEntry> found = entries.next();
+      if (found.isEmpty() && entries.skipAbsent()) {
         continue;
       }
       try {
-        scan(entry.orElseThrow(() -> new MalformedException("No holder has it whole")), sink);
+        StoredEntry entry =
+            found.orElseThrow(() -> new MalformedException("No holder has it whole"));
+        bytes += entry.entry().sizeBytes();
+        for (HistoryReplay.LaneWatcher watcher : watchers) {
+          watcher.entry(entry);
+        }
+        scan(entry.entry(), decoder);
       } catch (MalformedException e) {
         damage("is lost: " + e.getMessage());
       }
     }
+    return true;
+  }
+
+  void finish() {
     entries.finish();
   }
 
-  long committedFrontier() {
-    return committedFrontier;
-  }
-
-  private void scan(LaneEntry entry, Sink sink) throws IOException {
-    for (Map.Entry<Integer, List<Event>> copies : EntryDecoder.byPartition(entry).entrySet()) {
-      copies.getValue().forEach(copy -> check(copy, copies.getKey()));
-      sink.accept(copies.getKey(), copies.getValue());
+  private void scan(LaneEntry entry, EntryDecoder decoder) throws IOException {
+    CopyRow copy = decoder.decode(entry);
+    for (int index = 0; copy.next(); index++) {
+      check(copy, decoder.partition(index));
     }
+    dealOut(copy.over(copy.bytes(), 0, copy.end()), decoder);
+
     if (entry.frontier() < frontier) {
       damage("takes the frontier back from %d to %d".formatted(frontier, entry.frontier()));
+    } else {
+      frontier = entry.frontier();
     }
     if (entry.reachMicros() < reachMicros) {
       damage(
           "claims a reach of %d, though an event starts at %d"
               .formatted(entry.reachMicros(), reachMicros));
     }
-    frontier = Math.max(frontier, entry.frontier());
     committedFrontier = entries.isCommitted() ? frontier : committedFrontier;
   }
 
-  private void check(Event copy, int partition) {
-    Stamp stamp = copy.stamp();
-    if (stamp == null
-        || stamp.uncertainty() < 0
-        || stamp.uncertainty() > layout.settings().maxUncertaintyMicros()
-        || stamp.earliest() <= Micros.BEGINNING
-        || stamp.earliest() >= Micros.NEVER) {
-      throw new MalformedException("An event has no valid stamp");
+  /** Neighbours of one partition go together. */
+  private void dealOut(CopyRow copy, EntryDecoder decoder) throws IOException {
+    int from = 0;
+    int partition = -1;
+    int taken = 0;
+    for (int index = 0; copy.next(); index++) {
+      int next = wanted.contains(copy.earliest()) ? decoder.partition(index) : -1;
+      if (next != partition) {
+        give(partition, copy.bytes(), from, copy.start());
+        from = copy.start();
+        partition = next;
+      }
+      taken += next < 0 ? 0 : 1;
     }
-    if (!isText(copy.key(), Character.MAX_VALUE)
-        || !isText(copy.id(), '~')
-        || (copy.device() != null && !isText(copy.device(), Character.MAX_VALUE))) {
-      throw new MalformedException("An event has a name with a character that no node takes");
-    }
-    if (layout.partitionOf(copy.key()) != partition) {
-      throw new MalformedException("Key " + copy.key() + " is in the wrong partition");
-    }
-    if (stamp.earliest() < frontier) {
-      damage(
-          "has event %s of key %s at %d, behind the frontier %d"
-              .formatted(copy.id(), copy.key(), stamp.earliest(), frontier));
-    }
-    reachMicros = Math.max(reachMicros, stamp.earliest());
+    give(partition, copy.bytes(), from, copy.end());
+    copies.add(taken);
   }
 
-  private static boolean isText(String text, char highest) {
-    for (int i = 0; i < text.length(); i++) {
-      char next = text.charAt(i);
-      if (Character.isISOControl(next) || next > highest || next == '\ufffd') {
-        return false;
+  private void give(int partition, byte[] rows, int from, int until) throws IOException {
+    if (partition >= 0) {
+      requireNonNull(partitions[partition]).add(rows, from, until);
+      for (HistoryReplay.LaneWatcher watcher : watchers) {
+        watcher.copies(rows, from, until);
       }
     }
-    return !text.isEmpty();
+  }
+
+  private void check(CopyRow copy, int partition) {
+    if (copy.widthMicros() > maxUncertaintyMicros) {
+      throw new MalformedException("An event has no valid stamp");
+    }
+    if (copy.keyAt() == copy.idAt() || copy.idAt() == copy.deviceAt() || !hasValidNames(copy)) {
+      throw new MalformedException("An event has a name with a character that no node takes");
+    }
+    long hash = KeyHash.hash(copy.bytes(), copy.keyAt(), copy.idAt() - copy.keyAt());
+    if (KeyHash.partition(hash, partitions.length) != partition) {
+      throw new MalformedException("Key " + copy.toEvent().key() + " is in the wrong partition");
+    }
+    if (copy.fieldsAt() < copy.end()) {
+      checkFields(new WireReader(copy.bytes(), copy.fieldsAt(), copy.end() - copy.fieldsAt()));
+    }
+    if (copy.earliest() < frontier) {
+      Event event = copy.toEvent();
+      damage(
+          "has event %s of key %s at %d, behind the frontier %d"
+              .formatted(event.id(), event.key(), copy.earliest(), frontier));
+    }
+    reachMicros = Math.max(reachMicros, copy.earliest());
+  }
+
+  private static void checkFields(WireReader in) {
+    while (in.remaining() > 0) {
+      int tag = in.below(3 + Field.MAX_TEXT_BYTES);
+      if (tag == 0 && in.remaining() == 0) {
+        throw new MalformedException("An event's fields end with an absent one");
+      } else if (tag == 1) {
+        in.zigzag();
+      }
+      in.skip(Math.max(0, tag - 2));
+    }
+  }
+
+  private static boolean hasValidNames(CopyRow copy) {
+    return isPrintableAscii(copy.bytes(), copy.keyAt(), copy.fieldsAt())
+        || (isPrintableAscii(copy.bytes(), copy.idAt(), copy.deviceAt())
+            && copy.text(copy.keyAt(), copy.fieldsAt())
+                .chars()
+                .noneMatch(one -> Character.isISOControl(one) || one == 0xFFFD));
+  }
+
+  private static boolean isPrintableAscii(byte[] bytes, int from, int until) {
+    int outside = 0;
+    for (int i = from; i < until; i++) {
+      outside |= (bytes[i] - ' ') | ('~' - bytes[i]);
+    }
+    return outside >= 0;
   }
 
   private void damage(String what) {

@@ -23,17 +23,22 @@ final class MissingFinals {
 
   private final AuditSource source;
   private final int partition;
-  private final long frontier;
+
   private final LongSupplier clockMicros;
   private final List<StoredFinals> owners;
   private final AuditFindings findings;
   private final long lagMicros;
 
   /** Nodes give up earlier windows that none of them has, whatever their {@code keep} is now. */
-  private final long recomputableFromMicros;
+  private long recomputableFromMicros;
+
+  private long frontier;
 
   /** The logs that were read have every event before this that will ever count, and no other. */
   private long decidedBeforeMicros;
+
+  /** No lane that has not been read is counted before this. */
+  private long unreadFromMicros = Micros.NEVER;
 
   private List<StoredFinals> latestLook = List.of();
   private long firstMicros;
@@ -43,14 +48,12 @@ final class MissingFinals {
   MissingFinals(
       AuditSource source,
       int partition,
-      LaneExtent logs,
       LongSupplier clockMicros,
       List<StoredFinals> owners,
       AuditFindings findings) {
     this.source = source;
     this.partition = partition;
-    frontier = logs.frontier();
-    decidedBeforeMicros = logs.committedFrontier();
+
     this.clockMicros = clockMicros;
     this.owners = owners;
     this.findings = findings;
@@ -59,11 +62,17 @@ final class MissingFinals {
         settings.maxUncertaintyMicros()
             + settings.withinMicros()
             + settings.paced(USUAL_LAG_MICROS);
+  }
+
+  /** Takes how far the logs have been read. */
+  void goBy(LaneExtent logs) {
+    frontier = logs.frontier();
+    decidedBeforeMicros = logs.committedFrontier();
     long removedReachMicros = logs.removedReachMicros();
     recomputableFromMicros =
         removedReachMicros == Micros.BEGINNING
             ? Micros.BEGINNING
-            : new InfluenceBounds(settings).recomputableFrom(removedReachMicros);
+            : new InfluenceBounds(source.layout().settings()).recomputableFrom(removedReachMicros);
   }
 
   /**
@@ -82,7 +91,7 @@ final class MissingFinals {
     }
     long reachMicros =
         new WindowSpan(window, window).deciding(source.layout().settings()).toMicros();
-    return reachMicros <= decidedBeforeMicros ? latestLook : List.of();
+    return reachMicros <= Math.min(decidedBeforeMicros, unreadFromMicros) ? latestLook : List.of();
   }
 
   private boolean isInLatestLook(long window) {
@@ -156,7 +165,7 @@ final class MissingFinals {
         if (lane >= source.layout().cluster().size()
             || source.layout().countedFrom(lane) == Micros.NEVER) {
           // It has not been read, and may have joined since.
-          decidedBeforeMicros = Math.min(decidedBeforeMicros, now.layout().countedFrom(lane));
+          unreadFromMicros = Math.min(unreadFromMicros, now.layout().countedFrom(lane));
         }
       }
     } catch (IOException e) {
@@ -164,7 +173,7 @@ final class MissingFinals {
     }
   }
 
-  private void closeLatestLook() throws IOException {
+  void closeLatestLook() throws IOException {
     for (StoredFinals owner : latestLook) {
       owner.close();
     }

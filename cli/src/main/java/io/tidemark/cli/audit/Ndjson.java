@@ -6,12 +6,18 @@ import io.tidemark.event.Kind;
 import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.Totals;
+import java.util.Map;
+import java.util.function.Function;
 
 /** The lines that {@code reference/results.py} reads and writes, down to its spacing. */
 final class Ndjson {
-  private Ndjson() {}
+  private final Function<Event, Map<String, Object>> fieldsOf;
 
-  static String record(Event copy) {
+  Ndjson(Function<Event, Map<String, Object>> fieldsOf) {
+    this.fieldsOf = fieldsOf;
+  }
+
+  String record(Event copy) {
     return "{\"id\": "
         + quote(copy.id())
         + ", \"key\": "
@@ -20,6 +26,7 @@ final class Ndjson {
             ? ", \"kind\": \"signal\""
             : ", \"kind\": \"authorization\", \"amount\": " + copy.amount())
         + (copy.device() == null ? "" : ", \"device\": " + quote(copy.device()))
+        + fields(copy)
         + ", \"earliest\": "
         + copy.savedStamp().earliest()
         + ", \"latest\": "
@@ -51,6 +58,20 @@ final class Ndjson {
         + ", \"possible\": "
         + pairs.possible()
         + "}}\n";
+  }
+
+  private String fields(Event copy) {
+    StringBuilder members = new StringBuilder();
+    fieldsOf
+        .apply(copy)
+        .forEach(
+            (name, value) ->
+                members
+                    .append(", ")
+                    .append(quote(name))
+                    .append(": ")
+                    .append(value instanceof String text ? quote(text) : value));
+    return members.toString();
   }
 
   private static String quote(String text) {

@@ -9,38 +9,53 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 
-/** Runs numbered jobs on several cores, and says now and then how many are done. */
-record ParallelJobs(int threads, Consumer<String> progress) {
-  private static final long SECONDS_BETWEEN_LINES = 2;
+/** Runs numbered jobs on several cores, and says now and then how far the work has come. */
+final class ParallelJobs implements AutoCloseable {
+  private static final long NANOS_BETWEEN_LINES = TimeUnit.SECONDS.toNanos(2);
+  private static final long LEAST_HEAP_BYTES_PER_THREAD = 48 << 20;
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  static final int THREADS =
+      (int)
+          Math.max(
+              1,
+              Math.min(
+                  Runtime.getRuntime().availableProcessors(),
+                  HEAP_BYTES / LEAST_HEAP_BYTES_PER_THREAD));
+
+  /** What one job may hold. */
+  static final long BUDGET_BYTES = Math.min(512 << 20, HEAP_BYTES / 4 / THREADS);
 
   interface Job<T> {
     T run(int number) throws IOException;
   }
 
-  /**
-   * @param doing such as "Read %d of %d lanes"
-   */
-  <T> List<T> run(int count, String doing, Supplier<String> sofar, Job<T> job) throws IOException {
-    ExecutorService pool = Executors.newFixedThreadPool(threads);
+  private final ExecutorService pool = Executors.newFixedThreadPool(THREADS);
+  private final Runnable sayProgress;
+  private long lineAtNanos = System.nanoTime() + NANOS_BETWEEN_LINES;
+
+  ParallelJobs(Runnable sayProgress) {
+    this.sayProgress = sayProgress;
+  }
+
+  <T> List<T> run(int count, Job<T> job) throws IOException {
+    List<Future<T>> futures =
+        IntStream.range(0, count).mapToObj(i -> pool.submit(() -> job.run(i))).toList();
     try {
-      List<Future<T>> futures =
-          IntStream.range(0, count).mapToObj(i -> pool.submit(() -> job.run(i))).toList();
-      pool.shutdown();
-      boolean finished;
-      do {
-        finished = pool.awaitTermination(SECONDS_BETWEEN_LINES, TimeUnit.SECONDS);
-        progress.accept(
-            doing.formatted(futures.stream().filter(Future::isDone).count(), count)
-                + ": "
-                + sofar.get());
-      } while (!finished);
       List<T> results = new ArrayList<>();
-      for (Future<T> future : futures) {
-        results.add(future.get());
+      while (results.size() < count) {
+        try {
+          results.add(
+              futures
+                  .get(results.size())
+                  .get(lineAtNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+        } catch (TimeoutException e) {
+          lineAtNanos = System.nanoTime() + NANOS_BETWEEN_LINES;
+          sayProgress.run();
+        }
       }
       return results;
     } catch (ExecutionException e) {
@@ -48,8 +63,11 @@ record ParallelJobs(int threads, Consumer<String> progress) {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("The audit was interrupted.");
-    } finally {
-      pool.shutdownNow();
     }
+  }
+
+  @Override
+  public void close() {
+    pool.shutdownNow();
   }
 }

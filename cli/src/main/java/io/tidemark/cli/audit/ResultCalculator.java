@@ -5,33 +5,47 @@ import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
-import io.tidemark.time.Stamp;
 import java.math.BigInteger;
-import java.util.Optional;
 
 /** One key's result in one window, straight from the contract's definitions. */
 final class ResultCalculator {
-  private final Settings settings;
-  private final String key;
+  /** It is exact however large. */
+  private static final class Sum {
+    private BigInteger carried = BigInteger.ZERO;
+    private long cents;
+
+    void add(long amount) {
+      try {
+        cents = Math.addExact(cents, amount);
+      } catch (ArithmeticException tooLarge) {
+        carried = exact();
+        cents = amount;
+      }
+    }
+
+    BigInteger exact() {
+      return carried.add(BigInteger.valueOf(cents));
+    }
+  }
+
   private final long window;
-  private boolean touched;
+  private final long endMicros;
+  private final Sum sum = new Sum();
+  private final Sum sumLow = new Sum();
+  private final Sum sumHigh = new Sum();
   private long count;
-  private BigInteger sum = BigInteger.ZERO;
-  private BigInteger sumLow = BigInteger.ZERO;
-  private BigInteger sumHigh = BigInteger.ZERO;
   private long signalsFiled;
   private long certain;
   private long likely;
   private long possible;
 
-  ResultCalculator(Settings settings, String key, long window) {
-    this.settings = settings;
-    this.key = key;
+  ResultCalculator(Settings settings, long window) {
     this.window = window;
+    endMicros = window + settings.windowMicros();
   }
 
-  boolean isFor(String otherKey, long otherWindow) {
-    return window == otherWindow && key.equals(otherKey);
+  long window() {
+    return window;
   }
 
   void addPairs(long moreCertain, long moreLikely, long morePossible) {
@@ -40,41 +54,34 @@ final class ResultCalculator {
     possible += morePossible;
   }
 
-  /** Takes a counted event in or near the window. */
-  void add(boolean signal, long amount, Stamp stamp) {
-    long end = window + settings.windowMicros();
-    boolean touches = stamp.earliest() < end && stamp.latest() >= window;
-    boolean filed = midpointMicros(stamp) >= window && midpointMicros(stamp) < end;
-    touched |= touches;
+  /** Takes a counted event whose stamp touches the window. */
+  void add(boolean signal, long amount, long earliest, long latest) {
+    long midpoint = midpointMicros(earliest, latest);
+    boolean filed = midpoint >= window && midpoint < endMicros;
     if (signal) {
       signalsFiled += filed ? 1 : 0;
       return;
     }
     if (filed) {
       count++;
-      sum = sum.add(BigInteger.valueOf(amount));
+      sum.add(amount);
     }
-    if (touches) {
-      boolean inside = stamp.earliest() >= window && stamp.latest() < end;
-      sumLow = sumLow.add(BigInteger.valueOf(inside ? amount : Math.min(amount, 0)));
-      sumHigh = sumHigh.add(BigInteger.valueOf(inside ? amount : Math.max(amount, 0)));
-    }
+    boolean inside = earliest >= window && latest < endMicros;
+    sumLow.add(inside ? amount : Math.min(amount, 0));
+    sumHigh.add(inside ? amount : Math.max(amount, 0));
   }
 
-  /** Empty if no event touches the window. The digest is the owners' own, and is left at 0. */
-  Optional<Result> finish() {
-    return touched
-        ? Optional.of(
-            new Result(
-                key,
-                window,
-                Stage.FINAL,
-                Totals.of(count, sum, sumLow, sumHigh, signalsFiled),
-                new PairCounts(certain, likely, possible, 0)))
-        : Optional.empty();
+  /** The digest is the owners' own, and is left at 0. */
+  Result finish(String key) {
+    return new Result(
+        key,
+        window,
+        Stage.FINAL,
+        Totals.of(count, sum.exact(), sumLow.exact(), sumHigh.exact(), signalsFiled),
+        new PairCounts(certain, likely, possible, 0));
   }
 
-  static long midpointMicros(Stamp stamp) {
-    return Math.floorDiv(stamp.earliest() + stamp.latest(), 2);
+  static long midpointMicros(long earliest, long latest) {
+    return (earliest + latest) >> 1;
   }
 }

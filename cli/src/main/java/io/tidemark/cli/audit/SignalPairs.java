@@ -1,149 +1,220 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.cluster.Settings;
-import io.tidemark.sort.SpillFile;
-import io.tidemark.time.Stamp;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
-/** Counts the pairs among some events, by window, straight from the contract's definitions. */
+/** Counts the pairs among the events of one key, or of one key and device. */
 final class SignalPairs {
   /** What a stamp takes while its pairs are counted. */
-  static final int STAMP_BYTES = 64;
+  static final int STAMP_BYTES = 96;
 
-  /** The pairs of one window's authorizations. */
-  static final class Counts {
-    long certain;
-    long likely;
-    long possible;
+  /** With so few of either kind, each is simply held against each. */
+  private static final int FEW = 12;
+
+  /** Gets some of the pairs of the authorization with that midpoint. */
+  interface Sink {
+    void add(long midpointMicros, long certain, long likely, long possible);
   }
 
-  private final Settings settings;
-  private final Path scratch;
+  private final long withinMicros;
   private final int stampsAtOnce;
-  private final List<Stamp> authorizations = new ArrayList<>();
-  private final List<Stamp> signals = new ArrayList<>();
-  private final Map<Long, Counts> byWindow = new TreeMap<>();
+  private final Sink sink;
+  private final Stamps authorizations = new Stamps();
+  private final Stamps signals = new Stamps();
 
-  /** The authorizations that are not in the list, in slices. Each signal is held against all. */
-  private @Nullable SpillFile spilled;
+  /** Full slices of stamps. Each of one kind is held against each of the other. */
+  private final Spool moreAuthorizations;
 
-  SignalPairs(Settings settings, Path scratch, int stampsAtOnce) {
-    this.settings = settings;
-    this.scratch = scratch;
+  private final Spool moreSignals;
+  private boolean hasSpilled;
+
+  SignalPairs(Settings settings, Path scratch, int stampsAtOnce, Sink sink) {
     this.stampsAtOnce = stampsAtOnce;
+    this.sink = sink;
+    withinMicros = settings.withinMicros();
+    moreAuthorizations = new Spool(scratch);
+    moreSignals = new Spool(scratch);
   }
 
-  /** The authorizations must come first. */
-  void add(boolean signal, Stamp stamp) throws IOException {
-    if (signal && signals.size() == stampsAtOnce) {
-      countPairs();
-    } else if (!signal && authorizations.size() == stampsAtOnce) {
-      spill();
+  void add(boolean signal, long earliest, long latest) throws IOException {
+    Stamps stamps = signal ? signals : authorizations;
+    if (stamps.size() == stampsAtOnce) {
+      stamps.moveTo(signal ? moreSignals : moreAuthorizations);
+      hasSpilled = true;
     }
-    (signal ? signals : authorizations).add(stamp);
+    stamps.earliest.add(earliest);
+    stamps.latest.add(latest);
   }
 
-  Map<Long, Counts> finish() throws IOException {
-    countPairs();
-    if (spilled != null) {
-      spilled.close();
+  /** Counts the pairs of the events that were added, and forgets those. */
+  void finish() throws IOException {
+    if (hasSpilled) {
+      countSpilled();
+    } else {
+      count(authorizations, signals);
     }
-    return byWindow;
-  }
-
-  private void spill() throws IOException {
-    ByteBuffer slice = ByteBuffer.allocate(2 * Long.BYTES * authorizations.size());
-    authorizations.forEach(stamp -> slice.putLong(stamp.earliest()).putLong(stamp.latest()));
     authorizations.clear();
-    spilled = spilled == null ? new SpillFile(scratch) : spilled;
-    spilled.write(slice.array(), 0, slice.position());
+    signals.clear();
   }
 
-  /** Counts the pairs of the signals in the list, and forgets those. */
-  private void countPairs() throws IOException {
-    if (!authorizations.isEmpty() && !signals.isEmpty()) {
-      long[] earliests = sorted(Stamp::earliest);
-      long[] latests = sorted(Stamp::latest);
-      long[] midpoints = sorted(ResultCalculator::midpointMicros);
-      signals.sort(Comparator.comparingLong(Stamp::latest));
-      countPairs(authorizations, earliests, latests, midpoints);
-      if (spilled != null) {
-        // A spill file can be read only once.
-        SpillFile again = new SpillFile(scratch);
-        for (byte[] bytes = spilled.read(); bytes != null; bytes = spilled.read()) {
-          again.write(bytes, 0, bytes.length);
-          List<Stamp> slice = new ArrayList<>();
-          for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
-            slice.add(new Stamp(in.getLong(), in.getLong()));
-          }
-          countPairs(slice, earliests, latests, midpoints);
-        }
-        spilled = again;
-      }
+  private void countSpilled() throws IOException {
+    authorizations.moveTo(moreAuthorizations);
+    signals.moveTo(moreSignals);
+    moreAuthorizations.forEach(
+        (block, length) -> {
+          authorizations.read(block, length);
+          moreSignals.forEach(
+              (other, otherLength) -> count(authorizations, signals.read(other, otherLength)));
+        });
+    moreAuthorizations.clear();
+    moreSignals.clear();
+    hasSpilled = false;
+  }
+
+  private void count(Stamps a, Stamps s) {
+    if (Math.min(a.size(), s.size()) <= FEW) {
+      countEachPair(a, s);
+    } else {
+      countLikelyAndPossible(a, s);
+      countCertain(a.noWiderThan(2 * withinMicros), s.noWiderThan(2 * withinMicros));
     }
-    signals.clear();
+  }
+
+  /** The contract's definitions, word for word. */
+  private void countEachPair(Stamps a, Stamps s) {
+    for (int i = 0; i < a.size(); i++) {
+      int certain = 0;
+      int likely = 0;
+      int possible = 0;
+      for (int j = 0; j < s.size(); j++) {
+        certain +=
+            Math.max(s.latest(j) - a.earliest(i), a.latest(i) - s.earliest(j)) <= withinMicros
+                ? 1
+                : 0;
+        likely += Math.abs(a.midpoint(i) - s.midpoint(j)) <= withinMicros ? 1 : 0;
+        possible +=
+            Math.max(s.earliest(j) - a.latest(i), a.earliest(i) - s.latest(j)) <= withinMicros
+                ? 1
+                : 0;
+      }
+      sink.add(a.midpoint(i), certain, likely, possible);
+    }
+  }
+
+  private void countLikelyAndPossible(Stamps a, Stamps s) {
+    long[] earliests = s.earliest.toLongArray();
+    long[] latests = s.latest.toLongArray();
+    long[] midpoints = new long[s.size()];
+    Arrays.setAll(midpoints, s::midpoint);
+    Arrays.sort(earliests);
+    Arrays.sort(latests);
+    Arrays.sort(midpoints);
+    for (int i = 0; i < a.size(); i++) {
+      long midpoint = a.midpoint(i);
+      int likely =
+          below(midpoints, midpoint + withinMicros + 1) - below(midpoints, midpoint - withinMicros);
+      // All that start early enough, less those that are over too early.
+      int possible =
+          below(earliests, a.latest(i) + withinMicros + 1)
+              - below(latests, a.earliest(i) - withinMicros);
+      sink.add(midpoint, 0, likely, possible);
+    }
   }
 
   /**
    * A certain signal lies wholly inside {@code [a.latest - within, a.earliest + within]}. Signals
    * enter a Fenwick tree as the upper edge passes their end, each at the rank of its start.
    */
-  private void countPairs(List<Stamp> slice, long[] earliests, long[] latests, long[] midpoints) {
-    long within = settings.withinMicros();
-    slice.sort(Comparator.comparingLong(Stamp::earliest));
-    int[] tree = new int[earliests.length + 1];
-    int entered = 0;
-    for (Stamp a : slice) {
-      long midpoint = ResultCalculator.midpointMicros(a);
-      Counts counts = byWindow.computeIfAbsent(settings.windowOf(midpoint), window -> new Counts());
-      for (; entered < latests.length && latests[entered] <= a.earliest() + within; entered++) {
-        for (int i = below(earliests, signals.get(entered).earliest()) + 1;
-            i < tree.length;
-            i += i & -i) {
-          tree[i]++;
+  private void countCertain(Stamps a, Stamps s) {
+    long[] earliests = s.earliest.toLongArray();
+    Arrays.sort(earliests);
+    LongArrays.quickSort(a.earliest.elements(), a.latest.elements(), 0, a.size());
+    LongArrays.quickSort(s.latest.elements(), s.earliest.elements(), 0, s.size());
+    int[] tree = new int[s.size() + 1];
+    for (int i = 0, entered = 0; i < a.size(); i++) {
+      for (; entered < s.size() && s.latest(entered) <= a.earliest(i) + withinMicros; entered++) {
+        for (int at = below(earliests, s.earliest(entered)) + 1; at < tree.length; at += at & -at) {
+          tree[at]++;
         }
       }
-      counts.certain += entered;
-      for (int i = below(earliests, a.latest() - within); i > 0; i -= i & -i) {
-        counts.certain -= tree[i];
+      int certain = entered;
+      for (int at = below(earliests, a.latest(i) - withinMicros); at > 0; at -= at & -at) {
+        certain -= tree[at];
       }
-      counts.likely +=
-          below(midpoints, midpoint + within + 1) - below(midpoints, midpoint - within);
-      // All that start early enough, less those that are over too early.
-      counts.possible +=
-          below(earliests, a.latest() + within + 1) - below(latests, a.earliest() - within);
+      sink.add(a.midpoint(i), certain, 0, 0);
     }
   }
 
-  private long[] sorted(ToLongFunction<Stamp> time) {
-    long[] times = new long[signals.size()];
-    Arrays.setAll(times, i -> time.applyAsLong(signals.get(i)));
-    Arrays.sort(times);
-    return times;
-  }
-
-  /** How many of the sorted times are below the limit. */
+  /**
+   * How many of the sorted times are below the limit. A branch would be mispredicted at each step.
+   */
   private static int below(long[] times, long limitMicros) {
     int low = 0;
-    int high = times.length;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (times[middle] < limitMicros) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    for (int left = times.length; left > 0; left >>= 1) {
+      int step = (left + 1) >> 1;
+      low += step & (int) ((times[low + step - 1] - limitMicros) >> 63);
     }
     return low;
+  }
+
+  private static final class Stamps {
+    private final LongArrayList earliest = new LongArrayList();
+    private final LongArrayList latest = new LongArrayList();
+
+    int size() {
+      return earliest.size();
+    }
+
+    long earliest(int index) {
+      return earliest.elements()[index];
+    }
+
+    long latest(int index) {
+      return latest.elements()[index];
+    }
+
+    long midpoint(int index) {
+      return ResultCalculator.midpointMicros(earliest(index), latest(index));
+    }
+
+    Stamps noWiderThan(long micros) {
+      Stamps narrow = new Stamps();
+      for (int i = 0; i < size(); i++) {
+        if (latest(i) - earliest(i) <= micros) {
+          narrow.earliest.add(earliest(i));
+          narrow.latest.add(latest(i));
+        }
+      }
+      return narrow;
+    }
+
+    void moveTo(Spool spool) throws IOException {
+      WireWriter out = new WireWriter(2 * Long.BYTES * size());
+      for (int i = 0; i < size(); i++) {
+        out.int64(earliest(i)).int64(latest(i));
+      }
+      spool.add(out.array(), 0, out.size());
+      clear();
+    }
+
+    Stamps read(byte[] block, int length) {
+      clear();
+      for (WireReader in = new WireReader(block, 0, length); in.remaining() > 0; ) {
+        earliest.add(in.int64());
+        latest.add(in.int64());
+      }
+      return this;
+    }
+
+    void clear() {
+      earliest.clear();
+      latest.clear();
+    }
   }
 }

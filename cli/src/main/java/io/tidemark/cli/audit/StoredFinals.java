@@ -1,6 +1,7 @@
 package io.tidemark.cli.audit;
 
-import io.tidemark.event.Event;
+import io.tidemark.batch.EventColumns;
+import io.tidemark.history.Ranges;
 import io.tidemark.owner.answers.KeyOrder;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.result.Result;
@@ -69,7 +70,7 @@ final class StoredFinals implements Closeable {
   }
 
   /** As {@link ArchiveReader#copies}, and false if the copies can't be read. */
-  boolean copies(long window, Consumer<Event> visitor) {
+  boolean copies(long window, Consumer<EventColumns> visitor) {
     try {
       return archive.copies(window, visitor);
     } catch (IOException | MalformedException e) {
@@ -88,9 +89,10 @@ final class StoredFinals implements Closeable {
     return keepMicros > 0 && window < nowMicros - keepMicros;
   }
 
-  /** Checks every checksum, those of the events that are stored with the finals too. */
-  void verify() {
+  /** Checks every checksum outside these windows, those of the stored events too. */
+  void verifyExcept(Ranges windows) {
     try {
+      archive.leaveOut(windows);
       archive.damage().forEach(this::damaged);
     } catch (IOException e) {
       damaged(e);

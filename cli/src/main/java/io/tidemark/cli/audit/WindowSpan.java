@@ -28,4 +28,11 @@ public record WindowSpan(long fromMicros, long toMicros) {
         + 2 * settings.maxUncertaintyMicros()
         + settings.withinMicros();
   }
+
+  /**
+   * No later event can affect a window that starts before this, once all lanes have that frontier.
+   */
+  static long decidedBy(long frontier, Settings settings) {
+    return settings.windowOf(frontier - new WindowSpan(0, 0).deciding(settings).toMicros()) + 1;
+  }
 }

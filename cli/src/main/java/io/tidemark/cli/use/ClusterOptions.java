@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The options that say which cluster to use, and whether to print for people or for scripts. */
-final class ClusterOptions {
+public final class ClusterOptions {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
@@ -42,7 +42,7 @@ final class ClusterOptions {
   private @Nullable Path authority;
 
   @Option(names = "--json", description = "Prints JSON, one object to a line.")
-  boolean json;
+  public boolean json;
 
   ClusterAccess access() {
     SSLContext tls = authority == null ? null : Credentials.trusting(authority);
@@ -60,7 +60,7 @@ final class ClusterOptions {
   }
 
   /** Empty if the cluster was named by its address. */
-  Optional<Path> dir() {
+  public Optional<Path> dir() {
     return Optional.ofNullable(dir);
   }
 
@@ -69,7 +69,11 @@ final class ClusterOptions {
     return Optional.ofNullable(authority);
   }
 
-  NodeHttp connect() {
+  public boolean hasUrl() {
+    return urls != null;
+  }
+
+  public NodeHttp connect() {
     return new NodeHttp(access());
   }
 

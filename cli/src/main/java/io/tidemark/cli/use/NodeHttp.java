@@ -1,5 +1,7 @@
 package io.tidemark.cli.use;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.result.Status;
@@ -8,6 +10,7 @@ import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -19,7 +22,7 @@ import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /** Reads over HTTP from whichever node answers, and stays with that one. */
-final class NodeHttp {
+public final class NodeHttp {
   /** A node's answer to a call that no other node would answer differently. */
   static final class Refused extends IllegalArgumentException {
     final int status;
@@ -37,9 +40,15 @@ final class NodeHttp {
   /** An answer's body, with its headers. */
   static final class Body extends BufferedReader {
     private final HttpURLConnection request;
+    private final InputStream bytes;
 
     private Body(HttpURLConnection request) throws IOException {
-      super(new InputStreamReader(new WholeStream(request), StandardCharsets.UTF_8));
+      this(request, new WholeStream(request));
+    }
+
+    private Body(HttpURLConnection request, InputStream bytes) {
+      super(new InputStreamReader(bytes, StandardCharsets.UTF_8));
+      this.bytes = bytes;
       this.request = request;
     }
 
@@ -95,6 +104,24 @@ final class NodeHttp {
     }
   }
 
+  /** For an answer that is no text. */
+  public byte[] bytes(String path, long waitMicros) throws IOException {
+    try (Body body = open(path, waitMicros, Map.of())) {
+      int length = body.request.getContentLength();
+      if (length < 0) {
+        return body.bytes.readAllBytes();
+      }
+      byte[] all = new byte[length];
+      body.bytes.readNBytes(all, 0, length);
+      return all;
+    }
+  }
+
+  /** Whether a call failed because its token is at its share of the node. */
+  public static boolean isOverloaded(Exception failure) {
+    return failure instanceof Refused refused && refused.status == 429;
+  }
+
   /** For a call that has no body, and does no harm if it is made twice. */
   JsonNode post(String path) throws IOException {
     try (BufferedReader body = open("POST", path, 0, Map.of(), null)) {
@@ -121,6 +148,7 @@ final class NodeHttp {
       Map<String, String> headers,
       byte @Nullable [] body) {
     String first = null;
+    IOException last = null;
     for (int tried = 0; tried < access.urls().size(); tried++, moveOn()) {
       String url = access.urls().get(current);
       try {
@@ -132,14 +160,19 @@ final class NodeHttp {
         }
         return read(request);
       } catch (IOException e) {
+        last = e;
         first = first != null ? first : url + ": " + e.getMessage();
       }
     }
-    throw new SetupException("No node could answer. Is the cluster running? " + first);
+    throw new SetupException(
+        "No node could answer. Is the cluster running? " + first, requireNonNull(last));
   }
 
   /** Reads from that node alone. */
-  NodeHttp only(String url) {
+  public NodeHttp only(String url) {
+    if (access.urls().get(current).startsWith("https:") && !url.startsWith("https:")) {
+      throw new SetupException(url + " has no TLS, so the token is not sent there.");
+    }
     return new NodeHttp(new ClusterAccess(List.of(url), access.token(), access.tls()));
   }
 

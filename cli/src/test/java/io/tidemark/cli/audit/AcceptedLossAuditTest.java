@@ -51,6 +51,8 @@ class AcceptedLossAuditTest {
     long savedFromMicros = cluster.world.nowMicros();
     cluster.world.runFor(20 * SECOND);
     lose(cluster, owners);
+    Checkpoint checkpoint = cluster.checkpoint(folder);
+    assertThat(cluster.prepareAudit(folder).checkpoint(checkpoint).run().findings()).isEmpty();
 
     assertPassesAndNames(cluster.audit(folder), savedFromMicros);
   }
@@ -66,7 +68,7 @@ class AcceptedLossAuditTest {
     return Set.copyOf(IntStream.of(nodes).boxed().toList());
   }
 
-  private static void lose(BusyCluster cluster, Set<Integer> lost) {
+  static void lose(BusyCluster cluster, Set<Integer> lost) {
     cluster.idle.addAll(setOf(cluster.world.layout().members()));
     lost.forEach(node -> cluster.world.machine(node).crash());
     lost.forEach(node -> cluster.world.machine(node).disk().wipe());

@@ -4,14 +4,17 @@ import static io.tidemark.time.Micros.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.ColdUrl;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
+import io.tidemark.host.ObjectStore;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
+import io.tidemark.server.cold.ObjectStores;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import java.io.IOException;
@@ -23,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -153,6 +157,25 @@ final class BusyCluster {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Copies the cold store's objects into a folder, and returns that as a store. */
+  ObjectStore exportStore(Path folder) throws IOException {
+    for (var object : world.store().objects().entrySet()) {
+      Files.createDirectories(folder.resolve(object.getKey()).getParent());
+      Files.write(folder.resolve(object.getKey()), object.getValue());
+    }
+    return ObjectStores.at(ColdUrl.parse("file:" + folder));
+  }
+
+  /** It has been through its text. */
+  Checkpoint checkpoint(Path folder) throws IOException {
+    export(folder);
+    AuditFindings findings = new AuditFindings();
+    Optional<Checkpoint> made =
+        new CheckpointMaker(DataFolders.find(List.of(folder)), findings).make();
+    assertThat(findings.report(0, 0, 0, 0, List.of()).findings()).isEmpty();
+    return Checkpoint.parse(made.orElseThrow().toText());
   }
 
   AuditReport audit(Path folder) throws IOException {

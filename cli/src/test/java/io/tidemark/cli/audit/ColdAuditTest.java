@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -48,10 +49,7 @@ class ColdAuditTest {
     cluster.world.runFor(100 * SECOND);
     cluster.idle.addAll(List.of(0, 1, 2));
     cluster.world.runFor(25 * SECOND);
-    for (var object : cluster.world.store().objects().entrySet()) {
-      Files.createDirectories(store.resolve(object.getKey()).getParent());
-      Files.write(store.resolve(object.getKey()), object.getValue());
-    }
+    cluster.exportStore(store);
     whole = audit(WindowSpan.ALL, AuditPart.WHOLE);
   }
 
@@ -127,6 +125,16 @@ class ColdAuditTest {
       assertThat(parts.stream().mapToLong(AuditReport::finalsCompared).sum())
           .isEqualTo(whole.finalsCompared());
     }
+  }
+
+  @Test
+  void manyRoundsGiveWhatOneDoes() throws IOException {
+    var history =
+        ColdHistory.find(ObjectStores.at(ColdUrl.parse("file:" + store)), OptionalInt.empty());
+    AtomicInteger rounds = new AtomicInteger();
+    assertThat(new Audit(history).inShortRounds().beforeRounds(rounds::incrementAndGet).run())
+        .isEqualTo(whole);
+    assertThat(rounds.get()).isGreaterThan(2 * history.layout().partitions());
   }
 
   @Test

@@ -27,14 +27,22 @@ class EntryDecoderTest {
       Map<Integer, List<Event>> written = new TreeMap<>();
       for (int i = 0; i < count; i++) {
         int partition = random.nextBoolean() ? 7 : random.nextInt(40);
-        Event event = anyEvent();
-        content.events().add(partition, event.withFields(i % 50 == 9 ? List.of("EUR") : List.of()));
+        Event event = anyEvent().withFields(i % 50 == 9 ? List.of("EUR") : List.of());
+        content.events().add(partition, event);
         written.computeIfAbsent(partition, first -> new ArrayList<>()).add(event);
       }
       written.values().forEach(events -> events.sort(Comparator.comparing(Event::kind)));
       LaneEntry entry = new LaneEntry(content.writeTo(LaneEntry.header(0, 0, 0)).toBytes());
 
-      assertThat(EntryDecoder.byPartition(entry)).isEqualTo(written);
+      EntryDecoder decoder = new EntryDecoder(partition -> partition != 3);
+      Map<Integer, List<Event>> read = new TreeMap<>();
+      CopyRow copy = decoder.decode(entry);
+      for (int index = 0; copy.next(); index++) {
+        read.computeIfAbsent(decoder.partition(index), first -> new ArrayList<>())
+            .add(copy.toEvent());
+      }
+      written.remove(3);
+      assertThat(read).isEqualTo(written);
     }
   }
 

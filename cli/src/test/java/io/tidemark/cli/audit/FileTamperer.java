@@ -40,7 +40,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Changes a node's journal or its finals, such that all their checksums are right. */
-final class FileTamperer {
+public final class FileTamperer {
   interface Change {
     /** May put other entries in this one's place, or none. */
     void copy(long term, LaneEntry entry, LaneLog to);
@@ -94,11 +94,7 @@ final class FileTamperer {
     for (SeriesId id : Catalog.list(real)) {
       if (id.kind() == SeriesKind.ARCHIVE) {
         altered += alterDigests(Catalog.open(real, id), Catalog.open(forged, id), real);
-        try (Stream<Path> files = Files.walk(folder.resolve(id.folder()))) {
-          for (Path file : files.filter(Files::isRegularFile).toList()) {
-            Files.delete(file);
-          }
-        }
+        deleteFiles(folder.resolve(id.folder()));
       }
     }
     export(forged, folder);
@@ -167,7 +163,15 @@ final class FileTamperer {
     return in;
   }
 
-  static void export(SimulatedDisk disk, Path folder) throws IOException {
+  public static void deleteFiles(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  public static void export(SimulatedDisk disk, Path folder) throws IOException {
     for (String path : disk.paths()) {
       Files.createDirectories(folder.resolve(path).getParent());
       try (Disk.File file = disk.open(path)) {

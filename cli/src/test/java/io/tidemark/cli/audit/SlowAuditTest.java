@@ -180,8 +180,8 @@ class SlowAuditTest {
     AtomicBoolean isDone = new AtomicBoolean();
     return cluster
         .prepareAudit(folder)
-        .onCounted(
-            copy -> {
+        .beforeRounds(
+            () -> {
               if (!isDone.getAndSet(true)) {
                 action.run();
               }

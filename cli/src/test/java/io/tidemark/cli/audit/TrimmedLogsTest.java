@@ -6,7 +6,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
-import io.tidemark.membership.IncompleteWindows.Windows;
+import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.node.Node;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -113,11 +113,14 @@ class TrimmedLogsTest {
   void logsThatKeepRemovesDuringTheAuditAreNoDamage() throws IOException {
     DataFolders folders = DataFolders.find(List.of(folder));
     AuditFindings findings = new AuditFindings();
-    CommittedLane lane = new CommittedLane(folders, 0, Micros.BEGINNING, findings);
+    CommittedLane lane = new CommittedLane(folders, 0, findings);
     long frontier = lane.frontier();
 
     become(afterThreeMinutes);
-    new LaneScan(folders.layout(), "lane", lane, findings).run(Micros.NEVER, (at, copies) -> {});
+    LaneScan scan =
+        new LaneScan(folders.layout(), 0, lane, WindowSpan.ALL, Map.of(), List.of(), findings);
+    assertThat(scan.readTo(Micros.NEVER)).isTrue();
+    scan.finish();
 
     assertThat(findings.report(0, 0, 0, 0, List.of()).findings()).isEmpty();
     assertThat(lane.removedReachMicros()).as("so nothing is compared").isGreaterThan(frontier);
@@ -128,18 +131,20 @@ class TrimmedLogsTest {
     DataFolders folders = DataFolders.find(List.of(folder));
     AuditFindings findings = new AuditFindings();
     PartitionComparison comparison =
-        new PartitionComparison(folders, folders.layout().partitionOf("m1"), findings);
+        new PartitionComparison(
+            folders, folders.layout().partitionOf("m1"), findings, () -> 0, folder, 1 << 20);
 
     become(afterThreeMinutes);
-    comparison.begin(
-        WindowSpan.ALL,
-        Windows.NONE,
-        new LaneExtent(Micros.BEGINNING, Micros.NEVER, Micros.NEVER),
-        () -> 0,
-        folder,
-        1 << 20);
-
-    assertThat(comparison.finish(true)).isZero();
+    LaneExtent logs = new LaneExtent(Micros.BEGINNING, Micros.NEVER, Micros.NEVER);
+    comparison.beginRound(
+        new ReplayRound(
+            folders.layout().settings(),
+            WindowSpan.ALL,
+            WindowSpan.ALL,
+            IncompleteWindows.NONE,
+            logs));
+    comparison.endRound();
+    assertThat(comparison.finish(logs, true)).isZero();
     assertThat(findings.report(0, 0, 0, 0, List.of()).findings()).isEmpty();
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.cli.formats;
 
 import io.tidemark.batch.EventColumns;
 import io.tidemark.batch.SavedBatch;
+import io.tidemark.cli.audit.CheckpointSample;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
@@ -92,6 +93,17 @@ final class FormatSamples {
               new EventListPosition(
                       new PairListPosition(WINDOW - 300, WINDOW + 4_000, "s1"), Kind.SIGNAL)
                   .toCursor(KEY, WINDOW));
+      case SERVED_HISTORY ->
+          Stream.of(
+                  Format.COLD_STORE,
+                  Format.COVERAGE_FILE,
+                  Format.HISTORY_FILE,
+                  Format.LANE_ENTRY,
+                  Format.BATCH,
+                  Format.ARCHIVE_RECORD)
+              .map(part -> "has " + part + " " + part.version())
+              .toList();
+      case CHECKPOINT -> CheckpointSample.lines();
       case STREAM_ID -> List.of(StreamIdSample.of(WINDOW, KEY));
       default -> List.of();
     };

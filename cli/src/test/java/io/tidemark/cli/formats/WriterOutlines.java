@@ -56,6 +56,7 @@ final class WriterOutlines {
           Map.entry("lane/store/SyncedMark", Format.MARK_FILE),
           Map.entry("lane/store/.*", Format.JOURNAL),
           Map.entry("history/(Cold.*|Manifest)|node/ClusterDescription", Format.COLD_STORE),
+          Map.entry("history/(HistoryService|BlockRun)|node/HistorySummary", Format.SERVED_HISTORY),
           Map.entry("history/.*", Format.HISTORY_FILE),
           Map.entry("owner/archive/.*", Format.ARCHIVE_RECORD),
           Map.entry("result/View.*", Format.PEER_MESSAGES),

@@ -1,7 +1,9 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.history.Coverage;
 import io.tidemark.history.History;
 import io.tidemark.history.NodeConditions;
@@ -71,6 +73,23 @@ final class ChunkRules implements SeriesRules {
   @Override
   public Ranges lost(int lane) {
     return MissingEntries.ranges(logs.apply(lane).lost());
+  }
+
+  @Override
+  public long closedByMicros(int lane) {
+    return host.layout().history().stream()
+        .filter(
+            one ->
+                one.change() instanceof MemberChange.Retire retire
+                    && retire.lanes().stream().anyMatch(closed -> closed.lane() == lane))
+        .mapToLong(Proposal::timeMicros)
+        .findFirst()
+        .orElse(Micros.NEVER);
+  }
+
+  @Override
+  public long endWithMemory(int lane) {
+    return logs.apply(lane).committed();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.Catalogs;
 import io.tidemark.history.HistoryReader;
+import io.tidemark.history.HistoryRecord;
 import io.tidemark.history.MissingHistoryException;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
@@ -15,19 +16,21 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * One lane in one data folder, as a start would find it when a {@link JournalReader} opened it. Its
  * calls block, and use bounded memory.
  */
 public final class SavedLane {
-  private static final int READ_BYTES = 1 << 20;
+  private static final int READ_BYTES = 128 << 10;
   private static final int MAX_DAMAGE_LISTED = 100;
 
   private final Catalogs catalogs;
   private final String name;
   private final LaneState state;
   private final Boundary removed;
+  private final Boundary logStart;
   private final Ranges ranges;
 
   /** The entries that only the write-ahead log has. */
@@ -39,6 +42,9 @@ public final class SavedLane {
 
   /** These can be read, but the indexes of their files are damaged. */
   private Ranges inDamagedFiles = Ranges.NONE;
+
+  /** That of the file whose index was checked last. */
+  private Range checkedFile = new Range(0, 0);
 
   SavedLane(Catalogs catalogs, SeriesId id, String name, LaneState state) throws IOException {
     this.catalogs = catalogs;
@@ -60,6 +66,7 @@ public final class SavedLane {
     state.takeRunsBeforeSkips().forEach(run -> logged.addAll(run.entries()));
     logged.removeIf(entry -> entry.number() <= inChunksUpTo);
     logged.forEach(entry -> inLog.put(entry.number(), entry));
+    logStart = state.start();
     state.evictUpTo(state.committed());
     ranges =
         new Ranges(logged.stream().map(one -> new Range(one.number() - 1, one.number())).toList())
@@ -87,6 +94,10 @@ public final class SavedLane {
     return state.boundaryAt(last()).frontierMicros();
   }
 
+  public long committedFrontier() {
+    return state.boundaryAt(committed()).frontierMicros();
+  }
+
   /** As {@link LaneLog#state}. */
   public byte[] membership() {
     return state.membership();
@@ -107,11 +118,23 @@ public final class SavedLane {
     return state.termsKnownFrom() <= number && number <= last();
   }
 
-  /** A boundary with a reach before that time, and as late as is known. Else {@link #removed}. */
+  /** A boundary that is wholly before that time, and as late as is known. Else {@link #removed}. */
   public Boundary seek(long timeMicros) throws IOException {
-    return Chunks.seek(catalog, timeMicros)
-        .filter(found -> found.position() <= committed())
-        .orElse(removed);
+    try (HistoryReader reader = catalog.reader()) {
+      Boundary found = reader.lastBoundaryWhollyBefore(timeMicros);
+      return found.position() <= committed() ? found : removed;
+    } catch (MissingHistoryException e) {
+      return removed;
+    }
+  }
+
+  /** The boundary after that entry, if the folder has it with its hash. */
+  public Optional<Boundary> boundaryAt(long number) throws IOException {
+    try (HistoryReader reader = catalog.reader()) {
+      return Stream.concat(reader.findBoundaryAt(number).stream(), Stream.of(logStart))
+          .filter(found -> found.position() == number && found.hash().isKnown())
+          .findFirst();
+    }
   }
 
   /**
@@ -137,18 +160,36 @@ public final class SavedLane {
 
   /** A running node renames and deletes files. So only what a fresh look lacks too is damage. */
   private List<StoredEntry> read(long number) throws IOException {
-    List<StoredEntry> entries = Chunks.read(catalog, number - 1, committed(), READ_BYTES);
+    List<StoredEntry> entries = readBlocks(number - 1);
     if (entries.isEmpty() && catalog.coverage().has(number - 1)) {
       catalog = catalogs.open(catalog.id());
-      entries = Chunks.read(catalog, number - 1, committed(), READ_BYTES);
+      entries = readBlocks(number - 1);
       boolean isUnreadable = entries.isEmpty() && catalog.coverage().has(number - 1);
       damaged = damaged.with(catalog.damaged()).with(number - 1, isUnreadable ? number : 0);
     }
+    return entries;
+  }
+
+  /** The entries from a position to the end of a block. It checks each file's index on the way. */
+  private List<StoredEntry> readBlocks(long from) throws IOException {
+    List<StoredEntry> entries = new ArrayList<>();
     try (HistoryReader reader = catalog.reader()) {
-      Range read = new Range(number - 1, number - 1 + entries.size());
-      inDamagedFiles = inDamagedFiles.with(reader.damagedIndexes(read));
-    } catch (MissingHistoryException deleted) {
-      // The entries were sound, and a running node has deleted their file since.
+      for (long next = from, bytes = 0; next < committed() && bytes < READ_BYTES; ) {
+        long position = next;
+        for (HistoryRecord record : reader.block(position).records()) {
+          if (record.position() == next && next < committed()) {
+            entries.add(StoredEntry.of(record));
+            bytes += entries.get(entries.size() - 1).sizeBytes();
+            next++;
+          }
+        }
+        if (!checkedFile.contains(position) && !catalog.coverage().cold().contains(position)) {
+          inDamagedFiles = inDamagedFiles.with(reader.damagedIndexes(Range.at(position)));
+          checkedFile = reader.fileRange(position);
+        }
+      }
+    } catch (MissingHistoryException e) {
+      // If it is damage, the catalog has taken note. The caller asks again for the rest.
     }
     return entries;
   }

@@ -1,7 +1,7 @@
 package io.tidemark.owner.archive;
 
+import io.tidemark.batch.EventColumns;
 import io.tidemark.cluster.Settings;
-import io.tidemark.event.Event;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.Catalogs;
 import io.tidemark.history.Coverage;
@@ -32,8 +32,10 @@ public final class ArchiveReader implements Closeable {
   private final SeriesId id;
   private final long notedEndMicros;
   private final long untilMicros;
+  private Catalog catalog;
   private Archive archive;
   private Coverage coverage;
+  private Ranges leftOut = Ranges.NONE;
 
   public ArchiveReader(Disk disk, Settings settings, int partition) throws IOException {
     this(Catalogs.on(disk), settings, partition);
@@ -50,7 +52,7 @@ public final class ArchiveReader implements Closeable {
   }
 
   private void open() throws IOException {
-    Catalog catalog = catalogs.open(id);
+    catalog = catalogs.open(id);
     coverage = catalog.coverage();
     archive = new Archive(catalog, settings, TableHash.UNSEEDED);
   }
@@ -63,6 +65,16 @@ public final class ArchiveReader implements Closeable {
   /** All windows from {@link #fromMicros} up to this are stored, but for the {@link #gaps}. */
   public long untilMicros() {
     return untilMicros;
+  }
+
+  /** The windows that only the cold store has. */
+  public Ranges cold() {
+    return coverage.cold();
+  }
+
+  /** From now on, these windows count as not stored here. */
+  public void leaveOut(Ranges windows) {
+    leftOut = leftOut.with(windows);
   }
 
   /** The windows that the node says it lacks. */
@@ -94,19 +106,17 @@ public final class ArchiveReader implements Closeable {
   }
 
   /**
-   * Gives the visitor the stored copies, repeats included, whose {@code earliest} is in a window.
-   * Returns false if the window is not in the stored range.
+   * Gives the visitor each page of the stored copies, repeats included, whose {@code earliest} is
+   * in a window. Returns false if the window is not in the stored range.
    */
-  public boolean copies(long window, Consumer<Event> visitor) throws IOException {
+  public boolean copies(long window, Consumer<EventColumns> visitor) throws IOException {
     Optional<List<PageView>> views = read(window, () -> archive.pages(window, window + 1));
     for (PageView view : views.orElse(List.of())) {
       Optional<EventPage> page = read(window, () -> archive.load(view));
       if (page.isEmpty()) {
         return false;
       }
-      for (int i = 0; i < view.count(); i++) {
-        visitor.accept(page.get().event(i));
-      }
+      visitor.accept(page.get().events);
     }
     return views.isPresent();
   }
@@ -137,7 +147,7 @@ public final class ArchiveReader implements Closeable {
 
   /** The first window from that time on that is neither removed nor in a gap, or the end. */
   private long claimedFrom(long timeMicros) {
-    return Math.min(untilMicros, coverage.present().firstFrom(timeMicros));
+    return Math.min(untilMicros, coverage.present().without(leftOut).firstFrom(timeMicros));
   }
 
   /**
@@ -145,7 +155,9 @@ public final class ArchiveReader implements Closeable {
    * it meanwhile, so a failure counts only if it comes again after a new look at the files.
    */
   private <T> Optional<T> read(long window, Read<T> read) throws IOException {
-    for (boolean isRepeat = false; window < untilMicros && coverage.has(window); isRepeat = true) {
+    for (boolean isRepeat = false;
+        window < untilMicros && coverage.has(window) && !leftOut.contains(window);
+        isRepeat = true) {
       try {
         return Optional.of(read.run());
       } catch (DamagedException e) {
@@ -159,8 +171,10 @@ public final class ArchiveReader implements Closeable {
     return Optional.empty();
   }
 
+  /** Frees its file and what it remembers of the last reads. It may be used again. */
   @Override
   public void close() throws IOException {
     archive.close();
+    archive = new Archive(catalog, settings, TableHash.UNSEEDED);
   }
 }

@@ -20,6 +20,7 @@ import io.tidemark.server.http.connection.LongHeads;
 import io.tidemark.server.http.ingest.IngestCalls;
 import io.tidemark.server.http.operate.AdminCalls;
 import io.tidemark.server.http.operate.FoundCall;
+import io.tidemark.server.http.operate.HistoryCalls;
 import io.tidemark.server.http.operate.MemberCalls;
 import io.tidemark.server.http.operate.Metrics;
 import io.tidemark.server.http.operate.SqlCalls;
@@ -87,6 +88,7 @@ public final class HttpApi {
     StatusCalls status = new StatusCalls(node, engine, timeToFinal);
     ViewCalls views = new ViewCalls(engine);
     AdminCalls admin = new AdminCalls(node);
+    HistoryCalls history = new HistoryCalls(node, engine);
     MemberCalls members = new MemberCalls(node, engine);
     SqlCalls sql = new SqlCalls(engine);
     return List.of(
@@ -125,6 +127,10 @@ public final class HttpApi {
             READ,
             views::result),
         HttpRoute.of("GET /v1/views/{view}/alerts?from&to", READ, views::alerts),
+        HttpRoute.of("GET /v1/history", READ, history::summary),
+        HttpRoute.of("GET /v1/history/{series}", READ, history::extent),
+        HttpRoute.of("GET /v1/history/{series}/boundary?reach&frontier", READ, history::boundary),
+        HttpRoute.of("GET /v1/history/{series}/blocks?position&skip&limit", READ, history::blocks),
         HttpRoute.of("GET /v1/status", READ, status::status),
         HttpRoute.of("GET /v1/cluster", READ, status::cluster),
         HttpRoute.of("GET /metrics", READ, new Metrics(node, engine, timeToFinal)::scrape),

@@ -36,6 +36,8 @@ class OpenApiTest {
         String query =
             switch (operation.id()) {
               case "getEvent" -> "?sent=" + SavedEventsFixture.window();
+              case "seekHistory" -> "?reach=1&frontier=1";
+              case "getHistoryBlocks" -> "?position=0&skip=0";
               case "listTotals" -> "?key=m42&last=30";
               default -> "";
             };
@@ -104,6 +106,7 @@ class OpenApiTest {
         .replace("{key}", "m42")
         .replace("{view}", "absent")
         .replace("{value}", "m42")
+        .replace("{series}", "lane-0")
         .replace("{id}", "a%2F1")
         .replace("{name}", SharedClusters.plain().cluster().name(1))
         .replace("{fault}", "slow");

@@ -1,0 +1,257 @@
+package io.tidemark.cli.audit;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
+import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.store.StoredEntry;
+import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.membership.IncompleteWindows.Windows;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Replays the lanes of any source into each window's counted events and results. Each is run once.
+ *
+ * <p>It reads all lanes abreast, in <em>steps</em>, and deals their copies out to a scratch file
+ * for each partition. Once those have enough, a <em>round</em> replays the windows that the lanes
+ * have passed, each partition by itself. So no entry is read twice, and the scratch files don't
+ * grow with the length of the history.
+ */
+public final class HistoryReplay {
+  /**
+   * What is kept for the next round is looked at twice, so a round is at least so often as long.
+   */
+  private static final int LOOK_BACKS_PER_ROUND = 3;
+
+  private static final long LONGEST_STEP_MICROS = 86_400 * Micros.SECOND;
+
+  /** Rounds come in the order of their windows, and one ends before the next begins. */
+  public interface Listener {
+    /** It is called for several partitions at once, each on the thread that will use its sink. */
+    WindowSink open(ReplayRound round, int partition) throws IOException;
+
+    /** All partitions have had all windows up to the round's end. */
+    default void ended(ReplayRound round) throws IOException {}
+  }
+
+  /** Is shown what is read of one lane. */
+  interface LaneWatcher {
+    /** Each entry, from some time before the first copy that is needed. */
+    default void entry(StoredEntry entry) throws IOException {}
+
+    /** Whole {@link CopyRow}s that can affect the replayed windows. */
+    default void copies(byte[] rows, int from, int until) throws IOException {}
+  }
+
+  interface LaneWatchers {
+    LaneWatcher of(int lane, LaneEntries entries) throws IOException;
+  }
+
+  private final AuditSource source;
+  private final WindowSpan span;
+  private final Path scratch;
+  private final AuditFindings findings;
+  private final Settings settings;
+  private final Map<Integer, AuditReplay> partitions = new TreeMap<>();
+  private List<LaneScan> lanes = List.of();
+
+  private IntPredicate isReplayed = partition -> true;
+  private Consumer<String> progress = line -> {};
+  private final List<LaneWatchers> watchers = new ArrayList<>();
+  private long leastRoundBytes = 256 << 20;
+  private long stepMicros = Micros.SECOND;
+
+  /** {@code scratch} is a folder that the caller deletes afterwards. */
+  public HistoryReplay(AuditSource source, WindowSpan span, Path scratch) {
+    this(source, span, scratch, new AuditFindings());
+  }
+
+  HistoryReplay(AuditSource source, WindowSpan span, Path scratch, AuditFindings findings) {
+    this.source = source;
+    this.span = span;
+    this.scratch = scratch;
+    this.findings = findings;
+    settings = source.layout().settings();
+  }
+
+  public HistoryReplay partitions(IntPredicate chosen) {
+    isReplayed = chosen;
+    return this;
+  }
+
+  public HistoryReplay progress(Consumer<String> lines) {
+    progress = lines;
+    return this;
+  }
+
+  HistoryReplay watch(LaneWatchers all) {
+    watchers.add(all);
+    return this;
+  }
+
+  HistoryReplay leastRoundBytes(long bytes) {
+    leastRoundBytes = bytes;
+    return this;
+  }
+
+  /** What was wrong with the lanes. Unless it is empty, the listener may have got wrong windows. */
+  public List<Finding> damage() {
+    return findings.report(0, 0, 0, 0, List.of()).findings();
+  }
+
+  /** How many saved copies have been read that can affect the windows. */
+  public long copies() {
+    return lanes.stream().mapToLong(LaneScan::copies).sum();
+  }
+
+  public void run(Listener listener) throws IOException {
+    source.readChanges();
+    Layout layout = source.layout();
+    IntStream.range(0, layout.partitions())
+        .filter(isReplayed)
+        .forEach(
+            partition ->
+                partitions.put(
+                    partition,
+                    new AuditReplay(
+                        settings, source::fieldsOf, scratch, ParallelJobs.BUDGET_BYTES)));
+    IncompleteWindows withoutAllEvents =
+        source.incomplete().with(new IncompleteWindows(notInLogs(), Map.of()));
+
+    try (ParallelJobs jobs = new ParallelJobs(this::sayProgress)) {
+      int[] counted = source.countedLanes();
+      lanes = jobs.run(counted.length, index -> open(counted[index]));
+      for (long fromMicros = span.fromMicros(); fromMicros < span.toMicros(); ) {
+        WindowSpan windows = new WindowSpan(fromMicros, readRound(fromMicros, jobs));
+        ReplayRound round =
+            new ReplayRound(settings, windows, decided(logs()), withoutAllEvents, logs());
+        replay(round, listener, jobs);
+        listener.ended(round);
+        fromMicros = windows.toMicros();
+      }
+      lanes.forEach(LaneScan::finish);
+    }
+  }
+
+  /** What the lanes vouch for, as far as they have been read. */
+  LaneExtent logs() {
+    return lanes.stream().map(LaneScan::extent).reduce(LaneExtent::with).orElseThrow();
+  }
+
+  private LaneScan open(int lane) throws IOException {
+    WindowSpan deciding = span.deciding(settings);
+    LaneEntries entries = source.openLane(lane, findings);
+    entries.skipTo(entries.startFor(deciding.fromMicros()));
+    List<LaneWatcher> watching = new ArrayList<>();
+    for (LaneWatchers all : watchers) {
+      watching.add(all.of(lane, entries));
+    }
+    return new LaneScan(source.layout(), lane, entries, deciding, partitions, watching, findings);
+  }
+
+  /** Reads enough for the windows from that time on to be worth a round, and returns their end. */
+  private long readRound(long fromMicros, ParallelJobs jobs) throws IOException {
+    long leastMicros = LOOK_BACKS_PER_ROUND * WindowSpan.lookBackMicros(settings);
+    for (long startMicros = fromMicros; ; ) {
+      List<LaneScan> unfinished = lanes.stream().filter(lane -> !lane.isFinished()).toList();
+      if (unfinished.isEmpty()) {
+        return span.toMicros();
+      }
+      long frontier = unfinished.stream().mapToLong(LaneScan::frontier).min().orElseThrow();
+      long endMicros = Math.min(WindowSpan.decidedBy(frontier, settings), span.toMicros() - 1);
+      long bytes = partitions.values().stream().mapToLong(AuditReplay::sizeBytes).sum();
+      startMicros = bytes == 0 ? Math.max(startMicros, endMicros) : startMicros;
+      if (bytes > leastRoundBytes && endMicros >= startMicros + leastMicros) {
+        return endMicros;
+      }
+
+      long targetMicros = frontier + stepMicros;
+      boolean allGotThere =
+          !jobs.run(unfinished.size(), index -> unfinished.get(index).readTo(targetMicros))
+              .contains(false);
+      stepMicros = allGotThere ? Math.min(2 * stepMicros, LONGEST_STEP_MICROS) : stepMicros / 2 + 1;
+    }
+  }
+
+  /** The largest go first, so that no core has to finish one alone. */
+  private void replay(ReplayRound round, Listener listener, ParallelJobs jobs) throws IOException {
+    var largestFirst =
+        partitions.entrySet().stream()
+            .sorted(Comparator.comparingLong(one -> -one.getValue().sizeBytes()))
+            .toList();
+    boolean isLast = round.windows().toMicros() == span.toMicros();
+    jobs.run(
+        largestFirst.size(),
+        index -> {
+          var partition = largestFirst.get(index);
+          partition
+              .getValue()
+              .run(round.windows(), isLast, listener.open(round, partition.getKey()));
+          return partition;
+        });
+  }
+
+  private void sayProgress() {
+    long frontier = lanes.stream().mapToLong(LaneScan::frontier).min().orElse(0);
+    progress.accept(
+        "Read %,d copies%s"
+            .formatted(
+                copies(),
+                frontier > 0 && frontier < Micros.NEVER
+                    ? ", up to " + Instant.ofEpochSecond(frontier / Micros.SECOND)
+                    : ""));
+  }
+
+  /**
+   * Just after what {@code keep} has removed, a repeat can't be told from a first copy. And in the
+   * cold store, finals may have come before the events on which they rest.
+   */
+  private WindowSpan decided(LaneExtent logs) {
+    long from = span.fromMicros();
+    long whole = logs.removedReachMicros() + 1 + WindowSpan.lookBackMicros(settings);
+    if (logs.removedReachMicros() > Micros.BEGINNING && whole > from) {
+      findings.note(
+          "Windows before " + whole + " were not compared: keep has removed part of their logs.");
+      from = whole;
+    }
+    long end = WindowSpan.decidedBy(logs.frontier(), settings);
+    if (source.lagMicros() == 0 || end >= span.toMicros()) {
+      return new WindowSpan(from, span.toMicros());
+    }
+    findings.note(
+        end <= 0
+            ? "No windows were compared: the cold store has nothing yet of some lane."
+            : "Windows from " + end + " on were not compared: the cold store's lanes end there.");
+    return new WindowSpan(from, end);
+  }
+
+  /** The windows that depend on entries whose loss was accepted. Archives may have their finals. */
+  private Windows notInLogs() {
+    List<MissingEntries> lost =
+        IntStream.range(0, source.layout().cluster().size())
+            .mapToObj(source::lostEntries)
+            .flatMap(List::stream)
+            .toList();
+    Windows affected = Windows.affectedBy(MissingEntries.times(lost), settings);
+    Ranges stored = affected.pairs().without(source.incomplete().anywhere().pairs());
+    for (Range range : stored.within(span.fromMicros(), span.toMicros()).list()) {
+      findings.note(
+          "The finals of the windows "
+              + range
+              + " were not compared: an operator has accepted the loss of part of their logs.");
+    }
+    return affected;
+  }
+}

@@ -1,0 +1,27 @@
+package io.tidemark.cli.audit;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.history.Boundary;
+import io.tidemark.history.HistoryRecord;
+import io.tidemark.history.SeriesKind;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A checkpoint with every kind of line. */
+public final class CheckpointSample {
+  private CheckpointSample() {}
+
+  public static List<String> lines() {
+    Boundary mark = SeriesKind.LANE.origin().after(new HistoryRecord(0, 9, 8, new byte[1]));
+    List<Checkpoint.ChainEnd> ends =
+        List.of(
+            new Checkpoint.ChainEnd(0, mark, 5), new Checkpoint.ChainEnd(1, mark, Micros.NEVER));
+    return Checkpoint.of(
+            "a b", Settings.DEFAULTS, 9, new TreeMap<>(Map.of(0, mark, 18, mark)), ends, 3)
+        .toText()
+        .lines()
+        .toList();
+  }
+}
