@@ -74,6 +74,9 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [http.md](http.md) | How can a result stream resume on any node? |
 | [saying-no.md](saying-no.md) | When may a node say that an event, a window or a difference does not exist? |
 | [client-limits.md](client-limits.md) | How does a node outlive a flood of connections, streams, queries or chosen ids? |
+| [totals-for-scorers.md](totals-for-scorers.md) | How can a scorer read a total for each authorization, in any region? |
+| [floods-of-reads.md](floods-of-reads.md) | What keeps a flood of reads from delaying finals? |
+| [dealing-keys.md](dealing-keys.md) | How is a window with too many keys counted in less than quadratic time? |
 | [held-queries.md](held-queries.md) | What do open polls, look-ups and holds cost while they wait, and whom can they delay? |
 | [peer-transport.md](peer-transport.md) | How do nodes connect, and notice a dead connection? |
 | [starting-nodes.md](starting-nodes.md) | How are hundreds of nodes started and stopped on one machine? |

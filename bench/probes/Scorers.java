@@ -2,6 +2,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.cluster.Mirrors;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
@@ -57,6 +58,9 @@ public final class Scorers {
             .region(region)
             .simulateDistance(Boolean.getBoolean("wan"));
     scorer = TidemarkClient.connect(config);
+    int here = scorer.layout().cluster().region(scorer.homeNode());
+    boolean hasOwners = Mirrors.withoutOwner(scorer.layout(), here, 0).length == 0;
+    System.out.println("Reading from " + (hasOwners ? "owners" : "mirrors") + " in " + region);
     traffic = new ScoredTraffic(config, Integer.getInteger("hot", 140_000));
   }
 

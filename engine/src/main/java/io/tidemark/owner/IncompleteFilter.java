@@ -41,7 +41,7 @@ record IncompleteFilter(Windows windows, Settings settings) {
       return new Answer.Page(page.owner(), label(page.block()), page.next());
     } else if (answer instanceof Answer.Changes changes) {
       List<ResultBlock> blocks = changes.blocks().stream().map(this::label).toList();
-      return new Answer.Changes(changes.owner(), blocks, changes.token());
+      return changes.withBlocks(blocks);
     } else if (answer instanceof Answer.OneResult one) {
       return new Answer.OneResult(
           one.owner(), one.result().finalUpTo(lastStage(one.result().window())));

@@ -183,6 +183,10 @@ public final class Owner {
     return nodes;
   }
 
+  public boolean computes(int partition) {
+    return groupOf(partition).isPresent();
+  }
+
   /** The partitions that this node computes now. */
   public PartitionSet partitions() {
     return PartitionSet.of(shards().stream().mapToInt(ShardHandle::partition));

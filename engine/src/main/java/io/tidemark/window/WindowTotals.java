@@ -318,9 +318,9 @@ public final class WindowTotals {
   private void write(int row, PairWriter pairs, ResultWriter out) {
     int at = row * WIDTH;
     if (carries.isEmpty()
-        && isSmall(cells[at + SUM])
-        && isSmall(edges[at + LOW])
-        && isSmall(edges[at + HIGH])) {
+        && ResultWriter.isSmall(cells[at + SUM])
+        && ResultWriter.isSmall(edges[at + LOW])
+        && ResultWriter.isSmall(edges[at + HIGH])) {
       out.totals(
           keys.array(),
           keys.offset(row),
@@ -334,10 +334,6 @@ public final class WindowTotals {
       out.totals(keys.array(), keys.offset(row), keys.length(row), totalsAt(at));
     }
     pairs.write(row, out);
-  }
-
-  private static boolean isSmall(long cents) {
-    return cents > -(1L << 61) && cents < 1L << 61;
   }
 
   public long startMicros() {

@@ -27,6 +27,16 @@ public final class Mirrors {
         .toArray();
   }
 
+  /** The same nodes, if the region has no owner of the partition. Otherwise there are none. */
+  public static int[] withoutOwner(Layout layout, int region, int partition) {
+    for (int owner : layout.owners(partition)) {
+      if (layout.cluster().region(owner) == region) {
+        return new int[0];
+      }
+    }
+    return of(layout, region, partition);
+  }
+
   /**
    * The same nodes, in the order in which to try them for one owner in another region. The two
    * soonest owners are followed through different nodes, so that no one pause delays both.

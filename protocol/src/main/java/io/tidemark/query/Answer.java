@@ -51,9 +51,22 @@ public sealed interface Answer {
   /** Finals in the order of their keys. {@code next} is the last key, or null on the last page. */
   record Page(int owner, ResultBlock block, @Nullable String next) implements Answer {}
 
-  record Changes(int owner, List<ResultBlock> blocks, long token) implements Answer {
+  /**
+   * Provisional results, and the token to ask with next.
+   *
+   * @param fromMicros it has every change of the windows from this one on, and perhaps not of
+   *     earlier ones
+   * @param completeBeforeMicros as in {@link Result}, also for the results that have not changed
+   */
+  record Changes(
+      int owner, List<ResultBlock> blocks, long token, long fromMicros, long completeBeforeMicros)
+      implements Answer {
+    public Changes(int owner, List<ResultBlock> blocks, long token) {
+      this(owner, blocks, token, Micros.NEVER, 0);
+    }
+
     public Changes withBlocks(List<ResultBlock> others) {
-      return new Changes(owner, others, token);
+      return new Changes(owner, others, token, fromMicros, completeBeforeMicros);
     }
   }
 

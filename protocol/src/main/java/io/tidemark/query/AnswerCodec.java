@@ -74,7 +74,9 @@ public final class AnswerCodec {
       out.int8(CHANGES)
           .varint(changes.owner())
           .list(changes.blocks(), AnswerCodec::writeBlock)
-          .int64(changes.token());
+          .int64(changes.token())
+          .int64(changes.fromMicros())
+          .int64(changes.completeBeforeMicros());
     } else if (answer instanceof Answer.Large large) {
       out.int8(LARGE).int64(large.window());
     } else if (answer instanceof Answer.Page page) {
@@ -147,7 +149,9 @@ public final class AnswerCodec {
       case BLOCKS ->
           new Answer.Blocks(
               in.natural(), in.list(AnswerCodec::readBlock), in.int64(), readSpan(in));
-      case CHANGES -> new Answer.Changes(in.natural(), in.list(AnswerCodec::readBlock), in.int64());
+      case CHANGES ->
+          new Answer.Changes(
+              in.natural(), in.list(AnswerCodec::readBlock), in.int64(), in.int64(), in.int64());
       case LARGE -> new Answer.Large(in.int64());
       case PAGE -> new Answer.Page(in.natural(), readBlock(in), in.optional());
       case ONE_RESULT -> new Answer.OneResult(in.natural(), readResult(in));

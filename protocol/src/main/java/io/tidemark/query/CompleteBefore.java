@@ -35,7 +35,12 @@ public final class CompleteBefore {
       return new Answer.Blocks(
           blocks.owner(), set(blocks.blocks(), micros), blocks.nextMicros(), blocks.incomplete());
     } else if (answer instanceof Answer.Changes changes) {
-      return new Answer.Changes(changes.owner(), set(changes.blocks(), micros), changes.token());
+      return new Answer.Changes(
+          changes.owner(),
+          set(changes.blocks(), micros),
+          changes.token(),
+          changes.fromMicros(),
+          micros);
     }
     return answer instanceof Answer.WithStatus whole ? whole.with(whole.status(), micros) : answer;
   }

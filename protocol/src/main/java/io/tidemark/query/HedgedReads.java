@@ -7,6 +7,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,6 +15,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,7 @@ public final class HedgedReads {
   private final Loop loop;
   private final NodeBackoff backoff;
   private final OwnerDirectory directory;
+  private final BestFrontiers bestFrontiers = new BestFrontiers(this);
   private final SharedReads shared;
   private @Nullable Detour detour;
   private LongSupplier wallMicros = () -> Micros.NEVER;
@@ -98,6 +101,10 @@ public final class HedgedReads {
     long usualLagMicros =
         settings.graceMicros() + settings.maxUncertaintyMicros() + settings.paced(USUAL_LAG_MICROS);
     return CompleteBefore.of(answer) < wallMicros.getAsLong() - usualLagMicros;
+  }
+
+  boolean isRecentEnough(Query.RecentTotals query, Answer.Blocks answer) {
+    return !isStale(answer) || bestFrontiers.isAsGoodAsAny(query, answer);
   }
 
   /**
@@ -213,7 +220,27 @@ public final class HedgedReads {
       // A change may just miss one poll, and then waits for the next to arrive.
       waitMicros = node -> finalArrivesMicros(node) + roundTripMicros(node) / 2;
     }
-    return owners(query.partition(), avoided, waitMicros);
+    Stream<Integer> owners = directory.owners(query.partition());
+    return inOrder(
+        query instanceof Query.RecentTotals
+            ? Stream.concat(owners, mirrors(query.partition()).stream()).distinct()
+            : owners,
+        avoided,
+        waitMicros);
+  }
+
+  /**
+   * Each mirror that is asked begins a copy of its own, so the list ends with the first sound one.
+   */
+  private List<Integer> mirrors(int partition) {
+    List<Integer> mirrors = new ArrayList<>();
+    for (int node : Mirrors.withoutOwner(layout(), region, partition)) {
+      mirrors.add(node);
+      if (!backoff.contains(node) && !querySender.isImpaired(node)) {
+        break;
+      }
+    }
+    return mirrors;
   }
 
   private long finalArrivesMicros(int owner) {
@@ -224,8 +251,12 @@ public final class HedgedReads {
 
   private List<Integer> owners(
       int partition, Predicate<Integer> avoided, ToLongFunction<Integer> waitMicros) {
-    return directory
-        .owners(partition)
+    return inOrder(directory.owners(partition), avoided, waitMicros);
+  }
+
+  private List<Integer> inOrder(
+      Stream<Integer> nodes, Predicate<Integer> avoided, ToLongFunction<Integer> waitMicros) {
+    return nodes
         .sorted(
             Comparator.<Integer, Boolean>comparing(avoided::test)
                 .thenComparing(querySender::isImpaired)

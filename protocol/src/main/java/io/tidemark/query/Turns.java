@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Queue;
 
 /**
- * The replies that {@link SharedReads} owes. One answer can bring thousands, so they are given in
- * slices, between which the loop does its other work, and tokens take turns.
+ * Replies that are owed. One answer can bring thousands, so they are given in slices, between which
+ * the loop does its other work, and tokens take turns.
  */
-final class Turns {
+public final class Turns {
   private static final long SLICE_MICROS = Micros.MILLI;
   private static final int REPLIES_PER_TURN = 16;
 
@@ -24,12 +24,12 @@ final class Turns {
   /** The token whose turn is next comes first. */
   private final Map<String, Queue<Runnable>> waiting = new LinkedHashMap<>();
 
-  Turns(Loop loop) {
+  public Turns(Loop loop) {
     this.loop = loop;
     this.nextSlice = new Alarm(loop, this::runSlice);
   }
 
-  void add(String token, Runnable reply) {
+  public void add(String token, Runnable reply) {
     if (waiting.isEmpty()) {
       nextSlice.ringBy(loop.nowMicros());
     }

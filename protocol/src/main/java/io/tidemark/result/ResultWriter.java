@@ -33,6 +33,21 @@ public final class ResultWriter {
 
   /** For sums of any size. Small ones give the same bytes as above. */
   public void totals(byte[] key, int keyOffset, int keyLength, Totals totals) {
+    if (totals.fitsInLongs()
+        && isSmall(totals.sum())
+        && isSmall(totals.sumLow())
+        && isSmall(totals.sumHigh())) {
+      totals(
+          key,
+          keyOffset,
+          keyLength,
+          totals.count(),
+          totals.sum(),
+          totals.sumLow(),
+          totals.sumHigh(),
+          totals.signals());
+      return;
+    }
     out.varint(keyLength)
         .raw(key, keyOffset, keyLength)
         .varint(totals.count())
@@ -40,6 +55,11 @@ public final class ResultWriter {
         .wideZigzag(totals.exactSum().subtract(totals.exactSumLow()))
         .wideZigzag(totals.exactSumHigh().subtract(totals.exactSum()))
         .varint(totals.signals());
+  }
+
+  /** Whether the sum or the difference of two such fits in a long. */
+  public static boolean isSmall(long cents) {
+    return cents > -(1L << 61) && cents < 1L << 61;
   }
 
   /** Copies one result's bytes, from a block without pairs. */

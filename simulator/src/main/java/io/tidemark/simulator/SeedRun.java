@@ -15,6 +15,7 @@ import io.tidemark.simulator.client.EventGenerator;
 import io.tidemark.simulator.client.QueryClient;
 import io.tidemark.simulator.client.RecoveryReader;
 import io.tidemark.simulator.client.SimulatedProducer;
+import io.tidemark.simulator.client.SimulatedScorer;
 import io.tidemark.simulator.client.SimulatedSubscriber;
 import io.tidemark.simulator.client.ViewUsers;
 import io.tidemark.simulator.fault.BrokenLinks;
@@ -73,6 +74,7 @@ final class SeedRun {
   private final SimulatedCluster nodes;
   private final EventGenerator generator;
   private final QueryClient queryClient;
+  private final SimulatedScorer scorer;
   private final Nemesis nemesis;
   private final RecoveryCheck recovery;
   private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
@@ -116,6 +118,7 @@ final class SeedRun {
         fieldDraws.oneIn(SEEDS_PER_ADDED_FIELDS)
             ? Optional.of(new SchemaOperator(nodes, fieldDraws))
             : Optional.empty();
+    scorer = new SimulatedScorer(nodes, generator, overloadDraws.split());
   }
 
   static SeedResult run(long seed, int nodes) {
@@ -164,6 +167,7 @@ final class SeedRun {
         scenario.batchGapMicros(), scenario.tolerable() ? Micros.NEVER : 4 * Micros.SECOND);
     Cancellable asking =
         world.loop().every(2 * scenario.batchGapMicros(), queryClient::askAnything);
+    Cancellable scoring = scorer.start();
     Optional<Cancellable> probing = recoveryReader.map(RecoveryReader::start);
     addRoamingSubscriber();
     cold.ifPresent(ColdStoreRun::age);
@@ -208,6 +212,7 @@ final class SeedRun {
     cold.ifPresent(store -> recovery.requireFromColdStore(store, queryClient));
     viewUsers.ifPresent(recovery::requireViews);
     asking.cancel();
+    scoring.cancel();
     probing.ifPresent(Cancellable::cancel);
     return checkResults();
   }

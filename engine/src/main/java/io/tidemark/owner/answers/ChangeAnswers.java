@@ -96,8 +96,25 @@ final class ChangeAnswers {
 
   private void totalsOnly(
       PendingQuery pending, KeyFilter keys, List<WindowView> changed, long since) {
-    finish(
-        pending, totalsOf(changed, since, keys), token(), state.version(), rowsRead(changed, keys));
+    var answer =
+        new Answer.Changes(
+            self, totalsOf(changed, since, keys), token(), wholeFromMicros(changed), 0);
+    finish(pending, answer, state.version(), rowsRead(changed, keys));
+  }
+
+  /** No window from this one on has changed, unless it is among those. */
+  private long wholeFromMicros(List<WindowView> changed) {
+    boolean isCut = changed.stream().mapToLong(ChangeAnswers::bytesOf).sum() >= ENOUGH_BYTES;
+    long first = isCut ? changed.get(0).startMicros() : state.settings().windowOf(state.frontier());
+    return Math.max(
+        Math.max(first, state.lacksTotalsUntilMicros()),
+        Math.max(state.oldestMicros(), state.exactFromMicros()));
+  }
+
+  private static long bytesOf(WindowView window) {
+    return window.hasTotals()
+        ? window.totals().memoryBytes()
+        : BYTES_BY_PAGE * Math.max(1, window.pageCount());
   }
 
   private List<ResultBlock> totalsOf(List<WindowView> windows, long since, KeyFilter keys) {
@@ -129,7 +146,7 @@ final class ChangeAnswers {
     long token = token();
     long version = state.version();
     if (snapshots.isEmpty()) {
-      finish(pending, List.of(), token, version, rows);
+      finish(pending, new Answer.Changes(self, List.of(), token), version, rows);
       return;
     }
     // One pass for the authorizations, and one for the signals.
@@ -153,15 +170,14 @@ final class ChangeAnswers {
           }
           return blocks;
         },
-        blocks -> finish(pending, blocks, token, version, rows));
+        blocks -> finish(pending, new Answer.Changes(self, blocks, token), version, rows));
   }
 
-  private void finish(
-      PendingQuery pending, List<ResultBlock> blocks, long token, long version, long rows) {
-    if (blocks.isEmpty() && !pending.waitIsOver) {
+  private void finish(PendingQuery pending, Answer.Changes answer, long version, long rows) {
+    if (answer.blocks().isEmpty() && !pending.waitIsOver) {
       pendingQueries.sleepIdle(pending, rows, pendingQueries.version, version);
     } else {
-      pending.answer(new Answer.Changes(self, blocks, token));
+      pending.answer(answer);
     }
   }
 
@@ -183,10 +199,7 @@ final class ChangeAnswers {
           && window.startMicros() >= state.oldestMicros()
           && state.isExactFor(window.startMicros())) {
         changed.push(window);
-        bytes +=
-            window.hasTotals()
-                ? window.totals().memoryBytes()
-                : BYTES_BY_PAGE * Math.max(1, window.pageCount());
+        bytes += bytesOf(window);
       }
       if (bytes >= ENOUGH_BYTES) {
         break;

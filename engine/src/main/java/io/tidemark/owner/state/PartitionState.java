@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.history.Catalog;
+import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.DamagedException;
@@ -134,6 +135,12 @@ public final class PartitionState implements PartitionView {
   public boolean lacksTotals(long startMicros) {
     WindowState window = windows.all.get(startMicros);
     return window == null ? windows.uncached().contains(startMicros) : !window.hasTotals();
+  }
+
+  @Override
+  public long lacksTotalsUntilMicros() {
+    Range uncached = windows.uncached();
+    return uncached.isEmpty() ? Micros.BEGINNING : uncached.until();
   }
 
   public void settleBefore(long timeMicros) {

@@ -96,6 +96,9 @@ public interface PartitionView {
   /** Whether only its pages can tell the totals of a window that has no finals yet. */
   boolean lacksTotals(long startMicros);
 
+  /** No window from this one on {@link #lacksTotals}. */
+  long lacksTotalsUntilMicros();
+
   // Events.
 
   /**

@@ -9,6 +9,8 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.Frame;
 import io.tidemark.binary.Welcome;
+import io.tidemark.query.Query;
+import io.tidemark.query.QueryCodec;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.LimitException;
 import io.tidemark.server.limits.Resource;
@@ -37,6 +39,8 @@ final class BinarySession extends ByteToMessageDecoder {
 
   /** A frame's type and call. */
   private static final int MAX_HEADER_BYTES = 11;
+
+  private static final int MAX_PING_BYTES = 11;
 
   /** A longer frame gets its whole array only once this much of it has really come. */
   private static final int FIRST_BYTES = 256 << 10;
@@ -153,7 +157,7 @@ final class BinarySession extends ByteToMessageDecoder {
     if (greeted != null) {
       client.begin(whole.array());
       Runnable serve = () -> greeted.serve(type, call, whole, held);
-      if (type == Frame.ASK || type == Frame.CANCEL) {
+      if ((type == Frame.ASK && !isPing(whole)) || type == Frame.CANCEL) {
         unservedReads.add(serve);
         if (readTurnsOwed.getAndIncrement() == 0) {
           queueForRead(greeted.caller());
@@ -166,6 +170,21 @@ final class BinarySession extends ByteToMessageDecoder {
       greet(whole);
     } else {
       throw new MalformedException("The first frame must be HELLO, not " + type + ".");
+    }
+  }
+
+  /** A subscriber that gets no quick answer to this gives up on the node. */
+  private static boolean isPing(WireReader ask) {
+    if (ask.remaining() > MAX_PING_BYTES) {
+      return false;
+    }
+    try {
+      WireReader copy = new WireReader(ask.array(), ask.position(), ask.remaining());
+      copy.natural();
+      copy.varint();
+      return QueryCodec.read(copy) instanceof Query.Locate;
+    } catch (MalformedException toldWhenServed) {
+      return false;
     }
   }
 

@@ -1,0 +1,50 @@
+# Totals for scorers
+
+A scorer wants a merchant's total for each authorization. The only read was a key's result, which counts pairs: 17 ms for a key with 140,000 events a second.
+The aim was 200,000 keys a second for each core, 5 ms at p99, and the same in a region without owners, at most 500 ms stale.
+
+## The roofline
+
+A key in one window is a hash, two or three cache misses and 20 bytes: about 0.1 µs. A flood of reads of 1,000 keys in 30 windows came to that:
+10 million results a second on 1.15 cores. A query costs far more, since it passes two threads and a socket: 4 µs in a flood, where wake-ups are shared.
+So what matters is how many keys share a query.
+
+## Choices
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| The answer | The blocks that streams have, one for each window | A type with a cell for each key. It would decode faster, but statuses, losses and the simulator's checks would be written twice |
+| Final windows | A hash table over the stored block, made on the first read, and dropped when unread | Scanning the block in a job for each read. Finals leave the memory after 3 s, so `last=30` would unpack 27 windows each time |
+| Which window is open | The clock of the node that answers. If partitions differ, those behind are asked again | The reader's clock: a wrong one would read zeros from the future |
+| A second opinion | Only if the answer is stale | Always, as other reads do. The second owner is over an ocean |
+| One key for each call | Calls that come while a query is open are gathered, for 1 ms at most | A fixed delay, which a lone caller would pay too |
+| 1,000 keys in a URL | A line of up to 790 KB for this call, charged to its client | A POST, which is not the call that was specified |
+
+A hold makes every frontier old, and the Kafka sink places one by default. Every read would then have asked all regions.
+So one ask each 500 ms finds the best frontier, and an answer near it counts as recent.
+
+## The regional copy
+
+The mirror follows a partition's changes and finals like any subscriber, so it shares their stream. Three other designs were rejected on paper:
+
+- A cache of answers misses on every quiet merchant, and those are most of the keys.
+- Polling for changes adds a round trip of up to 230 ms to the staleness.
+- A fourth owner in each region needs all events, and not only totals, also while nobody reads.
+
+Changes did not say enough for a copy. An empty answer had no frontier, and an owner left out old windows silently when they were too many.
+They now name the frontier, and the first window that they cover. A mirror that lacks anything declines, and the reader asks an owner, as it does after any refusal.
+
+## Measured
+
+Beside an owner: [the table in the manual](../docs/scorers.md#figures). The machine was shared with other work, and with the probe, so the 5 ms were not shown.
+A later run, at a load of about 40 on 32 cores, had pauses of over 100 ms even without reads. Its p99 were 10 ms for single keys in Java, 112 to 178 ms in the other interfaces,
+and 71 to 2,141 ms for 1,000 keys, with one final at 1.6 s. Their cause was not found. A quiet machine must settle it.
+
+In the simulator, on twelve nodes, every read in the three regions without owners took under 4.4 ms once the copy had begun, and lacked no event older than 200 ms.
+While the mirror was being cut off, that was 300 ms.
+
+On real processes, twelve nodes with `--wan` and 50,000 events a second, a scorer in Tokyo read 200,000 keys a second from mirrors in 3.5 ms at the median and 10.8 at p99.
+Answers were 172 ms stale at the median, and 231 at most. Finals took 202 ms, against 200. In the first seconds of cold JVMs, answers were up to 947 ms stale.
+Two earlier runs had chosen regions with owners by mistake, so the probe now says which kind it reads.
+
+The bytes that a copy costs between regions were not measured.
