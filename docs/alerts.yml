@@ -116,6 +116,21 @@ groups:
           summary: "{{ $labels.instance }} refuses events because its disk is full."
           description: Add space, or shorten `keep`.
 
+      - alert: TidemarkDiskFullWithinADay
+        expr: predict_linear(tidemark_disk_free_bytes[1h], 24 * 3600) < 2^30
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "At the last hour's rate, {{ $labels.instance }}'s disk will be full within a day."
+          description: Add space, set `cold`, or shorten `keep` or `keep_local`.
+
+      - alert: TidemarkCertificateExpiring
+        expr: tidemark_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }}'s certificate, or its authority's, ends within two weeks."
+          description: Run `tidemark init --renew NAME`, and copy the two files to the node. It needs no restart.
+
       - alert: TidemarkNodeImpaired
         expr: tidemark_impaired == 1
         for: 1m

@@ -17,6 +17,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.binary.Frame;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -24,6 +25,10 @@ import java.nio.ByteOrder;
 import java.security.NoSuchAlgorithmException;
 import java.security.cert.CertificateException;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -33,6 +38,18 @@ import org.jspecify.annotations.Nullable;
 /** A socket to one node, plain or through TLS, that takes bytes and gives whole frames. */
 final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_UNSENT_BYTES = 2 * Frame.MAX_REQUEST_BYTES;
+  private static final String BAD_ADDRESS =
+      "Not a known host and a port, such as http://127.0.0.1:7400";
+
+  /** Looking a name up blocks, and one slow name must not hold up the client's other sockets. */
+  private static final Executor LOOK_UPS =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          100,
+          TimeUnit.MILLISECONDS,
+          new SynchronousQueue<>(),
+          new DefaultThreadFactory("tidemark-names", /* daemon= */ true));
 
   private final ClientLoop loop;
   private final Runnable onConnected;
@@ -69,12 +86,24 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
                 : "An authority was given, so the address must start with https://");
         return;
       }
-      var target = new InetSocketAddress(uri.getHost(), uri.getPort());
+      int port = uri.getPort() < 0 && address.startsWith("https://") ? 443 : uri.getPort();
+      var name = InetSocketAddress.createUnresolved(uri.getHost(), port);
       // The address is well formed. A name that is unknown now may be known later.
       wrongSettings = false;
-      if (target.isUnresolved()) {
-        throw new IllegalArgumentException(uri.getHost());
-      }
+      LOOK_UPS.execute(
+          () -> {
+            var target = new InetSocketAddress(name.getHostString(), port);
+            loop.execute(() -> open(target, uri, tls));
+          });
+    } catch (IllegalArgumentException e) {
+      fail(BAD_ADDRESS);
+    }
+  }
+
+  private void open(InetSocketAddress target, URI uri, @Nullable SSLContext tls) {
+    if (target.isUnresolved()) {
+      fail(BAD_ADDRESS);
+    } else if (!closed) {
       channel =
           new Bootstrap()
               .group(loop.eventLoop())
@@ -93,8 +122,6 @@ final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
                     }
                   })
               .channel();
-    } catch (IllegalArgumentException e) {
-      fail("Not a known host and a port, such as http://127.0.0.1:7400");
     }
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.Latency;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import java.util.function.BooleanSupplier;
@@ -80,6 +81,7 @@ public final class SelfCheck {
 
   /** Takes the time for which a write to the journal has waited for the disk. */
   public void noteWrite(long delayMicros) {
+    host.counters().observe(Latency.JOURNAL_SYNC, delayMicros);
     disk.add(host.loop().nowMicros(), delayMicros / host.layout().settings().pace());
   }
 

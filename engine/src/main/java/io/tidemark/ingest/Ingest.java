@@ -140,7 +140,7 @@ public final class Ingest {
       return 0;
     }
     Stamp stamp = now == null ? null : cutAt(promisedMicros(), now.narrowed());
-    Submission submission = new Submission(host.counters(), now == null ? null : now.own(), done);
+    Submission submission = new Submission(host, now == null ? null : now.own(), done);
     try {
       take(events, submission, now, stamp, blocker == null);
     } catch (MalformedException broken) {

@@ -5,6 +5,8 @@ import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
+import io.tidemark.host.Host;
+import io.tidemark.host.Latency;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,16 +17,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One producer's batch, from when it was judged until its receipts are out. */
 final class Submission {
-  private final Counters counters;
+  private final Host host;
+  private final long arrivedMicros;
   private final @Nullable Stamp ownClock;
   private final Consumer<Receipts> done;
   private final Map<Integer, Receipt> exceptions = new HashMap<>();
   private final List<Refusal> refusals = new ArrayList<>();
   private int accepted;
 
-  Submission(Counters counters, @Nullable Stamp ownClock, Consumer<Receipts> done) {
+  Submission(Host host, @Nullable Stamp ownClock, Consumer<Receipts> done) {
     this.ownClock = ownClock;
-    this.counters = counters;
+    this.host = host;
+    this.arrivedMicros = host.loop().nowMicros();
     this.done = done;
   }
 
@@ -52,9 +56,11 @@ final class Submission {
 
   /** Gives all accepted events the same outcome. */
   void finish(Receipt outcome) {
+    Counters counters = host.counters();
     refusals.forEach(refusal -> counters.add(refusal, 1));
     if (outcome instanceof Receipt.Saved) {
       counters.add(Counter.EVENTS_SAVED, accepted);
+      counters.observe(Latency.RECEIPT, host.loop().nowMicros() - arrivedMicros);
     } else {
       exceptions.values().removeIf(receipt -> receipt instanceof Receipt.Saved);
       if (outcome instanceof Receipt.Refused refused) {

@@ -13,6 +13,7 @@ import io.netty.channel.local.LocalAddress;
 import io.netty.channel.local.LocalChannel;
 import io.netty.channel.local.LocalIoHandler;
 import io.netty.channel.local.LocalServerChannel;
+import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeService;
@@ -24,11 +25,14 @@ import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.runtime.Sockets;
+import io.tidemark.server.security.AccessLog;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -121,6 +125,7 @@ final class ClientPort {
   }
 
   private final class Context implements NodeContext, Loop {
+    private final AccessLog accessLog = new AccessLog("node", new Counters());
     private final Node node;
     private final Loop loop;
     private final Host host;
@@ -150,6 +155,16 @@ final class ClientPort {
     @Override
     public long nowMicros() {
       return loop.nowMicros();
+    }
+
+    @Override
+    public AccessLog accessLog() {
+      return accessLog;
+    }
+
+    @Override
+    public Optional<Instant> certificateExpiry() {
+      return Optional.empty();
     }
 
     @Override

@@ -26,7 +26,7 @@ final class HttpRequests implements FuzzTarget {
         text.contains("HTTP/") || parts.length < 2
             ? text
             : parts[0]
-                + " HTTP/1.1\r\nContent-Length: "
+                + " HTTP/1.1\r\nHost: n\r\nContent-Length: "
                 + parts[1].length()
                 + "\r\n\r\n"
                 + parts[1];
@@ -45,7 +45,7 @@ final class HttpRequests implements FuzzTarget {
             [{"id":"a1","key":"m0","kind":"authorization","amount":-12,"device":"d\\u0031","sent":%d},
              {"id":"s1","key":"m0","kind":"signal","earliest":%d,"latest":%d,"x":[1.5,null,{}]}]"""
                 .formatted(soon, soon, soon + 9),
-            "POST /v1/events HTTP/1.1\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n2\r\n[]\r\n0\r\n\r\n",
+            "POST /v1/events HTTP/1.1\r\nHost: n\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n2\r\n[]\r\n0\r\n\r\n",
             window + "?wait=5ms\n",
             window + "/keys/m%30?local=true&wait=1.5s\n",
             window + "/keys/m0/pairs?grade=likely&limit=2&cursor=" + SeedSamples.CURSOR + "\n",
@@ -54,7 +54,9 @@ final class HttpRequests implements FuzzTarget {
             "GET /v1/keys/m0/events/a1?kind=authorization&sent=" + SeedSamples.WINDOW + "\n",
             "GET /v1/busiest?limit=3\n",
             "GET /v1/results?provisional=true&key=m0&from=" + SeedSamples.WINDOW + "\n",
-            "GET /v1/results HTTP/1.1\r\nLast-Event-ID: " + SeedSamples.WINDOW + "-6d30\r\n\r\n",
+            "GET /v1/results HTTP/1.1\r\nHost: n\r\nLast-Event-ID: "
+                + SeedSamples.WINDOW
+                + "-6d30\r\n\r\n",
             "PUT /v1/holds/h\n{\"from\":" + soon + "}",
             "DELETE /v1/holds/h\n",
             "GET /v1/status HTTP/1.1\r\nHost: localhost:1\r\nOrigin: http://localhost:1\r\nAuthorization: Bearer t\r\n\r\nHEAD /readyz HTTP/1.0\r\n\r\n",

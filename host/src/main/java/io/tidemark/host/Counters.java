@@ -2,6 +2,7 @@ package io.tidemark.host;
 
 import io.tidemark.event.Refusal;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 
 /** One node's counts. Any thread may add and read. */
@@ -9,6 +10,16 @@ public final class Counters {
   private final Milestones milestones = new Milestones();
   private final LongAdder[] counts = adders(Counter.values().length);
   private final LongAdder[] refusals = adders(Refusal.values().length);
+  private volatile ObjLongConsumer<Latency> watcher = (latency, micros) -> {};
+
+  /** Latencies are kept only by their watcher. */
+  public void watchLatencies(ObjLongConsumer<Latency> watcher) {
+    this.watcher = watcher;
+  }
+
+  public void observe(Latency latency, long micros) {
+    watcher.accept(latency, micros);
+  }
 
   public Milestones milestones() {
     return milestones;

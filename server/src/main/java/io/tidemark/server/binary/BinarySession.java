@@ -221,8 +221,11 @@ final class BinarySession extends ByteToMessageDecoder {
                       : "Upgrade the cluster, or use the client of its release."));
       return;
     }
-    Caller caller = node.caller(hello.optional());
+    String token = hello.optional();
+    client.connection().noteToken(token);
+    Caller caller = node.caller(token);
     if (caller.isAnonymous()) {
+      node.accessLog().denied(caller, client.connection(), "the binary protocol");
       closeWithError(
           Frame.ErrorCode.FORBIDDEN, "The token is missing or unknown. Ask the operator for one.");
       return;

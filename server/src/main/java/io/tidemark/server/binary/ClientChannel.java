@@ -52,6 +52,10 @@ final class ClientChannel {
     this.connection = ClientConnection.of(channel);
   }
 
+  ClientConnection connection() {
+    return connection;
+  }
+
   /** Throws a {@link LimitException} if the caller may have no more connections. */
   void identify(Caller caller) {
     connection.identify(caller);

@@ -74,6 +74,7 @@ public final class NodeProcess {
     LOG.info("{}: This is {}, on Java {}.", label, Build.CURRENT, Runtime.version());
     var process = new NodeProcess(config);
     Runtime.getRuntime().addShutdownHook(new Thread(process::shutDown, "shutdown"));
+    ignoreHangUps();
     try {
       process.start(names, insecure);
     } catch (RuntimeException e) {
@@ -117,6 +118,13 @@ public final class NodeProcess {
                 return null;
               });
     }
+    if (file.security() != null) {
+      PeriodicTask.start(
+          threads.background(),
+          1_000,
+          "Reading the credentials",
+          () -> nodes.forEach(RunningNode::refreshCredentials));
+    }
     if (file.simulated()) {
       PeriodicTask.start(
           shared.threads().background(), 500, "Reading the simulated cut", () -> followCut(nodes));
@@ -141,6 +149,25 @@ public final class NodeProcess {
       followCut(List.of(node));
     }
     return node.start();
+  }
+
+  /**
+   * SIGHUP usually asks for a reload, which happens anyway, but a JVM would stop. The JDK exports
+   * these classes for this use, yet naming them gives a warning that can't be suppressed.
+   */
+  private static void ignoreHangUps() {
+    try {
+      Class<?> signal = Class.forName("sun.misc.Signal");
+      Class<?> handler = Class.forName("sun.misc.SignalHandler");
+      signal
+          .getMethod("handle", signal, handler)
+          .invoke(
+              null,
+              signal.getConstructor(String.class).newInstance("HUP"),
+              handler.getField("SIG_IGN").get(null));
+    } catch (ReflectiveOperationException e) {
+      LOG.warn("SIGHUP will stop this process.", e);
+    }
   }
 
   private void removed(ClusterFile file, String name) {

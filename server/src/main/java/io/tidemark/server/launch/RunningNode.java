@@ -40,8 +40,9 @@ import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.SharedThreads;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.server.runtime.SystemTime;
+import io.tidemark.server.security.AccessLog;
+import io.tidemark.server.security.NodeCredentials;
 import io.tidemark.server.security.Tls;
-import io.tidemark.server.security.Tokens;
 import io.tidemark.server.transport.AddressBook;
 import io.tidemark.server.transport.PeerNetwork;
 import io.tidemark.server.transport.PeerSetup;
@@ -50,11 +51,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,7 +78,8 @@ final class RunningNode implements NodeContext {
   private final InetSocketAddress clientPort;
   private final PeerSetup setup;
   private final PeerNetwork network;
-  private final Tokens tokens;
+  private final NodeCredentials credentials;
+  private final AccessLog accessLog;
   private final @Nullable FaultControls faults;
   private volatile ServerHost host;
   private final NettyLoop loop;
@@ -105,8 +109,10 @@ final class RunningNode implements NodeContext {
         };
     peerPort = bindAddress(entry.peer());
     clientPort = bindAddress(entry.client());
-    Tls tls = Tls.of(file.security(), name);
+    credentials = new NodeCredentials(shared.config(), file.security(), name, this::disconnect);
+    Tls tls = credentials.tls();
     var counters = new Counters();
+    accessLog = new AccessLog(name, counters);
     var disk =
         new FolderDisk(entry.data(), new DiskErrorLog(name, counters))
             .ofNode(file, shared.config(), name);
@@ -123,8 +129,6 @@ final class RunningNode implements NodeContext {
     network = new PeerNetwork(setup);
     network.greetAs(identity::cluster, identity::losses);
     clients = new DefaultChannelGroup(thread);
-    // Without credentials, bindAddress has insisted on loopback or on --insecure.
-    tokens = file.security() == null ? Tokens.NOT_REQUIRED : Tokens.of(file.security());
     ClockSource clock = clock(entry.simulatedClock());
     faults =
         clock instanceof SimulatedClock simulated
@@ -266,6 +270,19 @@ final class RunningNode implements NodeContext {
     }
   }
 
+  void refreshCredentials() {
+    credentials.refresh();
+  }
+
+  private void disconnect(Predicate<String> tokens) {
+    clients.close(
+        client ->
+            Optional.ofNullable(ClientConnection.of(client))
+                .flatMap(ClientConnection::token)
+                .filter(tokens)
+                .isPresent());
+  }
+
   private void tellClients(PipelineEvent notice) {
     clients.forEach(client -> client.pipeline().fireUserEventTriggered(notice));
   }
@@ -292,7 +309,17 @@ final class RunningNode implements NodeContext {
 
   @Override
   public Caller caller(@Nullable String token) {
-    return tokens.caller(token);
+    return credentials.caller(token);
+  }
+
+  @Override
+  public AccessLog accessLog() {
+    return accessLog;
+  }
+
+  @Override
+  public Optional<Instant> certificateExpiry() {
+    return credentials.tls().expiry();
   }
 
   @Override

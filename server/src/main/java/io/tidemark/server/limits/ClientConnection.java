@@ -6,7 +6,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
 import io.tidemark.server.runtime.Caller;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One accepted connection, as {@link ClientLimits} sees it: whose it is, what it holds, and what
@@ -25,6 +27,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private ChannelHandlerContext context;
   private long bodyBytes;
+  private volatile @Nullable String token;
 
   // These three are guarded by the limits.
   final long[] held = new long[Resource.COUNT];
@@ -57,6 +60,20 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** For a connection whose work is dropped, so that nobody will close its leases. */
   public void releaseAll() {
     limits.release(this);
+  }
+
+  public String address() {
+    return String.valueOf(channel.remoteAddress()).replaceFirst("^/", "");
+  }
+
+  /** Must come before the token is looked up, so that revoking it can't miss this connection. */
+  public void noteToken(@Nullable String shown) {
+    token = shown;
+  }
+
+  /** The token of its latest call. */
+  public Optional<String> token() {
+    return Optional.ofNullable(token);
   }
 
   public Lease newLease() {

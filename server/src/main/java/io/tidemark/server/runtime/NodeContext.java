@@ -3,6 +3,9 @@ package io.tidemark.server.runtime;
 import io.tidemark.host.Host;
 import io.tidemark.node.NodeService;
 import io.tidemark.server.limits.ClientLimits;
+import io.tidemark.server.security.AccessLog;
+import java.time.Instant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A running node, as its HTTP and binary endpoints see it. */
@@ -20,6 +23,11 @@ public interface NodeContext {
 
   /** Whom the token, which may be null, stands for. */
   Caller caller(@Nullable String token);
+
+  AccessLog accessLog();
+
+  /** Empty without TLS. */
+  Optional<Instant> certificateExpiry();
 
   /** Shared by the nodes of a process. */
   ClientLimits limits();

@@ -1,6 +1,11 @@
 package io.tidemark.server.security;
 
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -10,11 +15,20 @@ import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.runtime.SetupException;
 import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.security.auth.x500.X500Principal;
@@ -28,21 +42,19 @@ import org.jspecify.annotations.Nullable;
 /** One node's TLS: mutual with its peers, and one-way with clients, who show tokens instead. */
 public final class Tls {
   /** For a cluster without credentials. It adds nothing, and believes every name. */
-  public static final Tls NONE = new Tls(null, null, null);
+  public static final Tls NONE = new Tls(null);
 
   // Apart, so that a flood on the client port delays no peer.
   private static final HandshakeThreads CLIENT_HANDSHAKES = threads("tls-clients");
   private static final HandshakeThreads PEER_HANDSHAKES = threads("tls-peers");
 
-  private final @Nullable SslContext dialing;
-  private final @Nullable SslContext accepting;
-  private final @Nullable SslContext serving;
+  private record Contexts(
+      SslContext dialing, SslContext accepting, SslContext serving, Instant expiry) {}
 
-  private Tls(
-      @Nullable SslContext dialing, @Nullable SslContext accepting, @Nullable SslContext serving) {
-    this.dialing = dialing;
-    this.accepting = accepting;
-    this.serving = serving;
+  private volatile @Nullable Contexts contexts;
+
+  private Tls(@Nullable Contexts contexts) {
+    this.contexts = contexts;
   }
 
   public static Tls of(@Nullable SecurityConfig security, String node) {
@@ -55,20 +67,22 @@ public final class Tls {
     List<X509Certificate> authorities = CertificateAuthority.trustedBy(security);
     try {
       return new Tls(
-          // A peer is known by its node's name, not its host's: see proves.
-          SslContextBuilder.forClient()
-              .keyManager(certificate, key)
-              .trustManager(authorities)
-              .endpointIdentificationAlgorithm(null)
-              .protocols("TLSv1.3")
-              .build(),
-          SslContextBuilder.forServer(certificate, key)
-              .trustManager(authorities)
-              .clientAuth(ClientAuth.REQUIRE)
-              .protocols("TLSv1.3")
-              .build(),
-          SslContextBuilder.forServer(certificate, key).protocols("TLSv1.3", "TLSv1.2").build());
-    } catch (SSLException | IllegalArgumentException e) {
+          new Contexts(
+              // A peer is known by its node's name, not its host's: see proves.
+              SslContextBuilder.forClient()
+                  .keyManager(certificate, key)
+                  .trustManager(authorities)
+                  .endpointIdentificationAlgorithm(null)
+                  .protocols("TLSv1.3")
+                  .build(),
+              SslContextBuilder.forServer(certificate, key)
+                  .trustManager(authorities)
+                  .clientAuth(ClientAuth.REQUIRE)
+                  .protocols("TLSv1.3")
+                  .build(),
+              SslContextBuilder.forServer(certificate, key).protocols("TLSv1.3", "TLSv1.2").build(),
+              expiry(certificate, authorities)));
+    } catch (IOException | CertificateException | IllegalArgumentException e) {
       throw new SetupException(
           "Can't use the certificates of "
               + node
@@ -83,18 +97,64 @@ public final class Tls {
     }
   }
 
+  private static Instant expiry(File chain, List<X509Certificate> authorities)
+      throws IOException, CertificateException {
+    Instant first =
+        Collections.max(authorities.stream().map(one -> one.getNotAfter().toInstant()).toList());
+    try (InputStream in = new FileInputStream(chain)) {
+      for (var one : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+        Instant end = ((X509Certificate) one).getNotAfter().toInstant();
+        first = end.isBefore(first) ? end : first;
+      }
+    }
+    return first;
+  }
+
+  /** When the node's certificate ends, or the last of its authorities if that is sooner. */
+  public Optional<Instant> expiry() {
+    return Optional.ofNullable(contexts).map(Contexts::expiry);
+  }
+
+  /**
+   * Uses other certificates for new connections, if a peer with the same files would accept them.
+   * So a certificate that has been replaced before its key changes nothing yet.
+   */
+  void replaceWith(Tls fresh, String node) throws SSLException {
+    Contexts tried = requireNonNull(fresh.contexts);
+    var dialer = new EmbeddedChannel(tried.dialing.newHandler(ByteBufAllocator.DEFAULT));
+    var acceptor = new EmbeddedChannel(tried.accepting.newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (!dialer.outboundMessages().isEmpty()) {
+        acceptor.writeInbound(dialer.<Object>readOutbound());
+        while (!acceptor.outboundMessages().isEmpty()) {
+          dialer.writeInbound(acceptor.<Object>readOutbound());
+        }
+      }
+      if (!proves(acceptor, node)) {
+        throw new SSLException("The certificate's common name is not " + node);
+      }
+    } catch (DecoderException refused) {
+      throw new SSLException(refused.getMessage(), refused);
+    } finally {
+      dialer.finishAndReleaseAll();
+      acceptor.finishAndReleaseAll();
+    }
+    contexts = tried;
+  }
+
   public void dialPeer(Channel channel) {
-    if (dialing != null) {
-      channel.pipeline().addLast(dialing.newHandler(channel.alloc()));
+    Contexts now = contexts;
+    if (now != null) {
+      channel.pipeline().addLast(now.dialing.newHandler(channel.alloc()));
     }
   }
 
   public void acceptPeer(Channel channel) {
-    accept(accepting, channel, PEER_HANDSHAKES);
+    accept(Contexts::accepting, channel, PEER_HANDSHAKES);
   }
 
   public void acceptClient(Channel channel) {
-    accept(serving, channel, CLIENT_HANDSHAKES);
+    accept(Contexts::serving, channel, CLIENT_HANDSHAKES);
   }
 
   /** Whether the peer at the other end has shown a certificate in this name. */
@@ -130,9 +190,11 @@ public final class Tls {
         && text.getString().equals(node);
   }
 
-  private static void accept(
-      @Nullable SslContext context, Channel channel, HandshakeThreads threads) {
-    if (context != null) {
+  private void accept(
+      Function<Contexts, SslContext> side, Channel channel, HandshakeThreads threads) {
+    Contexts now = contexts;
+    if (now != null) {
+      SslContext context = side.apply(now);
       Executor handshakes = threads.forNetwork(ClientLimits.networkOf(channel));
       channel
           .pipeline()

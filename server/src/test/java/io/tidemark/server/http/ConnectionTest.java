@@ -17,21 +17,35 @@ import org.junit.jupiter.api.Test;
 
 @OnCluster
 class ConnectionTest {
-  private static final String LAST = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";
+  private static final String LAST =
+      "GET /healthz HTTP/1.1\r\nHost: n\r\nConnection: close\r\n\r\n";
 
   private final HttpTestClient node = SharedClusters.node(2);
+
+  @Test
+  void headersAreAsHttpDemands() throws IOException {
+    assertThat(node.get("/healthz").header("Date"))
+        .matches("[A-Z][a-z]{2}, \\d\\d [A-Z][a-z]{2} \\d{4} \\d\\d:\\d\\d:\\d\\d GMT");
+    assertThat(node.raw(LAST.replace("Host: n\r\n", ""))).startsWith("HTTP/1.1 400");
+    assertThat(node.raw(LAST.replace("Host: n", "Host: n\r\nHost: m"))).startsWith("HTTP/1.1 400");
+    assertThat(node.raw("GET /healthz HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 200");
+    var zipped = node.post("/v1/events", "[]", "Content-Encoding", "gzip");
+    assertThat(zipped.status()).isEqualTo(415);
+    assertThat(zipped.header("Accept-Encoding")).isEqualTo("identity");
+  }
 
   @Test
   void pipelinedRepliesKeepTheirOrderBehindASlowOne() throws IOException {
     long future = SavedEventsFixture.window() + 3_600 * Micros.SECOND;
     String replies =
         node.raw(
-            "GET /v1/windows/%d/keys/k?wait=200ms HTTP/1.1\r\n\r\n".formatted(future)
-                + "POST /nowhere HTTP/1.1\r\nContent-Length: 2\r\n\r\n[]"
-                + "GET /v1/windows/%d HTTP/1.1\r\n\r\n".formatted(SavedEventsFixture.window())
-                + "DELETE /v1/events HTTP/1.1\r\n\r\n"
-                + "GET /v1/keys/%zz/events/a HTTP/1.1\r\n\r\n"
-                + "POST /v1/events HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+            "GET /v1/windows/%d/keys/k?wait=200ms HTTP/1.1\r\nHost: n\r\n\r\n".formatted(future)
+                + "POST /nowhere HTTP/1.1\r\nHost: n\r\nContent-Length: 2\r\n\r\n[]"
+                + "GET /v1/windows/%d HTTP/1.1\r\nHost: n\r\n\r\n"
+                    .formatted(SavedEventsFixture.window())
+                + "DELETE /v1/events HTTP/1.1\r\nHost: n\r\n\r\n"
+                + "GET /v1/keys/%zz/events/a HTTP/1.1\r\nHost: n\r\n\r\n"
+                + "POST /v1/events HTTP/1.1\r\nHost: n\r\nTransfer-Encoding: chunked\r\n\r\n"
                 + "2\r\n[1\r\n1\r\n]\r\n0\r\n\r\n"
                 + LAST);
 
@@ -55,7 +69,8 @@ class ConnectionTest {
     try (Socket socket = node.connect()) {
       BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream()));
       write(
-          socket, "POST /v1/events HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
+          socket,
+          "POST /v1/events HTTP/1.1\r\nHost: n\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
       assertThat(in.readLine()).isEqualTo("HTTP/1.1 100 Continue");
 
       write(socket, "[]" + LAST);
@@ -66,7 +81,7 @@ class ConnectionTest {
   @Test
   void anOversizedBodyIsRefusedWhetherDeclaredOrNot() throws IOException {
     String spaces = " ".repeat(33 << 20);
-    String post = "POST /v1/events HTTP/1.1\r\n";
+    String post = "POST /v1/events HTTP/1.1\r\nHost: n\r\n";
 
     assertThat(node.raw(post + "Content-Length: " + spaces.length() + "\r\n\r\n" + spaces))
         .startsWith("HTTP/1.1 413")
@@ -81,7 +96,7 @@ class ConnectionTest {
   @RepeatedTest(20)
   void aClientThatHasFinishedTalkingStillGetsItsReplies() throws IOException {
     try (Socket socket = node.connect()) {
-      write(socket, "GET /v1/status HTTP/1.1\r\n\r\n".repeat(2));
+      write(socket, "GET /v1/status HTTP/1.1\r\nHost: n\r\n\r\n".repeat(2));
       socket.shutdownOutput();
 
       String replies = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
@@ -100,7 +115,7 @@ class ConnectionTest {
         .isEqualTo("403 cross-site");
     assertThat(node.get("/v1/status", "Sec-Fetch-Site", "same-site").problem())
         .isEqualTo("403 cross-site");
-    assertThat(node.raw(LAST.replace("Connection", "Host: evil.example:80\r\nConnection")))
+    assertThat(node.raw(LAST.replace("Host: n", "Host: evil.example:80")))
         .startsWith("HTTP/1.1 403");
 
     assertThat(node.post("/v1/events", "[]", "Origin", node.url).status()).isEqualTo(200);

@@ -147,6 +147,22 @@ class MetricsTest {
         """);
   }
 
+  @Test
+  void onlyADiskThatWillBeFullWithinADayRaisesAnAlert(@TempDir Path dir) throws Exception {
+    assertRulesPass(
+        dir,
+        """
+          - interval: 1m
+            input_series:
+              - {series: 'tidemark_disk_free_bytes{instance="in 20 hours"}', values: 120000000000-100000000x60}
+              - {series: 'tidemark_disk_free_bytes{instance="in 30 hours"}', values: 180000000000-100000000x60}
+            promql_expr_test:
+              - expr: count by (instance) (ALERTS{alertname="TidemarkDiskFullWithinADay", alertstate="firing"})
+                eval_time: 30m
+                exp_samples: [{labels: '{instance="in 20 hours"}', value: 1}]
+        """);
+  }
+
   /** The nodes' real metrics go through the real rules. */
   @Tag("slow")
   @Test
@@ -204,8 +220,10 @@ class MetricsTest {
   @Test
   void alertsUseOnlyMetricsThatExist() throws IOException {
     String alerts = Files.readString(Path.of("../docs/alerts.yml"));
+    LocalCluster secure = SharedClusters.secure();
+    var withTls = new HttpTestClient(secure.address(0), secure.sslContext());
 
-    assertThat(metrics())
+    assertThat(withTls.get("/metrics", "Authorization", "Bearer " + secure.token()).body())
         .contains(
             Pattern.compile("tidemark_\\w+")
                 .matcher(alerts)

@@ -30,6 +30,7 @@ import io.tidemark.server.http.HttpApi;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Permission;
+import io.tidemark.server.security.AccessLog;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
@@ -52,8 +53,9 @@ import org.junit.jupiter.api.Test;
 /** Both protocols against the limits, with time and the engine's answers in the test's hands. */
 class ProtocolLimitsTest {
   private static final int MEBIBYTE = 1 << 20;
-  private static final String HEALTH = "GET /healthz HTTP/1.1\r\n";
-  private static final String POST = "POST /v1/events HTTP/1.1\r\nAuthorization: Bearer t\r\n";
+  private static final String HEALTH = "GET /healthz HTTP/1.1\r\nHost: n\r\n";
+  private static final String POST =
+      "POST /v1/events HTTP/1.1\r\nHost: n\r\nAuthorization: Bearer t\r\n";
 
   private final ClientLimits limits =
       new ClientLimits(
@@ -83,7 +85,7 @@ class ProtocolLimitsTest {
 
   @Test
   void headersThatTrickleInHaveTenSeconds() {
-    EmbeddedChannel first = http("GET /healthz HTTP/1.1\r\n");
+    EmbeddedChannel first = http("GET /healthz HTTP/1.1\r\nHost: n\r\n");
     EmbeddedChannel later = http(HEALTH + "\r\n");
     assertThat(output(later)).startsWith("HTTP/1.1 200");
     write(later, HEALTH);
@@ -135,8 +137,8 @@ class ProtocolLimitsTest {
 
   @Test
   void manyHeadersAreRefused() {
-    assertThat(output(http(HEALTH + "a:b\r\n".repeat(100) + "\r\n"))).startsWith("HTTP/1.1 200");
-    assertThat(output(http(HEALTH + "a:b\r\n".repeat(101) + "\r\n"))).contains("100 headers");
+    assertThat(output(http(HEALTH + "a:b\r\n".repeat(99) + "\r\n"))).startsWith("HTTP/1.1 200");
+    assertThat(output(http(HEALTH + "a:b\r\n".repeat(100) + "\r\n"))).contains("100 headers");
   }
 
   @Test
@@ -239,10 +241,15 @@ class ProtocolLimitsTest {
 
   @Test
   void streamsAreBoundedAndOneThatGetsNoRoomForItsBlocksEnds() {
-    String request = "GET /v1/results?key=k&from=0 HTTP/1.1\r\nAuthorization: Bearer t\r\n\r\n";
+    String request =
+        "GET /v1/results?key=k&from=0 HTTP/1.1\r\nHost: n\r\nAuthorization: Bearer t\r\n\r\n";
     EmbeddedChannel first = http(request);
     http(request);
     assertThat(output(http(request))).startsWith("HTTP/1.1 429").contains("2 streams");
+    assertThat(output(http(request.replace("Host:", "Accept: text/event-stream\r\nHost:"))))
+        .as("An EventSource comes back only after a 200")
+        .startsWith("HTTP/1.1 200")
+        .contains("Content-Type: text/event-stream", "event: problem", "3 connections");
 
     List.copyOf(dueNow).forEach(Runnable::run);
     var block = new ResultBlock(0, 0, Stage.FINAL, true, new byte[MEBIBYTE]);
@@ -453,6 +460,7 @@ class ProtocolLimitsTest {
         Map.of(
             "host", args -> host,
             "service", args -> service,
+            "accessLog", args -> new AccessLog("n", new Counters()),
             "caller",
                 args ->
                     args[0] == null

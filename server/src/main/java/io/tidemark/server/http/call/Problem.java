@@ -132,6 +132,16 @@ public final class Problem extends RuntimeException {
     return ("event: problem\ndata: " + toJson() + "\n\n").getBytes(StandardCharsets.UTF_8);
   }
 
+  /**
+   * For a request with this {@code Accept} header. An EventSource gives up for good on any status
+   * but 200, so it is told of passing trouble in a stream that ends at once.
+   */
+  public HttpReply toReply(String accept) {
+    return accept.equals("text/event-stream") && (status == 429 || status == 503)
+        ? new HttpReply(200, HttpReply.EVENT_STREAM, headers, toEvent(), null)
+        : toReply();
+  }
+
   public HttpReply toReply() {
     return new HttpReply(status, "application/problem+json", headers, Json.bytes(toJson()), null);
   }

@@ -3,6 +3,7 @@ package io.tidemark.server.http.call;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.Resource;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** A request's body as it arrives, counted against what its caller may hold. */
@@ -37,6 +38,12 @@ public final class RequestBody {
 
   public byte[] array() {
     return bytes;
+  }
+
+  /** Its first bytes as text, with a sign if there are more. */
+  public String start(int mostBytes) {
+    return new String(bytes, 0, Math.min(length, mostBytes), StandardCharsets.UTF_8)
+        + (length > mostBytes ? "..." : "");
   }
 
   public int length() {

@@ -1,21 +1,25 @@
 package io.tidemark.server.http.connection;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
 import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Permission;
 import java.net.URI;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Who may call: tokens with the right, and no other web site through a user's browser. */
 public final class AccessControl {
   private static final String BEARER = "Bearer ";
+  private static final int LOGGED_BODY_BYTES = 2_000;
   private static final Pattern PORT = Pattern.compile(":\\d*$");
 
   private final NodeContext node;
@@ -26,16 +30,32 @@ public final class AccessControl {
     this.loopbackOnly = loopbackOnly;
   }
 
-  Caller callerOf(HttpHeaders headers) {
+  Caller callerOf(HttpHeaders headers, ClientConnection client) {
     String header = headers.get(HttpHeaderNames.AUTHORIZATION, "");
     boolean bearer = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
-    return node.caller(bearer ? header.substring(BEARER.length()).strip() : null);
+    String token = bearer ? header.substring(BEARER.length()).strip() : null;
+    client.noteToken(token);
+    return node.caller(token);
   }
 
-  static void require(Permission permission, Caller caller) {
+  /** An operator's call is logged with the start of its body. Quoting keeps that to one line. */
+  HttpRoute.Endpoint logged(HttpRoute route, String target, ClientConnection client) {
+    if (!route.permission().equals(Optional.of(Permission.ADMINISTER))) {
+      return route.endpoint();
+    }
+    return call -> {
+      String text = route.method() + " " + target + " " + call.body().start(LOGGED_BODY_BYTES);
+      node.accessLog().operated(call.caller(), client, TextNode.valueOf(text.strip()).toString());
+      return route.endpoint().serve(call);
+    };
+  }
+
+  void require(Permission permission, Caller caller, HttpRoute route, ClientConnection client) {
     if (caller.may(permission)) {
       return;
     }
+    node.accessLog()
+        .denied(caller, client, route.method() + " /" + String.join("/", route.pattern()));
     String needed =
         "This call needs a token that may " + permission.name().toLowerCase(Locale.ROOT);
     if (caller.isAnonymous()) {

@@ -247,7 +247,10 @@ public final class HttpConnection extends ChannelDuplexHandler {
       if (shuttingDown) {
         sendAway();
       }
-      serve().exceptionally(failure -> Problem.of(failure).toReply()).thenAccept(reply::complete);
+      String accept = accept();
+      serve()
+          .exceptionally(failure -> Problem.of(failure).toReply(accept))
+          .thenAccept(reply::complete);
     }
   }
 
@@ -256,7 +259,7 @@ public final class HttpConnection extends ChannelDuplexHandler {
     Problem why = Problem.refused(Refusal.UNAVAILABLE, "This node is shutting down. Ask another.");
     requireNonNull(writer).makeLast(why);
     if (isRead()) {
-      reply.complete(why.toReply());
+      reply.complete(why.toReply(accept()));
     }
   }
 
@@ -269,6 +272,10 @@ public final class HttpConnection extends ChannelDuplexHandler {
     return CompletableFuture.completedFuture(call)
         .thenComposeAsync(admitted.endpoint()::serve, inTurn)
         .thenApply(chargeForBody(call));
+  }
+
+  private String accept() {
+    return isRead() ? requireNonNull(request).headers().get("Accept", "") : "";
   }
 
   private boolean isRead() {
@@ -294,11 +301,12 @@ public final class HttpConnection extends ChannelDuplexHandler {
   }
 
   private void hangUp(Problem problem) {
+    HttpReply last = problem.toReply(state == State.RECEIVING ? accept() : "");
     endCall();
     state = State.LINGERING;
     client.await(ClientDeadline.REPLY);
     context
-        .writeAndFlush(ReplyWriter.whole(problem.toReply(), false))
+        .writeAndFlush(ReplyWriter.whole(last, false))
         .addListener(
             sent -> {
               if (context.channel() instanceof DuplexChannel socket) {

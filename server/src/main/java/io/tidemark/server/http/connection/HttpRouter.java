@@ -1,8 +1,10 @@
 package io.tidemark.server.http.connection;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.RequestBody;
@@ -30,8 +32,9 @@ public final class HttpRouter {
   }
 
   Admitted admit(HttpRequest request, ClientConnection client, Executor thread) {
+    requireOneHost(request);
     guard.refuseOtherSites(request);
-    Caller caller = guard.callerOf(request.headers());
+    Caller caller = guard.callerOf(request.headers(), client);
     client.identify(caller);
     RequestTarget target = RequestTarget.parse(request.uri());
     String method = request.method().equals(HttpMethod.HEAD) ? "GET" : request.method().name();
@@ -39,13 +42,16 @@ public final class HttpRouter {
     for (HttpRoute route : routes) {
       Map<String, String> named = route.match(target.segments());
       if (named != null && route.method().equals(method)) {
-        route.permission().ifPresent(permission -> AccessControl.require(permission, caller));
+        route
+            .permission()
+            .ifPresent(permission -> guard.require(permission, caller, route, client));
+        refuseEncodedBody(request);
         route.refuseUnknown(target.query().keySet());
         Lease lease = client.newLease();
         RequestBody body =
             new RequestBody(route.maxBodyBytes(), HttpUtil.getContentLength(request, 0L), lease);
         return new Admitted(
-            route.endpoint(),
+            guard.logged(route, request.uri(), client),
             new HttpCall(caller, named, target.query(), request.headers(), body, lease, thread));
       } else if (named != null) {
         allowed.add(route.method());
@@ -59,5 +65,23 @@ public final class HttpRouter {
             "method-not-allowed",
             "This path takes " + String.join(" or ", allowed) + ", not " + method + ".")
         .header("Allow", String.join(", ", allowed));
+  }
+
+  /** RFC 9112, section 3.2. */
+  private static void requireOneHost(HttpRequest request) {
+    int hosts = request.headers().getAll(HttpHeaderNames.HOST).size();
+    if (hosts > 1 || (hosts == 0 && request.protocolVersion().equals(HttpVersion.HTTP_1_1))) {
+      throw Problem.malformed("Host", "A request needs exactly one Host header.");
+    }
+  }
+
+  /** RFC 9110, section 15.5.16. */
+  private static void refuseEncodedBody(HttpRequest request) {
+    for (String coding : request.headers().getAll(HttpHeaderNames.CONTENT_ENCODING)) {
+      if (!coding.isEmpty() && !coding.equalsIgnoreCase("identity")) {
+        throw new Problem(415, "malformed", "Send the body as it is, without a Content-Encoding.")
+            .header("Accept-Encoding", "identity");
+      }
+    }
   }
 }

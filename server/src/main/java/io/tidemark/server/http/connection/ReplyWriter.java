@@ -24,6 +24,10 @@ import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.limits.ClientDeadline;
 import io.tidemark.server.transport.TailProbe;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -31,6 +35,11 @@ import java.util.concurrent.TimeUnit;
 
 /** Sends one reply, on the connection's thread. */
 final class ReplyWriter {
+  /** RFC 9110 wants two digits for the day, which the JDK's RFC 1123 format does not give. */
+  private static final DateTimeFormatter DATE =
+      DateTimeFormatter.ofPattern("EEE, dd MMM uuuu HH:mm:ss 'GMT'", Locale.ROOT)
+          .withZone(ZoneOffset.UTC);
+
   private static final String POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -76,6 +85,7 @@ final class ReplyWriter {
         response
             .headers()
             .set("Connection", keepAlive ? "keep-alive" : "close")
+            .set("Date", DATE.format(Instant.now()))
             .set("Cache-Control", "no-store")
             .set("X-Content-Type-Options", "nosniff")
             .set("Content-Security-Policy", POLICY);

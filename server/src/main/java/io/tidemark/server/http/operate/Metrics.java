@@ -1,7 +1,10 @@
 package io.tidemark.server.http.operate;
 
+import static java.util.Objects.requireNonNull;
+
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidemark.cluster.MemberState;
@@ -10,6 +13,7 @@ import io.tidemark.gossip.Trouble;
 import io.tidemark.history.ColdStatus;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
+import io.tidemark.host.Latency;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Milestone;
 import io.tidemark.liveview.ViewOwner;
@@ -26,6 +30,7 @@ import io.tidemark.time.Micros;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -83,6 +88,8 @@ public final class Metrics {
       registerCounters(engine.counters());
       registerGauges();
       registerMemory();
+      registerLatencies();
+      registerMachine();
       LimitMetrics.register(registry, node.limits());
       ProcessMetrics.register(registry);
     }
@@ -114,6 +121,44 @@ public final class Metrics {
               }
             })
         .register(registry);
+  }
+
+  /** They count from the first scrape, so a node that nobody watches pays nothing. */
+  private void registerLatencies() {
+    Map<Latency, Histogram> histograms = new EnumMap<>(Latency.class);
+    for (Latency latency : Latency.values()) {
+      histograms.put(
+          latency,
+          Histogram.builder()
+              .name(PREFIX + latency.name().toLowerCase(Locale.ROOT) + "_seconds")
+              .help(latency.help())
+              .classicOnly()
+              .classicUpperBounds(.001, .003, .01, .03, .06, .1, .125, .15, .2, .3, .5, 1, 3, 10)
+              .withoutExemplars()
+              .register(registry));
+    }
+    engine
+        .counters()
+        .watchLatencies(
+            (latency, micros) -> requireNonNull(histograms.get(latency)).observe(seconds(micros)));
+  }
+
+  private void registerMachine() {
+    gauge("disk_free_bytes", "The room that is left for this node's data.", s -> freeBytes());
+    if (node.certificateExpiry().isPresent()) {
+      gauge(
+          "certificate_expiry_timestamp_seconds",
+          "When this node's certificate ends, or its authority's if that is sooner.",
+          s -> (double) node.certificateExpiry().orElseThrow().getEpochSecond());
+    }
+  }
+
+  private double freeBytes() {
+    try {
+      return (double) node.host().disk().freeBytes();
+    } catch (IOException e) {
+      return Double.NaN;
+    }
   }
 
   private void registerMemory() {
