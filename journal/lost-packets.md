@@ -28,11 +28,36 @@ Two things were unexpected:
 - **One late hub costs subscribers only about 30 ms,** since the next hub's finals take over. Two must be late for more. In a large cluster all three would be.
 - **Slow start after idle cost pairs 75 ms without any loss.** Linux cuts an idle connection back to ten packets a round trip, and a window's results are a burst.
 
+With finals pushed through mirrors, and all hops guarded:
+
+| Losses | Kernel | Totals p50 / worst | Pairs | Bytes between regions | Most connections of a node | Load average |
+|---|---|---|---|---|---|---|
+| 1 in 8,000 | defaults | 153 / 197 | 181 / 227 | 116, of which copies 24 | 76 | 30 |
+| 1 in 8,000 | no slow start after idle | 154 / 202 | 182 / 237 | 115 | 44 | 68 |
+| none | defaults | 165 / 2,448 | 198 / 2,623 | 170, of which copies 29 | 88 | 69 |
+
+**So the aim of 30 ms is not shown on real TCP.** The run without losses stalled on the shared machine, with 23 takeovers, and the worst windows of the others are 40 and 45 ms
+above the quiet run at the top. Two of 45 windows in each were over 30 ms above their median. It needs a machine of its own. Spares also cured the pairs' slow start, as they share a burst.
+
+The simulator loses one message in 2,000 (`simulate --calm --nodes 48 --fault PACKET_LOSS --for 20`). The worst of about 40 windows, above the calm:
+
+| | Totals, ms | Pairs |
+|---|---|---|
+| Before, on 24 nodes, seeds 1 and 2 | 205, 182 | 210, 220 |
+| Guarded up to the step at 70 ms | 0, 1 | 224, 335 |
+| Up to 110 ms, for which clocks of 100 ms wait | 4, 0 | 28, 1 |
+| The same with `--clocks EVERYDAY`, seeds 1 to 3 | 0, 1, 62 | 19, 10, 62 |
+
+The 62 ms were not traced. Feeds still turn to stand-ins about 20 times a second there, for losses between windows' ends.
+
+**The next cause** is a lack of processor time: in the late windows that remain, mostly several hubs were late together. Collections took 5 to 7 ms, and at most 30.
+One came before the totals were due in only one of the four windows that were over 30 ms late. Syncs were not measured, as the data was in memory.
+
 ## Which links need it
 
 | Hop | Guard |
 |---|---|
-| Leader to each follower | Once for each awaited step, with the notice of the leader's sync. To copy the entry as it leaves would double the copies, and gain one sync's time |
+| Leader to each follower | At a window's end and 25, 40 and 70 ms later, and on small grids up to 110 ms, with the notice of the leader's sync. To copy the entry as it leaves would double the copies, and gain one sync's time |
 | The second holder's notice to a feeding follower; the acknowledgements of the leader's quickest quorum | Yes. They are tiny. The notice to spare is not guarded |
 | Both hops of the feeds | Yes, unless the feed is catching up, or its reader has no partitions. In a hub they are near |
 | Owner to mirror | Yes, but for the owner that stands by |
@@ -61,5 +86,5 @@ node went from 23 connections to 198, each with a TLS handshake. Now a link must
 - A loss on both the connection and its spare costs a round trip. Losses here are independent, and bursts would hit both more often.
 - With the kernel's defaults and 1,500 bytes a packet, eight spares carry 115 KB. That is a lane of about 20,000 events a second. Beyond it, turn slow start after idle off.
 - A link copies at most 1 MB a second, and nothing while more than that is under way. With windows of 250 ms or less, a final always waits, so all within that limit is copied.
-- Pairs that wait beyond the last early step, for wide stamps, are not guarded. Nor are receipts and provisional results.
+- Pairs that wait beyond those steps, for wide stamps, are not guarded. Nor are receipts and provisional results.
 - The simulator has one packet to a message, copies on near links too, and no congestion window.

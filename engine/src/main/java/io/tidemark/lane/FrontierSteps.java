@@ -107,7 +107,7 @@ public final class FrontierSteps {
   public static boolean isExpedited(Layout layout, long fromMicros, long toMicros) {
     Settings settings = layout.settings();
     long window = settings.windowOf(fromMicros);
-    boolean smallGrid = lengthMicros(layout) == Timing.BATCH_MICROS;
+    boolean smallGrid = LAST_EARLY_STEP_MICROS + lengthMicros(layout) <= WIDE_STAMPS_AWAITED_MICROS;
     for (long offset : EXPEDITED_STEPS_MICROS) {
       long step = window + settings.paced(offset);
       if (fromMicros < step
