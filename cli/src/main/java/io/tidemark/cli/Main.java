@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import io.tidemark.cli.audit.AuditCommand;
 import io.tidemark.cli.audit.CheckpointCommand;
+import io.tidemark.cli.audit.ExportCommand;
 import io.tidemark.cli.demo.DemoCommand;
 import io.tidemark.cli.importing.ImportCommand;
 import io.tidemark.cli.operate.DownCommand;
@@ -65,6 +66,7 @@ public final class Main {
           ImportCommand.class,
           AuditCommand.class,
           CheckpointCommand.class,
+          ExportCommand.class,
           ReplayCommand.class,
           SendCommand.class,
           TailCommand.class,

@@ -12,14 +12,10 @@ import io.tidemark.cli.use.TextFormats;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.server.http.read.ResultJson;
 import io.tidemark.server.runtime.SetupException;
-import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.OffsetDateTime;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -178,11 +174,7 @@ public final class AuditCommand implements Callable<Integer> {
         givenUp == null || history instanceof DataFolders, "--given-up needs the data folders.");
     AuditPart share = AuditPart.parse(part);
     require(Files.isDirectory(scratch), "--scratch " + scratch + " is not a folder.");
-    WindowSpan span =
-        new WindowSpan(
-            timeMicros(from, WindowSpan.ALL.fromMicros()),
-            timeMicros(to, WindowSpan.ALL.toMicros()));
-    require(span.fromMicros() < span.toMicros(), "--from must be before --to.");
+    WindowSpan span = WindowSpan.parse(from, to);
     if (givenUp != null && history instanceof DataFolders folders) {
       GivenUpEvents.export(folders, givenUp);
     }
@@ -193,25 +185,6 @@ public final class AuditCommand implements Callable<Integer> {
         .results(results)
         .conflicts(conflicts)
         .scratch(scratch);
-  }
-
-  private static long timeMicros(String text, long absent) {
-    if (text == null) {
-      return absent;
-    }
-    if (text.matches("\\d{1,18}")) {
-      return Long.parseLong(text);
-    }
-    try {
-      Instant time = OffsetDateTime.parse(text).toInstant();
-      return Math.multiplyExact(time.getEpochSecond(), Micros.SECOND) + time.getNano() / 1000;
-    } catch (DateTimeException | ArithmeticException e) {
-      throw new SetupException(
-          "'"
-              + text
-              + "' is not a time. Write microseconds since the epoch, or 2027-01-04T09:00:00Z.",
-          e);
-    }
   }
 
   private static void require(boolean holds, String remedy) {

@@ -56,6 +56,11 @@ public final class ReplayRound {
         : Status.INCOMPLETE;
   }
 
+  /** The windows that start before this get no more events. */
+  long settledBeforeMicros() {
+    return committedBeforeMicros;
+  }
+
   WindowSpan decided() {
     return decided;
   }

@@ -1,13 +1,46 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The windows whose start is from {@code fromMicros} up to, but not including, {@code toMicros}.
  */
 public record WindowSpan(long fromMicros, long toMicros) {
   public static final WindowSpan ALL = new WindowSpan(Micros.BEGINNING, Micros.NEVER);
+
+  /** From the options {@code --from} and {@code --to}, either of which may be absent. */
+  static WindowSpan parse(@Nullable String from, @Nullable String to) {
+    var span = new WindowSpan(timeMicros(from, ALL.fromMicros), timeMicros(to, ALL.toMicros));
+    if (span.fromMicros >= span.toMicros) {
+      throw new SetupException("--from must be before --to.");
+    }
+    return span;
+  }
+
+  private static long timeMicros(@Nullable String text, long absent) {
+    if (text == null) {
+      return absent;
+    }
+    if (text.matches("\\d{1,18}")) {
+      return Long.parseLong(text);
+    }
+    try {
+      Instant time = OffsetDateTime.parse(text).toInstant();
+      return Math.multiplyExact(time.getEpochSecond(), Micros.SECOND) + time.getNano() / 1000;
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new SetupException(
+          "'"
+              + text
+              + "' is not a time. Write microseconds since the epoch, or 2027-01-04T09:00:00Z.",
+          e);
+    }
+  }
 
   boolean contains(long timeMicros) {
     return timeMicros >= fromMicros && timeMicros < toMicros;
