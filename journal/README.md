@@ -117,6 +117,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [view-bounds.md](view-bounds.md) | How does a sliding window keep exact bounds, at a cost that follows its events? |
 | [replay-speed.md](replay-speed.md) | How does `replay` stay within its memory, and how far is it from the roofline? |
 | [cold-store.md](cold-store.md) | How does history get to an object store once, and what does that cost? |
+| [restoring-from-the-cold-store.md](restoring-from-the-cold-store.md) | How does a cluster come back from its cold store alone, and how does an export get there? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? It also lists the files in `bugs/` |
 | [what-the-fixes-cost.md](what-the-fixes-cost.md) | What did the fixes since b356b388 cost in speed, formats and availability? |
 | [promise-check.md](promise-check.md) | How did each promise fare after those fixes? |

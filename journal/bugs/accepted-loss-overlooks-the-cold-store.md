@@ -37,6 +37,15 @@ Our first design had four steps, and three things were wrong with it:
 
 Having `ColdReview` drop local incomplete windows that the store has would have been less work. But the poorer answers would still be given until the first review, and the two other costs would stay.
 
+500 seeds of `--cold --disasters` and more stories then found four faults:
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Seeds 80, 93, 153, 208, 239 | Windows were computed from cold lanes too slowly, or never. Each small read of a feed went to the store, and reads that a relay had given up filled the node's one queue for 25 s | `ColdChunks` reads ahead, and feeds share its runs. All five then passed |
+| Seed 350 | An archive keeps an event with the window where its stamp begins. One in the last stored window counted in the next, which was computed without it | Such events are salvaged from the store |
+| Seed 495 | Backups had heard of a join from after the last upload. They took it for a lost change, and refused the store's record for ever | A change is lost only if it is earlier than the time up to which manifests vouch for the description |
+| A story of reverted snapshots | The store's number as a copy was the one `int` that a message can't carry, so a salvage from it never began. None of the seeds had come that way | One less |
+
 The price: no loss can be accepted while the store is down, unless the nodes are restarted without it.
 
 **Test.** `LossWithColdStoreTest`, of whose first five stories four failed before. The model has the store, and breaks without each of its four rules.

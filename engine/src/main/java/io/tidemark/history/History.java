@@ -265,6 +265,12 @@ public final class History {
     return context.cold().map(ColdContext::store);
   }
 
+  /** The same for a reader in a job, who must open no other series. */
+  public Catalogs coldCatalogOf(SeriesId id) {
+    Optional<ColdSeries> stored = coldSeries(id);
+    return same -> Catalog.forReader(Optional.empty(), id, stored);
+  }
+
   /** A job that reads what the cold store has of any series. There must be a store. */
   public Supplier<ColdCopy> coldCopy(SeriesId id) {
     ColdSeries stored = coldSeries(id).orElseThrow();

@@ -164,7 +164,7 @@ final class Attempt {
                     && host.layout().fits(notice.changes()));
     if (current.isPresent() && !records.merge(current.get().records()).equals(records)) {
       end();
-      inForce.accept(current.get());
+      inForce.accept(survey.withLaterChanges(current.get(), host.layout().history()));
       return;
     }
     current.ifPresent(notice -> node.changes().learn(notice.changes(), Micros.BEGINNING));

@@ -82,6 +82,17 @@ final class ColdSurvey {
             .orElse(KnownChanges.NONE));
   }
 
+  /**
+   * A description, with the changes that a node knows of from after the last upload. An earlier one
+   * that the store lacks was lost, and is not added. The two lists must fit.
+   */
+  RecordsNotice withLaterChanges(RecordsNotice described, List<Proposal> known) {
+    int stored = described.changes().size();
+    return known.size() > stored && known.get(stored).timeMicros() >= times.describedBeforeMicros()
+        ? new RecordsNotice(described.records(), known)
+        : described;
+  }
+
   private <T> void read(
       SeriesId id, Function<ColdCopy, T> summary, Map<Integer, T> into, Runnable next) {
     Supplier<ColdCopy> newest = node.history().coldCopy(id);

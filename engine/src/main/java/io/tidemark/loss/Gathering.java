@@ -18,6 +18,7 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -32,7 +33,7 @@ final class Gathering {
 
   private final Worker worker;
   private final Calls.Group calls;
-  private final ColdEntries cold;
+  private final ColdSalvage cold;
   private final SalvagePlan plan;
   private final Map<Integer, Long> tokens;
   private final StagedEntries staged;
@@ -53,7 +54,7 @@ final class Gathering {
       Host host,
       Worker worker,
       Calls.Group calls,
-      ColdEntries cold,
+      ColdSalvage cold,
       SalvagePlan plan,
       Map<Integer, Long> tokens,
       SkipPoint kept,
@@ -74,7 +75,12 @@ final class Gathering {
   void start() {
     plan.lost().forEach(entry -> staged.skipLostEntry(entry.untilMicros()));
     for (SalvagePlan.OwnerRead read : plan.ownerReads()) {
-      waiting.add(() -> readOwner(read, SnapshotCursor.at(read.times().from())));
+      waiting.add(
+          read.node() == LaneRemains.COLD_STORE
+              ? () ->
+                  cold.lastCopies(
+                      read.partition(), read.times(), pages -> stageAll(read, pages.iterator()))
+              : () -> readOwner(read, SnapshotCursor.at(read.times().from())));
     }
     plan.leftovers().forEach(entries -> waiting.add(() -> readLog(entries, entries.after())));
     readMore();
@@ -105,14 +111,26 @@ final class Gathering {
                 .int64(read.times().until())
                 .bool(read.isComplete()),
         SnapshotChunk::read,
-        chunk -> {
-          Entry entry = new Entry();
-          EventColumns events = chunk.events().toColumns();
-          for (int row = 0; row < events.count(); row++) {
-            entry.add(read.partition(), events, row, Ranges.of(read.times()));
-          }
-          stage(entry, chunk.isLast() ? this::endRead : () -> readOwner(read, chunk.next()));
-        });
+        chunk ->
+            stage(
+                entryOf(read, chunk.events().toColumns()),
+                chunk.isLast() ? this::endRead : () -> readOwner(read, chunk.next())));
+  }
+
+  private void stageAll(SalvagePlan.OwnerRead read, Iterator<EventColumns> pages) {
+    if (pages.hasNext()) {
+      stage(entryOf(read, pages.next()), () -> stageAll(read, pages));
+    } else {
+      endRead();
+    }
+  }
+
+  private Entry entryOf(SalvagePlan.OwnerRead read, EventColumns events) {
+    Entry entry = new Entry();
+    for (int row = 0; row < events.count(); row++) {
+      entry.add(read.partition(), events, row, Ranges.of(read.times()));
+    }
+    return entry;
   }
 
   private void readLog(LaneRemains.Leftover leftover, long after) {

@@ -196,13 +196,13 @@ final class LossPlan {
     Ranges salvaged = Ranges.NONE;
     for (Tail tail : tails) {
       boolean isCounted = layout.countedFrom(tail.lane.lane()) < Micros.NEVER;
-      Ranges times = isCounted ? recent(tail).without(salvaged) : Ranges.NONE;
+      Ranges times = isCounted ? Ranges.of(tail.times).without(salvaged) : Ranges.NONE;
       salvaged = tail.cut.isExact() ? salvaged.with(times) : salvaged;
       endings.add(ending(tail, times));
     }
   }
 
-  private Ending ending(Tail tail, Ranges fromOwners) {
+  private Ending ending(Tail tail, Ranges salvaged) {
     int lane = tail.lane.lane();
     long kept = tail.cut.kept();
     Range archived = tail.times.within(new Range(Micros.BEGINNING, salvageFromMicros));
@@ -218,7 +218,8 @@ final class LossPlan {
     for (int partition = 0; partition < layout.partitions(); partition++) {
       Ranges staysFinal = leftToStore(tail).within(standingAlone.of(partition));
       uncommitted.put(partition, unknownOf(tail, owned.of(partition)).without(staysFinal));
-      reads.addAll(readsOf(partition, fromOwners));
+      reads.addAll(readsOf(partition, salvaged.within(salvageFromMicros, Micros.NEVER)));
+      reads.addAll(coldReadsOf(partition, salvaged));
     }
     List<Integer> holders = tail.lane.nextHolders(tail.cut);
     long sinceMicros = tail.lane.nextSinceMicros(fenceMicros);
@@ -262,6 +263,23 @@ final class LossPlan {
       }
     }
     return reads;
+  }
+
+  /**
+   * A stored window has events that count, or pair, in the next ones. Owners will compute those.
+   */
+  private List<SalvagePlan.OwnerRead> coldReadsOf(int partition, Ranges times) {
+    long marginMicros = new InfluenceBounds(layout.settings()).neighboursMicros();
+    return cold.windows().of(partition).list().stream()
+        .flatMap(
+            stored ->
+                times
+                    .within(stored)
+                    .within(stored.until() - marginMicros, Micros.NEVER)
+                    .list()
+                    .stream())
+        .map(range -> new SalvagePlan.OwnerRead(LaneRemains.COLD_STORE, partition, range, false))
+        .toList();
   }
 
   private Ranges recent(Tail tail) {

@@ -187,7 +187,8 @@ final class Participant {
     Calls.Group reads = calls.group(fail);
     promise.gatherings.add(reads);
     String path = LossState.stagedPath(promise.ballot.id(), plan.lane());
-    var cold = new ColdEntries(promise.coldReads, node.history(), plan.lane());
+    var cold =
+        new ColdSalvage(promise.coldReads, node.history(), host.layout().settings(), plan.lane());
     Consumer<SkipPoint> start =
         kept ->
             new Gathering(host, store.staging(), reads, cold, plan, tokens, kept, path, done)

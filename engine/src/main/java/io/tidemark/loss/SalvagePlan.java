@@ -31,7 +31,8 @@ record SalvagePlan(
     long proposalsFromMicros) {
 
   /**
-   * The copies that one node's owner has, with an {@code earliest} in those times.
+   * The copies that one node's owner has, or the {@linkplain LaneRemains#COLD_STORE cold store's}
+   * archive, with an {@code earliest} in those times.
    *
    * @param isComplete whether it has reported to have all of them, so that the record counts on it
    */
@@ -76,6 +77,8 @@ record SalvagePlan(
   }
 
   boolean needsColdStore() {
-    return isKeptCold || leftovers.stream().anyMatch(one -> one.node() == LaneRemains.COLD_STORE);
+    return isKeptCold
+        || ownerReads.stream().anyMatch(one -> one.node() == LaneRemains.COLD_STORE)
+        || leftovers.stream().anyMatch(one -> one.node() == LaneRemains.COLD_STORE);
   }
 }

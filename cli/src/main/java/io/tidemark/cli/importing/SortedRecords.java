@@ -69,18 +69,19 @@ final class SortedRecords {
     // An export has the usual names of the two kinds, whatever the cluster called them.
     var reader =
         new EventReader(
-            in,
-            InputMapping.NONE,
-            Settings.DEFAULTS,
-            layout.schema().fields(),
-            Set.of(EventReader.Mode.REFUSE_UNKNOWN_COLUMNS));
+            in, InputMapping.NONE, Settings.DEFAULTS, layout.schema().fields(), Set.of());
     var key = new SortKey();
     var encoded = new EventWriter(256);
     for (InputRow row = reader.next(); row != null; row = reader.next()) {
       Optional<String> fault =
           row instanceof InputRow.Faulty faulty
               ? Optional.of(faulty.fault())
-              : faultOf(((InputRow.Sound) row).event(), nowMicros);
+              : faultOf(((InputRow.Sound) row).event(), nowMicros)
+                  .or(
+                      () ->
+                          reader.unknownColumns().stream()
+                              .findFirst()
+                              .map("The field '%s' is unknown. Add it with --sql."::formatted));
       if (fault.isPresent()) {
         throw new SetupException(
             "Line %d: %s Nothing was imported.".formatted(row.line(), fault.get()));

@@ -63,6 +63,34 @@ class ImportTest {
   }
 
   @Test
+  void addedFieldsNeedTheirStatementsAndComeBack() throws Exception {
+    Path records =
+        Files.writeString(
+            root.resolve("records"),
+            """
+        {"id": "a", "key": "m", "kind": "signal", "card": "c81", "earliest": 1700000000000000, "latest": 1700000000000900}
+        """);
+    Path sql = Files.writeString(root.resolve("sql"), "ALTER TABLE events ADD COLUMN card STRING;");
+    assertThat(tidemark("import", "--records", records, "--cold", url()).err())
+        .contains("'card'", "--sql");
+
+    succeed("import", "--records", records, "--cold", url(), "--sql", sql, "--nodes", 1);
+
+    succeed("audit", "--cold", url());
+    Path dir = root.resolve("new");
+    try {
+      succeed("restore", "--cold", url(), "--dir", dir);
+      JsonNode event =
+          calls.get(
+              LocalCluster.open(dir).address(0)
+                  + "/v1/keys/m/events/a?kind=signal&sent=1700000000000000");
+      assertThat(event.path("card").asText()).as("%s", event).isEqualTo("c81");
+    } finally {
+      tidemark("down", "--dir", dir);
+    }
+  }
+
+  @Test
   void aSecondRunFinishesAnInterruptedOne() throws Exception {
     succeed("import", "--records", recordsOf("b356b388"), "--cold", url());
     try (Stream<Path> clusters = Files.list(root.resolve("store"))) {

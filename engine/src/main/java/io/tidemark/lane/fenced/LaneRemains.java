@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /** What is left of one lane on the nodes that have answered, and whether it can go on with that. */
 public final class LaneRemains {
   /** Stands for a node's number where a copy is the cold store's. It is the last to be read. */
-  public static final int COLD_STORE = Integer.MAX_VALUE;
+  public static final int COLD_STORE = Integer.MAX_VALUE - 1;
 
   /**
    * Where a lane is ended.

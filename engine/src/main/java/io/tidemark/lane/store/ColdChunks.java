@@ -22,7 +22,8 @@ import java.util.function.Consumer;
  */
 final class ColdChunks {
   private static final int READ_AHEAD_BYTES = 64 << 10;
-  private static final int KEPT_RUNS = 2;
+  private static final int KEPT_RUNS = 16;
+  private static final int KEPT_BYTES = 2 << 20;
 
   private final Catalog catalog;
   private final Worker worker;
@@ -65,10 +66,14 @@ final class ColdChunks {
     if (!run.isEmpty()) {
       runs.addFirst(run);
     }
-    if (runs.size() > KEPT_RUNS) {
+    while (runs.size() > KEPT_RUNS || (runs.size() > 1 && keptBytes() > KEPT_BYTES)) {
       runs.removeLast();
     }
     return run;
+  }
+
+  private long keptBytes() {
+    return runs.stream().flatMap(List::stream).mapToLong(StoredEntry::sizeBytes).sum();
   }
 
   private static List<LaneEntry> first(List<StoredEntry> run, long upTo, int maxBytes) {
