@@ -36,7 +36,7 @@ import java.util.stream.Stream;
  *
  * <p>Arguments: the nodes' URLs with commas, events a second, seconds for each phase, and phases
  * such as keys:1000:6 (kind, subscribers, Java clients). The kinds are keys (32 each), shares,
- * provisional (32 keys, with changes) and http (32 keys, finals with pairs). Clients take the
+ * provisional (32 keys, with changes), http (32 keys, finals with pairs) and http1. Clients take the
  * regions in turn. -Dwan=true delays them as {@code up --wan} does the nodes, and -Dpids=1,2 names
  * the processes whose CPU is counted. It exits with 1 if a window was missed or wrong.
  */
@@ -45,7 +45,7 @@ public final class ManySubscribers {
   private static final int MERCHANTS = 100_000;
   private static final int KEYS_EACH = 32;
   private static final Pattern RESULT =
-      Pattern.compile("\"key\":\"(\\w+)\",\"window\":(\\d+),.*?\"sum\":(\\d+)");
+      Pattern.compile("data: \\{\"key\":\"(\\w+)\",\"window\":(\\d+),.*?\"sum\":(\\d+)");
 
   private static List<String> urls;
   private static int seconds;
@@ -69,6 +69,7 @@ public final class ManySubscribers {
   private static long run(String phase, TidemarkClient checker) throws Exception {
     String[] parts = phase.split(":");
     int count = Integer.parseInt(parts[1]);
+    int each = parts[0].equals("http1") ? 1 : KEYS_EACH;
     firstWindow = Long.MAX_VALUE;
     lastMillis = new AtomicLongArray(seconds);
     List<String> regions = checker.layout().cluster().regions().names();
@@ -85,9 +86,9 @@ public final class ManySubscribers {
     for (int i = 0; i < count; i++) {
       Subscriber subscriber =
           new Subscriber(
-              parts[0].equals("shares") ? new KeyFilter(i, count, List.of()) : someKeys(i));
+              parts[0].equals("shares") ? new KeyFilter(i, count, List.of()) : someKeys(i, each));
       subscribers.add(subscriber);
-      if (parts[0].equals("http")) {
+      if (parts[0].startsWith("http")) {
         opened.add(subscriber.stream(URI.create(urls.get(i % urls.size()))));
       } else {
         Interest interest =
@@ -144,10 +145,10 @@ public final class ManySubscribers {
     return (key.hashCode() * 0x9E3779B97F4A7C15L | 1) * sum;
   }
 
-  private static KeyFilter someKeys(int subscriber) {
+  private static KeyFilter someKeys(int subscriber, int count) {
     SplittableRandom random = new SplittableRandom(subscriber);
     return KeyFilter.only(
-        Stream.generate(() -> merchant(random)).distinct().limit(KEYS_EACH).toList());
+        Stream.generate(() -> merchant(random)).distinct().limit(count).toList());
   }
 
   /** By Zipf's law. */
@@ -229,8 +230,8 @@ public final class ManySubscribers {
     Socket stream(URI node) throws IOException {
       Socket socket = new Socket(node.getHost(), node.getPort());
       String request =
-          "GET /v1/results?key=%s HTTP/1.1\r\nHost: %s\r\n\r\n"
-              .formatted(String.join("&key=", keys.keys()), node.getAuthority());
+          "GET /v1/results?from=%d&key=%s HTTP/1.1\r\nHost: %s\r\n\r\n"
+              .formatted(now(), String.join("&key=", keys.keys()), node.getAuthority());
       socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
       var in =
           new BufferedReader(
@@ -240,7 +241,7 @@ public final class ManySubscribers {
             try {
               for (String line; (line = in.readLine()) != null; ) {
                 Matcher result = RESULT.matcher(line);
-                if (result.find()) {
+                if (result.lookingAt()) {
                   long sum = Long.parseLong(result.group(3));
                   note(Long.parseLong(result.group(2)), checksum(result.group(1), sum));
                 }

@@ -148,6 +148,23 @@ class MirroredSubscriptionsTest {
     assertThat(subscriber.delays).hasSize(45).allMatch(delay -> delay < usual + 15 * MILLI);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aHubThatStaysLateDelaysNoWindow(int rank) {
+    start(1);
+    Subscriber subscriber = new Subscriber(others[0], keys);
+    world.runFor(5 * SECOND);
+
+    int region = world.layout().cluster().region(others[0]);
+    IntStream.of(world.layout().owners(PARTITION))
+        .filter(owner -> Mirrors.ownersBefore(world.layout(), region, PARTITION, owner) == rank)
+        .forEach(owner -> owners.get(owner).lag += 80 * MILLI);
+    world.runFor(60 * SECOND);
+
+    long usual = Collections.min(subscriber.delays);
+    assertThat(subscriber.delays).hasSize(65).allMatch(delay -> delay < usual + 15 * MILLI);
+  }
+
   @Test
   void whenAllMirrorsFallSilentTheOwnersAreAskedAndLaterTheMirrorsAgain() {
     start(1);

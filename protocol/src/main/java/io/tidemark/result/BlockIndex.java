@@ -45,6 +45,9 @@ public final class BlockIndex {
 
   /** As {@link ResultBlock#filter}, but in another order. */
   public ResultBlock filter(KeyFilter keys) {
+    if (keys.isAll()) {
+      return block;
+    }
     WireWriter out = new WireWriter();
     HashRanges ranges = keys.ranges();
     for (int range = 0; range < ranges.count(); range++) {

@@ -52,6 +52,7 @@ public final class EngineGateway {
   private final Host host;
   private final Map<Caller, HedgedReads> reads = new HashMap<>();
   private final Map<Caller, HedgedReads> viewReads = new HashMap<>();
+  private final Map<Caller, SharedWindows> windows = new HashMap<>();
   private final Map<Caller, TotalsReader> totalsReaders = new HashMap<>();
 
   public EngineGateway(NodeContext node) {
@@ -106,9 +107,9 @@ public final class EngineGateway {
     return node.service().querySender(caller.name());
   }
 
-  /** Only on the loop. Asks once, and may never be answered. */
-  public Cancellable askOwner(Caller caller, int owner, Query query, Consumer<Answer> done) {
-    return askerOf(caller).ask(owner, query, 0, done);
+  /** Only on the loop. */
+  public SharedWindows windows(Caller caller) {
+    return windows.computeIfAbsent(caller, key -> new SharedWindows(askerOf(caller)));
   }
 
   /** Only on the loop. */

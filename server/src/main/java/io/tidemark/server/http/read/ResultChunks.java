@@ -33,7 +33,7 @@ final class ResultChunks implements HttpReply.Chunks {
     this(blocks, format, JsonExecutor.POOL);
   }
 
-  private ResultChunks(List<ComputedBlock> blocks, Format format, Executor threads) {
+  ResultChunks(List<ComputedBlock> blocks, Format format, Executor threads) {
     this.threads = threads;
     this.all = blocks;
     this.blocks = blocks.iterator();

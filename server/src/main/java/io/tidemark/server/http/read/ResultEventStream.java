@@ -11,6 +11,7 @@ import io.tidemark.result.Stage;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
+import io.tidemark.server.http.call.JsonExecutor;
 import io.tidemark.server.http.call.NameValidator;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.limits.Resource;
@@ -20,11 +21,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/results}: the text of the server-sent events. {@link ResultQueue} orders them. */
 public final class ResultEventStream implements HttpReply.Chunks {
+  /** Handing so few results to another thread would cost more than printing them. */
+  private static final int FEW_BYTES = 1 << 10;
+
   private final EngineGateway engine;
   private final ResultQueue queue;
   private final @Nullable ResultEventId lastSeen;
@@ -119,13 +124,18 @@ public final class ResultEventStream implements HttpReply.Chunks {
         .thenCompose(taken -> taken)
         .thenCompose(
             taken -> {
-              current = new ResultChunks(taken.blocks(), this::write);
+              current = new ResultChunks(taken.blocks(), this::write, printerOf(taken.blocks()));
               reachedMicros = taken.completeBeforeMicros();
               return taken.incomplete().isEmpty()
                   ? next()
                   : CompletableFuture.completedFuture(announce(taken.incomplete()));
             })
         .exceptionally(this::lastWords);
+  }
+
+  private static Executor printerOf(List<ComputedBlock> blocks) {
+    long bytes = blocks.stream().mapToLong(each -> each.block().bytes().length).sum();
+    return bytes <= FEW_BYTES ? Runnable::run : JsonExecutor.POOL;
   }
 
   /** These events have no id, so a stream that is resumed within a span names its rest again. */
@@ -152,10 +162,7 @@ public final class ResultEventStream implements HttpReply.Chunks {
     }
     if (isSettled) {
       toldMicros = result.window() + engine.settings().windowMicros();
-      out.writeRaw("id: " + new ResultEventId(result.window(), result.key()).format() + "\n");
     }
-    out.writeRaw("data: ");
-    ResultJson.writeLine(out, result, computedBy);
-    out.writeRaw('\n');
+    EventTexts.write(out, result, computedBy);
   }
 }

@@ -376,10 +376,13 @@ final class ResultQueue implements Cancellable {
       if (block.hasPairs()) {
         previewTotals(block, owner);
       } else if (block.settled() != Stage.FINAL && block.window() >= completeBeforeMicros) {
-        Query query = new Query.Window(block.partition(), block.window());
+        var query = new Query.Window(block.partition(), block.window());
         countingPairs.getOrDefault(block.partition(), Cancellable.NOTHING).cancel();
         countingPairs.put(
-            block.partition(), engine.askOwner(caller, owner, query, this::onCounted));
+            block.partition(),
+            engine
+                .windows(caller)
+                .ask(owner, query, keys, counted -> previewTotals(counted, owner)));
       }
     }
 
@@ -392,12 +395,6 @@ final class ResultQueue implements Cancellable {
     @Override
     public void onLarge(long window) {
       subscriptions.remove(1).cancel();
-    }
-
-    private void onCounted(Answer answer) {
-      if (answer instanceof Answer.Blocks counted) {
-        counted.blocks().forEach(block -> previewTotals(block.filter(keys), counted.owner()));
-      }
     }
 
     /** The subscription to finals ends for the same reason, and tells the subscriber. */
