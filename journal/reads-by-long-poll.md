@@ -41,3 +41,5 @@ not hedged on timing: any other owner would win by answering an unknown token at
 
 **Later.** On real networks the late window was not rare, so a second owner now stands by for every
 final, at twice the result traffic. [distance.md](distance.md) has the figures; those above are from before.
+
+The chain is still there, but its answers are now [shared and pushed](pushed-subscriptions.md).

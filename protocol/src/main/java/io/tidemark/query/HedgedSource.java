@@ -2,8 +2,8 @@ package io.tidemark.query;
 
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -14,7 +14,7 @@ final class HedgedSource implements SharedReads.Source, OwnerAsker {
   private final HedgedReads reads;
   private final MirrorRoutes routes;
   private final PushInbox inbox;
-  private final Map<Integer, MirrorRoutes.Route> routeByOwner = new HashMap<>();
+  private final Map<Integer, MirrorRoutes.Route> routeByOwner = new TreeMap<>();
   private int asksOfThisStep;
 
   HedgedSource(HedgedReads reads, MirrorRoutes routes) {
@@ -30,7 +30,8 @@ final class HedgedSource implements SharedReads.Source, OwnerAsker {
     Cancellable check =
         reads
             .loop()
-            .schedule(Math.max(0, dueInMicros) + HedgedRead.HEDGE_MARGIN_MICROS, routes::check);
+            .schedule(
+                Math.max(0, dueInMicros) + HedgedRead.HEDGE_MARGIN_MICROS, this::checkMirrors);
     HedgedRead read =
         new HedgedRead(
             reads,
@@ -53,9 +54,16 @@ final class HedgedSource implements SharedReads.Source, OwnerAsker {
     asksOfThisStep++;
     Cancellable asked = inbox.ask(owner, (Query.Chained) query, reply);
     if (asksOfThisStep > 1) {
-      routes.check();
+      checkMirrors();
     }
     return asked;
+  }
+
+  /**
+   * When a second owner is asked, which is shortly before a final is due, and when that is late.
+   */
+  private void checkMirrors() {
+    routeByOwner.values().forEach(MirrorRoutes.Route::check);
   }
 
   private Cancellable open(Follow follow, Consumer<Push> pushes) {

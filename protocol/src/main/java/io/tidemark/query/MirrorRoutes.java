@@ -5,7 +5,6 @@ import io.tidemark.cluster.Mirrors;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,18 +18,15 @@ import org.jspecify.annotations.Nullable;
  * Sends a reader's follows to the {@link Mirrors} of its region. While a mirror refuses or is
  * silent, the owner is asked directly, for one answer at a time.
  *
- * <p>Two owners are followed through two mirrors, so one silent mirror delays nothing. A whole
- * region may fall silent too, so two of its nodes are pinged shortly before a final is due, and
- * again if that is late.
+ * <p>Two owners are followed through two mirrors, so one silent mirror alone delays nothing. But
+ * the same failure may make the other owner late, or silence the region, so readers also ping their
+ * mirrors.
  */
 final class MirrorRoutes {
-  private static final long PING_TIMEOUT_MICROS = 60 * Micros.MILLI;
-  private static final long CHECK_PERIOD_MICROS = PING_TIMEOUT_MICROS;
+  private static final long PING_TIMEOUT_MICROS = 20 * Micros.MILLI;
 
   /** A mirror that has been heard so lately is not pinged. */
-  private static final long LATELY_MICROS = 20 * Micros.MILLI;
-
-  private static final int PINGS_PER_CHECK = 2;
+  private static final long LATELY_MICROS = 50 * Micros.MILLI;
 
   private static final class Mirror {
     final int node;
@@ -54,7 +50,6 @@ final class MirrorRoutes {
   private final NodeBackoff silent;
 
   private final Map<Integer, Mirror> mirrors = new TreeMap<>();
-  private long checkedAtMicros = Micros.BEGINNING;
 
   /** Up at once and down slowly, so that readers do not flee from mirrors that are only busy. */
   private long slowPingMicros;
@@ -78,10 +73,14 @@ final class MirrorRoutes {
         || reads.isHistory(follow.query())) {
       route.goDirectly(follow);
     } else {
-      IntStream.of(Mirrors.of(layout, region, follow.query().partition(), follow.owner()))
+      int[] choices = Mirrors.of(layout, region, follow.query().partition(), follow.owner());
+      IntStream.of(choices)
           .filter(node -> isUsable(node, isHedge))
           .findFirst()
           .ifPresentOrElse(node -> route.goThrough(mirror(node), follow), route::detour);
+      if (route.way() != choices[0]) {
+        route.check();
+      }
     }
     return route;
   }
@@ -95,21 +94,6 @@ final class MirrorRoutes {
     }
     boolean mayBeSlow = (isHedge || reads.backoff().contains(node)) && sender.isReceivingFrom(node);
     return sender.isReachable(node) && !sender.isImpaired(node) && !mayBeSlow;
-  }
-
-  /** Makes sure of the mirrors in use that have been quiet for longest. */
-  void check() {
-    long now = loop.nowMicros();
-    if (now - checkedAtMicros >= CHECK_PERIOD_MICROS) {
-      checkedAtMicros = now;
-      mirrors.values().stream()
-          .filter(mirror -> !mirror.routes.isEmpty() && mirror.node != self)
-          .filter(mirror -> now - mirror.heardAtMicros >= LATELY_MICROS)
-          .sorted(Comparator.comparingLong(mirror -> mirror.heardAtMicros))
-          .limit(PINGS_PER_CHECK)
-          .toList()
-          .forEach(this::ping);
-    }
   }
 
   private void ping(Mirror mirror) {
@@ -144,13 +128,7 @@ final class MirrorRoutes {
     if (mirror.heardAtMicros >= pingedAtMicros || sender.isReceivingFrom(mirror.node)) {
       return;
     }
-    if (self < 0 && mirrors.values().stream().allMatch(any -> any.heardAtMicros < pingedAtMicros)) {
-      IntStream.of(reads.layout().nodesIn(region)).forEach(node -> goRound(mirror(node)));
-    }
-    goRound(mirror);
-  }
 
-  private void goRound(Mirror mirror) {
     silent.failed(mirror.node);
     List.copyOf(mirror.routes).forEach(Route::detour);
   }
@@ -182,6 +160,15 @@ final class MirrorRoutes {
     /** The node that its pushes come from. */
     int way() {
       return mirror == null ? owner : mirror.node;
+    }
+
+    /** Goes round its mirror, unless that shows itself alive. */
+    void check() {
+      if (mirror != null
+          && mirror.node != self
+          && loop.nowMicros() - mirror.heardAtMicros >= LATELY_MICROS) {
+        ping(mirror);
+      }
     }
 
     private void goThrough(Mirror chosen, Follow follow) {
