@@ -1,5 +1,9 @@
 package io.tidemark.liveview;
 
+import io.tidemark.views.Condition;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.batch.ByteColumn;
@@ -23,6 +27,11 @@ final class EventRow implements Partial.Values {
   private final View view;
   private final Settings settings;
   private final int[] computed;
+
+  /** By {@link EventColumns#signal}, whether the parts of WHERE hold that are only about the kind. */
+  private final boolean[] takesKind = new boolean[2];
+
+  private final Condition[] otherConditions;
   private final int[] keyColumns;
   private final @Nullable Object[] objects;
 
@@ -38,14 +47,37 @@ final class EventRow implements Partial.Values {
   EventRow(ViewPlan plan) {
     view = plan.view;
     settings = plan.settings;
-    computed = view.computedColumns();
+    
     keyColumns = view.keyColumns().stream().mapToInt(column -> column).toArray();
     objects = new Object[ViewCatalog.FIRST_FIELD + AddedFields.MAX_FIELDS];
+    computed = IntStream.of(view.computedColumns()).filter(column -> column != ViewCatalog.KIND).toArray();
+    otherConditions = conjuncts(view.where()).filter(part -> !isAboutKind(part)).toArray(Condition[]::new);
+    for (int signal = 0; signal < takesKind.length; signal++) {
+      objects[ViewCatalog.KIND] = kindOf(signal);
+      takesKind[signal] = conjuncts(view.where()).filter(EventRow::isAboutKind).allMatch(part -> part.accepts(objects));
+    }
+  }
+
+  private static Stream<Condition> conjuncts(Condition condition) {
+    return condition instanceof Condition.Junction and && and.decisive() == Condition.Truth.FALSE
+        ? and.parts().stream().flatMap(EventRow::conjuncts)
+        : Stream.of(condition);
+  }
+
+  private static boolean isAboutKind(Condition condition) {
+    return condition.operands().allMatch(operand -> !(operand instanceof Condition.Column column) || column.index() == ViewCatalog.KIND);
+  }
+
+  private String kindOf(int signal) {
+    return signal == 0 ? settings.authorizationKind() : settings.signalKind();
   }
 
   /** Returns whether the event is one of the view's. */
   boolean moveTo(EventColumns page, int index) {
-    events = page;
+    if (!takesKind[page.signal(index)]) {
+ return false;
+ }
+events = page;
     row = index;
     fieldsFound = 0;
     for (int column : keyColumns) {
@@ -56,7 +88,13 @@ final class EventRow implements Partial.Values {
     for (int column : computed) {
       objects[column] = has(column) ? decode(column) : null;
     }
-    return view.where().accepts(objects);
+    objects[ViewCatalog.KIND] = kindOf(page.signal(index));
+    for (Condition condition : otherConditions) {
+      if (!condition.accepts(objects)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void writeKey(WireWriter out) {
@@ -110,7 +148,7 @@ final class EventRow implements Partial.Values {
               StandardCharsets.UTF_8);
       case ViewCatalog.KEY -> events.keys().text(row);
       case ViewCatalog.KIND ->
-          events.signal(row) == 0 ? settings.authorizationKind() : settings.signalKind();
+          kindOf(events.signal(row));
       case ViewCatalog.AMOUNT -> Long.valueOf(events.amounts()[row]);
       case ViewCatalog.DEVICE -> events.devices().text(row);
       default ->

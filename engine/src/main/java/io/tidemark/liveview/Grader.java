@@ -44,6 +44,7 @@ final class Grader {
   private AlertRule previousRule;
 
   private long openStep;
+ private int lastEntered;
   private boolean hasOldestLeft;
 
   /** Takes over with what the store has of that step, and all before it. */
@@ -114,10 +115,8 @@ final class Grader {
   /** Returns what takes up to so many entries of the open step, in the order of their hashes. */
   Run.Entries entering(int count) throws IOException {
     letOldestLeave();
-    long limitBytes = holding.limitBytes();
-    screenLimitBytes = screen.isCoarse() ? Math.min(screenLimitBytes, limitBytes) : limitBytes;
-    screen.reserve(count, limitBytes / 4 * 3);
-    charge();
+    lastEntered = count;
+ reserve(count);
     return (hash, step, entry, offset, length) -> {
       boolean mayHold = screen.add((int) hash, Entry.partial(entry, offset, length));
       WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset, length);
@@ -125,6 +124,13 @@ final class Grader {
         one.totals.enter(Entry.partial(entry, offset, length));
       }
     };
+  }
+
+  private void reserve(long hashes) {
+    long limitBytes = holding.limitBytes();
+    screenLimitBytes = screen.isCoarse() ? Math.min(screenLimitBytes, limitBytes) : limitBytes;
+    screen.reserve(hashes, limitBytes / 4 * 3);
+    charge();
   }
 
   /** Subtracts the step that the open one pushes out of the window, unless that has been done. */
@@ -158,9 +164,14 @@ final class Grader {
     return one;
   }
 
-  /** Watches the suspects that there is room for, so that the step's end finds them in memory. */
-  void watchSuspects() throws IOException {
+  /** Does ahead of time what the next round and the step's end would have to. */
+  void prepare() throws IOException {
     letOldestLeave();
+    reserve(2L * lastEntered);
+    watchSuspects();
+  }
+
+  private void watchSuspects() throws IOException {
     KeyReader reader = reader();
     for (int hash : takeSuspects()) {
       Loading loading = new Loading(hash, roomBytes());
@@ -248,7 +259,8 @@ final class Grader {
   }
 
   private long roomBytes() {
-    return -charge() + holding.limitBytes();
+    long heldBytes = charge();
+ return holding.limitBytes() - heldBytes;
   }
 
   private long charge() {

@@ -70,7 +70,7 @@ final class Stepper {
   long prepare() throws IOException {
     try {
       if (grader != null) {
-        grader.watchSuspects();
+        grader.prepare();
       }
       return openStep;
     } catch (IOException | DiskUnavailableException e) {

@@ -37,12 +37,13 @@ public final class FinalEvents {
    * @param neededBeforeMicros it waits until the windows before this are final
    * @param wantedBeforeMicros it reads those before this too, as far as they are final and here
    * @param waitMicros 0 for old windows, whose jobs hold up none that were waited for
+   * @param goesFirst whether its job comes before those of others that wait for the same windows
    */
   public record Request<T>(
       long fromMicros,
       long neededBeforeMicros,
       long wantedBeforeMicros,
-      long waitMicros,
+      long waitMicros, boolean goesFirst,
       Reading<T> reading,
       Consumer<T> done,
       Consumer<Answer> declined) {}
@@ -73,7 +74,8 @@ public final class FinalEvents {
     } else if (!ownerIsCurrent || request.waitMicros() == 0) {
       decline(request, PendingQueries.CATCHING_UP);
     } else {
-      Cancellable sleep = finalBefore.await(request.neededBeforeMicros(), () -> read(request));
+      long threshold = request.neededBeforeMicros() - (request.goesFirst() ? 1 : 0);
+Cancellable sleep = finalBefore.await(threshold, () -> read(request));
       Runnable giveUp =
           () -> {
             sleep.cancel();
