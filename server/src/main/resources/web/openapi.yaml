@@ -881,6 +881,7 @@ components:
         window_end: {$ref: "#/components/schemas/Time"}
         status: {$ref: "#/components/schemas/Finality"}
         grade: {enum: [certain, likely, possible, none]}
+        partial: {const: true, description: "Present if the window starts before the view's `since`."}
         values:
           type: object
           additionalProperties:

@@ -1,9 +1,5 @@
 package io.tidemark.liveview;
 
-import io.tidemark.views.Condition;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.batch.ByteColumn;
@@ -12,12 +8,15 @@ import io.tidemark.batch.IdSpelling;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.AddedFields;
 import io.tidemark.result.ViewKey;
+import io.tidemark.views.Condition;
 import io.tidemark.views.Partial;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,9 @@ final class EventRow implements Partial.Values {
   private final Settings settings;
   private final int[] computed;
 
-  /** By {@link EventColumns#signal}, whether the parts of WHERE hold that are only about the kind. */
+  /**
+   * By {@link EventColumns#signal}, whether the parts of WHERE hold that are only about the kind.
+   */
   private final boolean[] takesKind = new boolean[2];
 
   private final Condition[] otherConditions;
@@ -47,14 +48,19 @@ final class EventRow implements Partial.Values {
   EventRow(ViewPlan plan) {
     view = plan.view;
     settings = plan.settings;
-    
+
     keyColumns = view.keyColumns().stream().mapToInt(column -> column).toArray();
     objects = new Object[ViewCatalog.FIRST_FIELD + AddedFields.MAX_FIELDS];
-    computed = IntStream.of(view.computedColumns()).filter(column -> column != ViewCatalog.KIND).toArray();
-    otherConditions = conjuncts(view.where()).filter(part -> !isAboutKind(part)).toArray(Condition[]::new);
+    computed =
+        IntStream.of(view.computedColumns()).filter(column -> column != ViewCatalog.KIND).toArray();
+    otherConditions =
+        conjuncts(view.where()).filter(part -> !isAboutKind(part)).toArray(Condition[]::new);
     for (int signal = 0; signal < takesKind.length; signal++) {
       objects[ViewCatalog.KIND] = kindOf(signal);
-      takesKind[signal] = conjuncts(view.where()).filter(EventRow::isAboutKind).allMatch(part -> part.accepts(objects));
+      takesKind[signal] =
+          conjuncts(view.where())
+              .filter(EventRow::isAboutKind)
+              .allMatch(part -> part.accepts(objects));
     }
   }
 
@@ -65,7 +71,12 @@ final class EventRow implements Partial.Values {
   }
 
   private static boolean isAboutKind(Condition condition) {
-    return condition.operands().allMatch(operand -> !(operand instanceof Condition.Column column) || column.index() == ViewCatalog.KIND);
+    return condition
+        .operands()
+        .allMatch(
+            operand ->
+                !(operand instanceof Condition.Column column)
+                    || column.index() == ViewCatalog.KIND);
   }
 
   private String kindOf(int signal) {
@@ -75,9 +86,9 @@ final class EventRow implements Partial.Values {
   /** Returns whether the event is one of the view's. */
   boolean moveTo(EventColumns page, int index) {
     if (!takesKind[page.signal(index)]) {
- return false;
- }
-events = page;
+      return false;
+    }
+    events = page;
     row = index;
     fieldsFound = 0;
     for (int column : keyColumns) {
@@ -147,8 +158,7 @@ events = page;
                   events.ids().bytes(), events.ids().start(row), events.ids().length(row)),
               StandardCharsets.UTF_8);
       case ViewCatalog.KEY -> events.keys().text(row);
-      case ViewCatalog.KIND ->
-          kindOf(events.signal(row));
+      case ViewCatalog.KIND -> kindOf(events.signal(row));
       case ViewCatalog.AMOUNT -> Long.valueOf(events.amounts()[row]);
       case ViewCatalog.DEVICE -> events.devices().text(row);
       default ->

@@ -44,7 +44,7 @@ final class Grader {
   private AlertRule previousRule;
 
   private long openStep;
- private int lastEntered;
+  private int lastEntered;
   private boolean hasOldestLeft;
 
   /** Takes over with what the store has of that step, and all before it. */
@@ -116,7 +116,7 @@ final class Grader {
   Run.Entries entering(int count) throws IOException {
     letOldestLeave();
     lastEntered = count;
- reserve(count);
+    reserve(count);
     return (hash, step, entry, offset, length) -> {
       boolean mayHold = screen.add((int) hash, Entry.partial(entry, offset, length));
       WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset, length);
@@ -260,7 +260,7 @@ final class Grader {
 
   private long roomBytes() {
     long heldBytes = charge();
- return holding.limitBytes() - heldBytes;
+    return holding.limitBytes() - heldBytes;
   }
 
   private long charge() {

@@ -162,8 +162,9 @@ final class PartialSource {
             plan.roundEnd(want.fromMicros()),
             plan.settings.windowOf(want.fromMicros() + MOST_MICROS),
             waitMicros,
- // These have the longer way.
- shares > 1, (archive, scope, until) ->
+            // These have the longer way.
+            shares > 1,
+            (archive, scope, until) ->
                 new PartialMaker(context, plan, scan.onlyKey(), wanted, shares, mostBytes)
                     .make(archive, scope, want.fromMicros(), until),
             partials ->

@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 final class ViewShard {
   private static final Logger LOG = LoggerFactory.getLogger(ViewShard.class);
 
+  private static final long STRANDED_MICROS = 6 * Timing.GIVE_UP_MICROS;
+
   final int partition;
 
   /** If not null, it has only this key, and no alerts. */
@@ -120,6 +122,14 @@ final class ViewShard {
   /** Whether its runs can't be read, so that a new shard must take its place. */
   boolean isDamaged() {
     return failure instanceof DamagedException;
+  }
+
+  /**
+   * Whether it waits for events that no owner gives, and that the present has long stopped needing.
+   */
+  boolean isStranded() {
+    long neededFrom = plan.neededFromMicros(context.frontierMicros() - plan.outline.stepMicros());
+    return !feed.trouble().isEmpty() && neededFrom - storedBeforeMicros > STRANDED_MICROS;
   }
 
   /** For a reader that it can't answer yet. */

@@ -82,7 +82,8 @@ final class ViewShards {
       ViewShard shard = requireNonNull(live.get(place));
       ViewPlan plan = plans.get(place.view());
       Answer.Removed removed = shard.feed().removed();
-      if (closeUnless(shard, goesOn(shard, plans, computed) && removed == null)) {
+      if (closeUnless(
+          shard, goesOn(shard, plans, computed) && removed == null && !shard.isStranded())) {
         live.remove(place);
         if (removed != null && plan != null && computed.contains(place.partition())) {
           // It has results again once a whole window has passed that this node has seen begin.

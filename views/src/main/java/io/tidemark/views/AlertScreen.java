@@ -81,7 +81,8 @@ public final class AlertScreen {
       if (bits < usedBits || capacity != 1 << usedBits) {
         resize(1 << Math.min(bits, usedBits), Math.min(bits, usedBits));
       }
-    } else if (needed > capacity * 7L / 8 || capacity > Math.min(most + most / 4, 8 * needed + LEAST_SLOTS)) {
+    } else if (needed > capacity * 7L / 8
+        || capacity > Math.min(most + most / 4, 8 * needed + LEAST_SLOTS)) {
       int wanted = (int) Math.min(Math.min(most, 1L << usedBits), needed * 7 / 4 + LEAST_SLOTS);
       if (wanted != capacity) {
         resize(wanted, usedBits);

@@ -39,7 +39,8 @@ public final class ViewJson {
   }
 
   /** {@code completeBeforeMicros} is written only if the result is provisional. */
-  public void write(JsonGenerator out, ViewResult result, long completeBeforeMicros)
+  public void write(
+      JsonGenerator out, ViewResult result, long sinceMicros, long completeBeforeMicros)
       throws IOException {
     out.writeStartObject();
     writeMembers(
@@ -49,6 +50,9 @@ public final class ViewJson {
         result.status(),
         result.grade(),
         result.values());
+    if (result.endMicros() - view.hop().sizeMicros() < sinceMicros) {
+      out.writeBooleanField("partial", true);
+    }
     if (result.status() == Status.PROVISIONAL) {
       out.writeNumberField("complete_before", completeBeforeMicros);
     }

@@ -43,7 +43,8 @@ public final class FinalEvents {
       long fromMicros,
       long neededBeforeMicros,
       long wantedBeforeMicros,
-      long waitMicros, boolean goesFirst,
+      long waitMicros,
+      boolean goesFirst,
       Reading<T> reading,
       Consumer<T> done,
       Consumer<Answer> declined) {}
@@ -75,7 +76,7 @@ public final class FinalEvents {
       decline(request, PendingQueries.CATCHING_UP);
     } else {
       long threshold = request.neededBeforeMicros() - (request.goesFirst() ? 1 : 0);
-Cancellable sleep = finalBefore.await(threshold, () -> read(request));
+      Cancellable sleep = finalBefore.await(threshold, () -> read(request));
       Runnable giveUp =
           () -> {
             sleep.cancel();

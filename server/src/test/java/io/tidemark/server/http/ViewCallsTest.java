@@ -28,6 +28,13 @@ class ViewCallsTest {
   @Test
   void aViewIsMadeReadFollowedAndDropped() {
     assertThat(node.post("/v1/sql", SQL).status()).isEqualTo(200);
+    JsonNode first =
+        described(
+            "getViewResult",
+            other
+                .get(VIEW + "/keys/idle/1?wait=60s&window_end=" + (since() + Micros.SECOND))
+                .json());
+    assertThat(first.get("partial").asBoolean()).isTrue();
     long start = SavedEventsFixture.holdFreshWindow(node, "spree");
     long end = start + Micros.SECOND;
     ArrayNode events = HttpTestClient.JSON.createArrayNode();
@@ -81,6 +88,15 @@ class ViewCallsTest {
           .containsExactly("not-found");
     }
     assertThat(other.get(path).problem()).isEqualTo("404 not-found");
+  }
+
+  private long since() {
+    return node.get("/v1/views").json().findParents("since").stream()
+        .filter(view -> view.get("name").asText().equals("spree"))
+        .findFirst()
+        .orElseThrow()
+        .get("since")
+        .asLong();
   }
 
   private static String summary(JsonNode alert, long start) {

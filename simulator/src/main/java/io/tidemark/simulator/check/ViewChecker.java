@@ -1,5 +1,7 @@
 package io.tidemark.simulator.check;
 
+import java.util.TreeSet;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Layout;
@@ -40,7 +42,7 @@ public final class ViewChecker {
   private record Truth(
       NavigableMap<Long, ModelView> revisions,
       Map<List<Object>, List<Event>> events,
-      Map<Long, List<ViewResult>> alerts) {
+      NavigableMap<Long, List<ViewResult>> alerts) {
     ModelView first() {
       return revisions.firstEntry().getValue();
     }
@@ -51,20 +53,28 @@ public final class ViewChecker {
           .result(key, events.getOrDefault(key, List.of()), end);
     }
 
-    List<ViewResult> alertsAt(long end) {
-      long before = end - first().stepMicros();
-      return alerts.computeIfAbsent(
-          end,
-          unused ->
-              events.keySet().stream()
-                  .map(key -> result(key, end))
-                  .filter(
-                      now ->
-                          now.grade()
-                              != (before > revisions.firstKey()
-                                  ? result(now.key().values(), before).grade()
-                                  : AlertGrade.NONE))
-                  .toList());
+    /** Tries each key in every window that one of its events touches, and in the one after those. */
+    void findAlerts() {
+      long step = first().stepMicros();
+      long since = revisions.firstKey();
+      events.forEach(
+          (key, own) -> {
+            Set<Long> ends = new TreeSet<>();
+            for (Event event : own) {
+              long end = Math.floorDiv(Math.max(since, event.savedStamp().earliest()), step) * step + step;
+              for (; end <= event.savedStamp().latest() + first().sizeMicros() + step; end += step) {
+                ends.add(end);
+              }
+            }
+            AlertGrade before = AlertGrade.NONE;
+            for (long end : ends) {
+              ViewResult now = result(key, end);
+              if (now.grade() != before) {
+                alerts.computeIfAbsent(end, unused -> new ArrayList<>()).add(now);
+              }
+              before = now.grade();
+            }
+          });
     }
   }
 
@@ -188,7 +198,8 @@ public final class ViewChecker {
                 key -> truth.events().computeIfAbsent(key, unused -> new ArrayList<>()).add(event));
       }
     }
-    return truth;
+    truth.findAlerts();
+return truth;
   }
 
   private static int compareKeys(List<Object> one, List<Object> other) {
@@ -264,10 +275,9 @@ public final class ViewChecker {
     }
     Map<Long, List<ViewResult>> byEnd =
         got.stream().collect(Collectors.groupingBy(ViewResult::endMicros));
-    for (long next = from.endMicros();
-        AlertPosition.before(next).compareTo(to) < 0;
-        next += view.stepMicros()) {
-      long end = next;
+    Set<Long> ends = new TreeSet<>(byEnd.keySet());
+    ends.addAll(truth.alerts().subMap(from.endMicros(), true, to.endMicros(), true).keySet());
+    for (long end : ends) {
       long start = end - view.sizeMicros();
       List<ViewResult> given = byEnd.getOrDefault(end, List.of());
       if (incomplete.contains(end)) {

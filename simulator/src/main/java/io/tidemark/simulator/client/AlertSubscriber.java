@@ -14,7 +14,7 @@ import java.util.List;
 /**
  * Follows a view's alerts through one node at a time, and takes its position with it when it moves.
  */
-final class AlertSubscriber {
+public final class AlertSubscriber {
   final ViewOutline view;
 
   private final SimulatedCluster nodes;
@@ -24,14 +24,15 @@ final class AlertSubscriber {
   private AlertPosition start;
   private HedgedReads reads;
 
-  AlertSubscriber(SimulatedCluster nodes, ViewOutline view, long fromMicros, HedgedReads reads) {
+  public AlertSubscriber(
+      SimulatedCluster nodes, ViewOutline view, long fromMicros, HedgedReads reads) {
     this.nodes = nodes;
     this.view = view;
     subscribe(reads, AlertPosition.before(fromMicros));
     start = subscription.position();
   }
 
-  long nextEndMicros() {
+  public long nextEndMicros() {
     return subscription.position().endMicros();
   }
 
@@ -41,7 +42,7 @@ final class AlertSubscriber {
   }
 
   /** Ends the subscription, and hands in all that it delivered for checking. */
-  void close() {
+  public void close() {
     subscription.cancel();
     nodes.views().followed(view.id(), start, subscription.position(), incomplete, alerts);
     alerts = new ArrayList<>();

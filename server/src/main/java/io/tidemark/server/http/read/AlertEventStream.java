@@ -179,7 +179,7 @@ final class AlertEventStream implements HttpReply.Chunks {
       ViewResult alert = unsent.next();
       told = AlertPosition.behind(alert);
       out.writeRaw("id: " + told.format() + "\ndata: ");
-      json.write(out, alert, 0);
+      json.write(out, alert, view.sinceMicros(), 0);
       out.writeRaw("\n\n");
     }
   }

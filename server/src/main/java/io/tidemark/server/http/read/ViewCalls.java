@@ -52,7 +52,11 @@ public final class ViewCalls {
                       256,
                       out -> {
                         new ViewJson(plan.definition())
-                            .write(out, found.results().get(0), found.completeBeforeMicros());
+                            .write(
+                                out,
+                                found.results().get(0),
+                                view.sinceMicros(),
+                                found.completeBeforeMicros());
                         out.writeRaw('\n');
                       });
               return HttpReply.of(200, HttpReply.JSON, body);

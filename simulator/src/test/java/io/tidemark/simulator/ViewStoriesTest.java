@@ -1,0 +1,211 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Schema;
+import io.tidemark.event.Event;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.liveview.ViewPlan;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.IncompleteSpan;
+import io.tidemark.result.Status;
+import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewOutline;
+import io.tidemark.simulator.check.Inventory;
+import io.tidemark.simulator.check.ModelView;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.client.AlertSubscriber;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
+import io.tidemark.views.LiveView;
+import io.tidemark.views.LiveViews;
+import io.tidemark.views.sql.SqlChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Views with more keys, and over more steps, than a seed has. Each answer is held to brute force.
+ */
+@Tag("slow")
+class ViewStoriesTest {
+  private static final ModelView.Column KEY = new ModelView.Column("key", Event::key);
+  private static final ModelView.Column DEVICE = new ModelView.Column("device", Event::device);
+  private static final ModelView.Column ID = new ModelView.Column("id", Event::id);
+  private static final ViewKey D1 = ViewKey.of(List.of("d1"));
+
+  private final LossStory story = new LossStory(3, "2s");
+  private final World world = story.world;
+  private final SimulatedCluster nodes = story.nodes;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private int sent;
+
+  @Test
+  void aLongWindowGivesEveryAlertOnceThroughARestartOfAllAndWithNextToNoMemory() {
+    world.machine(1).setMemoryBudget(16 << 10);
+    restart(1);
+    story.awaitWhole();
+    ViewOutline byDevice = create("by_device", 66, DEVICE, KEY, 6);
+    ViewOutline byShop = create("by_shop", 20, KEY, ID, 75);
+    List<AlertSubscriber> subscribers =
+        new ArrayList<>(List.of(follow(byDevice, 0), follow(byShop, 1)));
+    send(90, 40, 200);
+    IntStream.range(0, nodes.size()).forEach(this::restart);
+    story.awaitWhole();
+    send(10, 40, 200);
+    subscribers.add(follow(byDevice, 1));
+
+    long old = byDevice.firstEndMicros() + 70 * SECOND;
+    for (int owner = 0; owner < nodes.size(); owner++) {
+      assertThat(statusAt(owner, byDevice, old)).isEqualTo(Status.FINAL);
+    }
+    end(subscribers, 500);
+  }
+
+  @Test
+  void aFloodOfKeysIsSplitInTimeAndItsAlertsAreSortedOnTheDisk() {
+    world.machines().forEach(machine -> machine.setMemoryBudget(256 << 10));
+    IntStream.range(0, nodes.size()).forEach(this::restart);
+    story.awaitWhole();
+    List<AlertSubscriber> subscribers = List.of(follow(create("flood", 2, DEVICE, KEY, 0), 0));
+    send(2, 2_000, 1_000_000);
+    world.runFor(3 * SECOND);
+    end(subscribers, 7_000);
+  }
+
+  @Test
+  void damagedRunsAreComputedAgainAndADroppedViewLeavesNothing() {
+    ViewOutline view = create("damaged", 5, DEVICE, KEY, 2);
+    List<AlertSubscriber> subscribers = List.of(follow(view, 0));
+    send(4, 40, 20);
+    for (SimulatedMachine machine : world.machines()) {
+      String path = scratchOf(machine).get(0);
+      LongStream.range(0, machine.disk().size(path) / 16)
+          .forEach(n -> machine.disk().corrupt(path, 16 * n));
+    }
+    send(8, 40, 20);
+    end(subscribers, 20);
+
+    run("DROP VIEW damaged");
+    world.runFor(10 * SECOND);
+    long messages = world.network().traffic(0).messages(MessageTopic.VIEWS);
+    send(3, 40, 20);
+    assertThat(world.network().traffic(0).messages(MessageTopic.VIEWS)).isEqualTo(messages);
+    assertThat(world.machines()).allMatch(machine -> scratchOf(machine).isEmpty());
+  }
+
+  @Test
+  void aWindowIsIncompleteForAsLongAsItHoldsLostTime() {
+    ViewOutline view = create("lost", 8, DEVICE, KEY, 1);
+    List<AlertSubscriber> subscribers = List.of(follow(view, 2));
+    send(6, 20, 10);
+    story.empty(List.of(0, 1));
+    story.acceptLoss(List.of(0, 1));
+    story.awaitWhole();
+    IncompleteSpan lost =
+        nodes.status(2).incomplete().stream()
+            .filter(IncompleteSpan::totalsToo)
+            .findFirst()
+            .orElseThrow();
+    send(20, 20, 10);
+
+    assertThat(
+            LongStream.of(
+                    lost.fromMicros(),
+                    lost.fromMicros() + SECOND,
+                    lost.untilMicros() + 7 * SECOND,
+                    lost.untilMicros() + 8 * SECOND)
+                .mapToObj(end -> statusAt(0, view, end)))
+        .containsExactly(Status.FINAL, Status.INCOMPLETE, Status.INCOMPLETE, Status.FINAL);
+    Inventory.takeAll(nodes, SECOND);
+    end(subscribers, 10);
+  }
+
+  private ViewOutline create(
+      String name, int seconds, ModelView.Column group, ModelView.Column counted, long limit) {
+    ModelView.Sum distinct = new ModelView.Sum(counted, true, null);
+    ModelView view =
+        new ModelView(
+            name,
+            SECOND,
+            seconds * SECOND,
+            new ModelView.Filter("amount > 0", event -> event.amount() > 0),
+            List.of(group),
+            List.of(distinct, new ModelView.Sum(null, false, null)),
+            List.of(List.of(new ModelView.Limit(distinct, true, limit))));
+    nodes.views().proposed(view);
+    run(view.sql());
+    Schema schema = world.layout().schema();
+    List<LiveView> all = new LiveViews().of(schema);
+    ViewOutline outline =
+        new ViewPlan(all.get(all.size() - 1), schema.fields(), world.layout().settings()).outline();
+    nodes.views().opened(outline, view.sql());
+    return outline;
+  }
+
+  private void run(String sql) {
+    Schema before = world.layout().schema();
+    MemberChange change =
+        SqlChange.compile(sql, before, world.layout().settings(), 0).orElseThrow();
+    nodes.call(0, node -> node.propose(change, outcome -> {}));
+    world.runFor(2 * SECOND);
+    assertThat(world.layout().schema().version()).isEqualTo(before.version() + 1);
+  }
+
+  private AlertSubscriber follow(ViewOutline view, int node) {
+    return new AlertSubscriber(nodes, view, 0, nodes.reads(node, false));
+  }
+
+  private void send(int seconds, int perSecond, int devices) {
+    for (int tenth = 0; tenth < 10 * seconds; tenth++) {
+      List<Event> batch =
+          Stream.generate(
+                  () ->
+                      Event.authorization("event-" + sent++, "m" + random.nextInt(10), 5)
+                          .withDevice("d" + random.nextInt(devices))
+                          .withSent(world.nowMicros()))
+              .limit(perSecond / 10)
+              .toList();
+      nodes.submit(tenth % nodes.size(), batch, receipts -> {});
+      world.runFor(100 * MILLI);
+    }
+  }
+
+  private void restart(int node) {
+    world.machine(node).crash();
+    world.machine(node).start();
+  }
+
+  private Status statusAt(int owner, ViewOutline view, long endMicros) {
+    Query query =
+        new Query.KeyOfView(
+            view.partitionOf(D1, world.layout().partitions()), view.id(), D1, endMicros);
+    Answer answer = story.ask(owner, query);
+    assertThat(answer).isInstanceOf(Answer.ViewResults.class);
+    return ((Answer.ViewResults) answer).status();
+  }
+
+  private static List<String> scratchOf(SimulatedMachine machine) {
+    return machine.disk().paths().stream().filter(path -> path.startsWith("spill/")).toList();
+  }
+
+  private void end(List<AlertSubscriber> subscribers, long leastResults) {
+    long now = world.nowMicros();
+    assertThat(
+            world.runUntil(
+                () -> subscribers.stream().allMatch(one -> one.nextEndMicros() > now), 30 * SECOND))
+        .isTrue();
+    subscribers.forEach(AlertSubscriber::close);
+    nodes.checkResults();
+    assertThat(nodes.views().resultsChecked()).isGreaterThan(leastResults);
+  }
+}
