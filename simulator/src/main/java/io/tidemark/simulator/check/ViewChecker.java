@@ -1,7 +1,5 @@
 package io.tidemark.simulator.check;
 
-import java.util.TreeSet;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Layout;
@@ -29,6 +27,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,7 +52,9 @@ public final class ViewChecker {
           .result(key, events.getOrDefault(key, List.of()), end);
     }
 
-    /** Tries each key in every window that one of its events touches, and in the one after those. */
+    /**
+     * Tries each key in every window that one of its events touches, and in the one after those.
+     */
     void findAlerts() {
       long step = first().stepMicros();
       long since = revisions.firstKey();
@@ -61,8 +62,11 @@ public final class ViewChecker {
           (key, own) -> {
             Set<Long> ends = new TreeSet<>();
             for (Event event : own) {
-              long end = Math.floorDiv(Math.max(since, event.savedStamp().earliest()), step) * step + step;
-              for (; end <= event.savedStamp().latest() + first().sizeMicros() + step; end += step) {
+              long end =
+                  Math.floorDiv(Math.max(since, event.savedStamp().earliest()), step) * step + step;
+              for (;
+                  end <= event.savedStamp().latest() + first().sizeMicros() + step;
+                  end += step) {
                 ends.add(end);
               }
             }
@@ -182,7 +186,7 @@ public final class ViewChecker {
 
   private Truth truthOf(Schema.SavedView view, List<Event> counted) {
     Truth truth =
-        new Truth(new TreeMap<>(), new TreeMap<>(ViewChecker::compareKeys), new HashMap<>());
+        new Truth(new TreeMap<>(), new TreeMap<>(ViewChecker::compareKeys), new TreeMap<>());
     view.revisions()
         .forEach(
             one ->
@@ -199,7 +203,7 @@ public final class ViewChecker {
       }
     }
     truth.findAlerts();
-return truth;
+    return truth;
   }
 
   private static int compareKeys(List<Object> one, List<Object> other) {
@@ -287,7 +291,7 @@ return truth;
       Stream<ViewResult> expected =
           losses.mayTouch(start - view.stepMicros(), start)
               ? given.stream().map(alert -> truth.result(alert.key().values(), end))
-              : truth.alertsAt(end).stream()
+              : truth.alerts().getOrDefault(end, List.of()).stream()
                   .filter(alert -> isWanted.test(alert.key()))
                   .filter(alert -> from.compareTo(AlertPosition.behind(alert)) < 0)
                   .filter(alert -> AlertPosition.behind(alert).compareTo(to) <= 0);

@@ -1,0 +1,82 @@
+# Views on a running cluster
+
+**The problem.** `workloads/rules.sql` has five views, of which two group by card, and so across partitions. Their alerts should come within 150 ms of a window's pairs, on nodes of 4 GB,
+with every promise of totals. Any window since a view was made must be readable.
+
+## The arithmetic
+
+At 12 nodes and 500,000 events a second, an owner has about half of all keys and a heap of 2.5 GB. Half of that is for state, and ids and pages need their part, which leaves views about 600 MB.
+Ten minutes bring that owner 75 million authorizations.
+
+| State for the two views by card | 5 million cards | 20 million | |
+|---|---|---|---|
+| A `SlidingWindow` for each key, as in `replay` | over 20 GB | over 20 GB | estimated |
+| Flat tables of all keys and distinct values, with the leaving step read from the disk | 0.65 GB | 2 GB | estimated |
+| The same, packed by varints | 0.33 GB | 0.7 GB | estimated |
+| **Ceilings for every key, exact totals only near `HAVING`, all steps on the disk** | 0.27 GB for `card_spree` | 0.39 GB | one partition measured, times four |
+
+Only the last was built. The packed table would have fitted the smaller case, but it has a cliff: one key too many, and the view must stop. Reads of past windows need the steps on the disk by key in any case.
+Once they are there, memory can be a mere cache, and that made three other things free. A job that the disk fails drops the cache. A new `HAVING` builds a new one. A node with 16 KB gives the same alerts, slowly.
+
+It rests on two rules of the contract: `HAVING` is false for an empty window, and has no `NOT`. So a ceiling on each aggregate can rule a key out, and a grade changes only when the key's events enter or leave.
+
+| How to keep the ceilings | Verdict |
+|---|---|
+| An array of counters by hash | Not built. It can't grow without reading the whole window again, and with a mean of 30 against a limit of 60, any collision is a false alarm |
+| A library's map | Not built. Two cache misses for each key |
+| **A table of 30-bit hashes, in the order of the runs** | One sweep for each step. It grows by itself, and gives up bits when memory is short |
+
+## One way to catch up
+
+A shard asks for a partition's partials *from a time on*, and takes a reply from whichever owner begins exactly there. Sources remember nothing. A restart, a stand-in, a new view and a read of last month differ only in that time.
+
+| Option | Verdict |
+|---|---|
+| Checkpoints of the state, copied like snapshots | Not built: a second durable format, with its own repair, `keep` and audit. It would spare a day's view its restart, which we estimate at over 20 minutes at this load |
+| Sources push to all targets | Not built: they would need each target's position, and a second path for old times |
+| A query for each pair of partitions | Not built: 256 partitions on three nodes would be 131,000 messages a second |
+| **One ask for each pair of a shard and a node** | In a hub of 64 nodes, each sends 128 messages a second for a view that crosses partitions |
+
+[Bounds](view-bounds.md) showed that a window's totals don't follow from the steps in which stamps have roles. The cluster therefore puts an event in *every* step that its stamp touches. A window can then be put together
+from its own steps, and a partial is the same wherever a shard has started.
+
+## Measured
+
+One partition of eight, for 780 simulated seconds at 33,000 authorizations a second, on a busy machine. CPU for one second's step, in ms:
+
+| | Before its alerts | Between rounds | Merging | Heap, MB | Disk, MB | Keys loaded |
+|---|---|---|---|---|---|---|
+| `card_spree`, 5 million cards | 15 at first, 37 at worst, then 29 | 14 | 6 | 68 | 922 | 53,000 |
+| `card_spree`, 20 million | 15 to 20 | 11 | 6 | 56 | 958 | 13,000 |
+| `card_day`, 20 million | 10 | 0 | 6 to 28 | 42 | 522 | 0 |
+
+The screen's growth cost a step up to 140 ms, so it now happens between rounds. In the same change, conditions on `kind` are judged once, and views that cross partitions are made first. These were not timed apart.
+
+Twelve nodes at 500,000/s on 32 cores of their own, one run each. To fit the time and the disk, the ten-minute windows were cut to four minutes and the cards to 40%, which keeps the events of a card and window.
+A script followed the alerts and the pairs over HTTP at one node.
+
+| | `everyday.json`, 60 s | `rules.json`, 330 s |
+|---|---|---|
+| Last alert after the pairs, ms: median, p99, worst | | 113, 150, 158 |
+| Totals, ms: median, p99 | 56, 202 | 96, 151 |
+| Largest process, MB | 1,242 | 1,703 |
+| CPU s per million, after the first half minute | 12 | 17 |
+| Bytes written for each event | 421 | 675 |
+
+The 40 ms between the medians are the two workloads' clocks: `everyday.json` with the other's seed has 97 ms at 5,000 events a second. `rules.json` also has two fields and a device in each event, so not all of the difference in CPU and bytes is views.
+708 alerts were read again as keys, which takes the other path through the arithmetic, and all agreed.
+
+**The roofline.** An authorization is 90 bytes of partials in all. Hashing, sorting and sweeping them twice should take about 0.3 µs on each owner. A profile on a busy machine showed 2.7: half in making partials, 29% in storing and grading,
+and 17% in merging. So there is much left. A row is still interpreted for each view, a view by `key` is sorted twice, and all partitions do this in the same tenth of a second, which is probably most of the 113 ms.
+A partition makes partials on one thread, so one merchant with a million authorizations a second would leave five views behind.
+
+## What went wrong
+
+- The first feed went through idle time a round at a time. Seeds that skip five days did not catch up in 30 s. Sources and shards now jump over empty stretches.
+- A shard for old alerts ran only a little ahead of its reader, so as not to forget what was being read. It now keeps all from its reader's place on, and pauses when nobody asks.
+- The simulator's own check tried every key in every window, and took minutes on the same seeds.
+
+## How it is checked
+
+A third of the simulator's seeds make, change and drop random views under all their faults, and hold each answer of each owner to `ModelView`, which is brute force. One seed with 400 nodes passed.
+Before a disaster the statements stop, since the simulated world has only one list of changes. `ViewStoriesTest` has what seeds are too small for. Provisional values, and those of incomplete windows, are not checked.
