@@ -6,6 +6,7 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.host.SimulatedClock;
 import io.tidemark.simulator.check.FaultAllowances;
 import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.Hiccups;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedNetwork;
@@ -38,6 +39,11 @@ enum MeasuredFault {
   /** The process stands still for 200 of every 220 ms. */
   STARVED,
   ALL_STARVED,
+  /** Nothing fails, but every process has its collector's pauses. */
+  COLLECTIONS,
+  /** The same, and one machine in each region is half as fast and loses half of its time. */
+  SLUGGISH,
+  ALL_SLUGGISH,
   /** The disk has 200 MB free. */
   NEARLY_FULL_DISK,
   /** The process dies, and starts again with an empty disk. */
@@ -118,6 +124,9 @@ enum MeasuredFault {
             troubled(world, victim).map(one -> one.starve(STOPPED_MICROS, RUNNING_MICROS)).toList();
         return () -> cures.forEach(Cancellable::cancel);
       }
+      case COLLECTIONS, SLUGGISH, ALL_SLUGGISH -> {
+        return makeSluggish(world, troubled(world, victim).toList());
+      }
       case NEARLY_FULL_DISK -> {
         machine.disk().fill(NEARLY_FULL_BYTES);
         return machine.disk()::repair;
@@ -160,7 +169,13 @@ enum MeasuredFault {
     int[] holders = world.layout().holders(victim);
     IntStream nodes =
         switch (this) {
-          case ALL_DISKS_SLOW, ALL_STARVED -> IntStream.of(world.layout().members());
+          case ALL_DISKS_SLOW, ALL_STARVED, ALL_SLUGGISH -> IntStream.of(world.layout().members());
+          case COLLECTIONS -> IntStream.empty();
+          case SLUGGISH ->
+              IntStream.range(0, world.layout().cluster().regions().names().size())
+                  .mapToObj(world.layout()::nodesIn)
+                  .filter(region -> region.length > 0)
+                  .mapToInt(region -> region[(victim + region[0]) % region.length]);
           case SLOW_QUORUM -> IntStream.of(holders).limit(holders.length / 2 + 1);
           default -> IntStream.of(victim);
         };
@@ -190,8 +205,22 @@ enum MeasuredFault {
       case KILL, SHUTDOWN, POWER_CUT, PAUSE, SLOW, STARVED, WIPE, ROLLBACK -> node == victim;
       case SLOW_DISK, SLOW_QUORUM, ALL_DISKS_SLOW, ALL_STARVED, NEARLY_FULL_DISK -> false;
       case CLOCK_JUMP, CLOCK_FREEZE, CLOCK_DRIFT, CLOCK_WIDEN -> false;
+      case COLLECTIONS, SLUGGISH, ALL_SLUGGISH -> false;
       case REGION_CUT, GRADUAL_CUT -> isNear;
       case PACKET_LOSS, REGION_KILL, ATTRITION, ADD_NODES, NO_PRODUCERS -> false;
+    };
+  }
+
+  /** Returns the cure. */
+  private static Runnable makeSluggish(World world, List<SimulatedMachine> sluggish) {
+    List<Hiccups> hiccups =
+        world.machines().stream()
+            .map(one -> sluggish.contains(one) ? Hiccups.steal(one) : Hiccups.collections(one))
+            .toList();
+    sluggish.forEach(one -> one.setSlowdown(2 * one.slowdown()));
+    return () -> {
+      hiccups.forEach(Hiccups::cancel);
+      sluggish.forEach(one -> one.setSlowdown(one.slowdown() / 2));
     };
   }
 

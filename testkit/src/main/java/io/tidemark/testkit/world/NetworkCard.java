@@ -23,6 +23,10 @@ final class NetworkCard {
     return busyUntilMicros;
   }
 
+  void stop(long micros) {
+    busyUntilMicros = Math.max(busyUntilMicros, machine.world.nowMicros()) + micros;
+  }
+
   boolean isBusy(long timeMicros) {
     return timeMicros < busyUntilMicros;
   }

@@ -123,7 +123,7 @@ public final class SimulatedMachine {
     slowdown = times;
   }
 
-  double slowdown() {
+  public double slowdown() {
     return slowdown;
   }
 
@@ -180,27 +180,8 @@ public final class SimulatedMachine {
 
   /** Freezes the process and lets it run in turn, as a host does that has too little to give. */
   public Cancellable starve(long stoppedMicros, long runningMicros) {
-    Cancellable[] next = {Cancellable.NOTHING};
-    Runnable turn =
-        new Runnable() {
-          private boolean stopped;
-
-          @Override
-          public void run() {
-            stopped = !stopped;
-            next[0] = world.loop().schedule(stopped ? stoppedMicros : runningMicros, this);
-            if (stopped) {
-              pause();
-            } else {
-              resume();
-            }
-          }
-        };
-    next[0] = world.loop().schedule(random.nextLong(stoppedMicros + runningMicros), turn);
-    return () -> {
-      next[0].cancel();
-      resume();
-    };
+    long firstMicros = random.nextLong(stoppedMicros + runningMicros);
+    return new Hiccups(this, firstMicros, () -> stoppedMicros, () -> runningMicros);
   }
 
   /** As {@link #pause}, for a whole virtual machine: its monotonic clock stands still too. */
