@@ -2,7 +2,7 @@ package io.tidemark.cluster;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
  * for a hub gets its own in the same way.
  */
 final class HubRelays implements Relays {
+  /** Several relays may fail together, and must not all turn to one node. */
+  private static final int MOST_RELAYS_PER_SPARE = 4;
+
   private final Layout layout;
 
   /** By region, oldest first, so that few relays move when nodes join. Idle founders lead. */
@@ -70,16 +73,33 @@ final class HubRelays implements Relays {
     return node < layout.founding().size() && layout.partitionsOf(node).length == 0;
   }
 
-  /** The region's relay at a place in the grid, and then its other nodes. */
+  /** The region's relay at a place in the grid, its spare, and then the other nodes. */
   private IntStream inTurn(int region, int place, Availability available) {
     int[] all = nodes[region];
-    IntPredicate fits =
-        step -> step == 0 || available.hasRoomToStandIn(all[(place + step) % all.length]);
+    if (all.length == 0) {
+      return IntStream.empty();
+    }
+    IntUnaryOperator nodeAt = step -> all[(place + step) % all.length];
+    IntStream withRoom =
+        IntStream.concat(spare(all, place), IntStream.range(1, all.length).map(nodeAt))
+            .filter(available::hasRoomToStandIn);
     return IntStream.concat(
-            IntStream.range(0, all.length).filter(fits),
-            IntStream.range(0, all.length).filter(fits.negate()))
-        .map(step -> all[(place + step) % all.length])
+            IntStream.concat(IntStream.of(all[place % all.length]), withRoom),
+            IntStream.range(1, all.length).map(nodeAt))
+        .distinct()
         .filter(available::isAvailable);
+  }
+
+  /** A node that is no relay, in another zone than the relay at that place. There may be none. */
+  private IntStream spare(int[] all, int place) {
+    int relays = layout.columns() * layout.rows();
+    int spares = Math.max(all.length - relays, Nodes.ceilDiv(relays, MOST_RELAYS_PER_SPARE));
+    return IntStream.of(place, place + 1)
+        .map(turn -> relays + turn % spares)
+        .filter(index -> index < all.length)
+        .map(index -> all[index])
+        .filter(node -> layout.cluster().inZoneOf(node, new int[] {all[place % all.length]}) == 0)
+        .limit(1);
   }
 
   @Override

@@ -322,7 +322,11 @@ public final class Layout {
 
   /** The same, with a stand-in for each that is not available, as far as there are nodes left. */
   public int[] holders(int lane, Availability available) {
-    return standIns.replace(holders(lane), available, absent -> lane);
+    return standIns.replace(
+        holders(lane),
+        available,
+        absent -> lane,
+        absent -> 1 + Arrays.binarySearch(lanesHeld[absent], lane));
   }
 
   /** A lane's usual holders. Without hubs, its relays are beside the first. */
@@ -387,7 +391,7 @@ public final class Layout {
 
   /** The same, with a stand-in for each that is not available, as far as there are nodes left. */
   public int[] owners(int partition, Availability available) {
-    return standIns.replace(owners(partition), available, absent -> absent);
+    return standIns.replace(owners(partition), available, absent -> absent, absent -> 0);
   }
 
   /** The other members that may still compute a partition, since it is moving away from them. */

@@ -12,6 +12,12 @@ final class StandIns {
   /** Each node stands in for at most so many of another region before the next region is used. */
   private static final int MOST_ABSENT_PER_NODE = 2;
 
+  /**
+   * A hub's node is an owner, and holds about seven lanes. A large region spreads those roles,
+   * since one neighbour that got them all would have twice the work.
+   */
+  private static final int ROLES = 8;
+
   private final Cluster cluster;
   private final int[][] nodesByRegion;
   private final int[][] regionsByDistance;
@@ -23,8 +29,14 @@ final class StandIns {
     Arrays.setAll(regionsByDistance, cluster.regions()::byDistanceFrom);
   }
 
-  /** {@code origin} gives, for an absent node, the node near which a stand-in is looked for. */
-  int[] replace(int[] usual, Availability available, IntUnaryOperator origin) {
+  /**
+   * Both functions take an absent node.
+   *
+   * @param origin the node near which a stand-in is looked for, if the absent one's region has none
+   * @param role which of the absent node's roles this is, counted from 0
+   */
+  int[] replace(
+      int[] usual, Availability available, IntUnaryOperator origin, IntUnaryOperator role) {
     int[] chosen = usual;
     for (int place = 0; place < usual.length; place++) {
       if (!available.isAvailable(usual[place])) {
@@ -39,18 +51,25 @@ final class StandIns {
         chosen,
         usual,
         node -> available.isAvailable(node) && available.hasRoomToStandIn(node),
-        origin);
-    fill(chosen, usual, available::isAvailable, origin);
+        origin,
+        role);
+    fill(chosen, usual, available::isAvailable, origin, role);
     return IntStream.of(chosen).filter(node -> node != FREE).toArray();
   }
 
   /** Puts stand-ins into the free places, as far as there are nodes. */
-  private void fill(int[] chosen, int[] usual, IntPredicate available, IntUnaryOperator origin) {
+  private void fill(
+      int[] chosen,
+      int[] usual,
+      IntPredicate available,
+      IntUnaryOperator origin,
+      IntUnaryOperator role) {
     // Places that can stay in their regions go first, so that no other takes such a region.
     for (int place = 0; place < usual.length; place++) {
       int region = cluster.region(usual[place]);
       if (chosen[place] == FREE) {
-        chosen[place] = nextIn(region, rankOf(usual[place]), chosen, available);
+        int further = role.applyAsInt(usual[place]) * (nodesByRegion[region].length / ROLES);
+        chosen[place] = nextIn(region, rankOf(usual[place]) + further, chosen, available);
       }
     }
     for (int place = 0; place < usual.length; place++) {

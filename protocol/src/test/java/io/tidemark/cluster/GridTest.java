@@ -22,6 +22,24 @@ class GridTest {
     assertThat(busiestRelay(layout, node -> true)).isLessThan(0.02);
   }
 
+  @Test
+  void theLanesOfAHubsNodeGoToDifferentNodesAndItsRelayToOneThatHasNone() {
+    Layout layout = standard(400, "");
+    int owner = layout.owners(0)[0];
+    int absent = layout.relays(owner, 0, PartitionSet.of(IntStream.of(0)))[0];
+    Availability others = node -> node != absent;
+
+    assertThat(busiestRelay(layout, others)).isEqualTo(busiestRelay(layout, node -> true));
+    assertThat(
+            IntStream.of(layout.lanesHeldBy(absent))
+                .flatMap(
+                    lane ->
+                        IntStream.of(layout.holders(lane, others))
+                            .filter(node -> !Nodes.contains(layout.holders(lane), node))))
+        .hasSizeGreaterThan(5)
+        .doesNotHaveDuplicates();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "6, '', 0.03",
