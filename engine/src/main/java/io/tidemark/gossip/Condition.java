@@ -10,24 +10,36 @@ import io.tidemark.wire.WireWriter;
  * @param diskLevel the same for the time of its journal's writes
  * @param impairment the trouble for which it has asked to be replaced, if any
  */
-record Condition(int loopLevel, int diskLevel, boolean diskFull, Trouble impairment) {
+record Condition(
+    int loopLevel, int diskLevel, boolean diskFull, Strain strain, Trouble impairment) {
   /** Gossip leaves out the nodes of which this is true. */
-  static final Condition WELL = new Condition(0, 0, false, Trouble.NONE);
+  static final Condition WELL = new Condition(0, 0, false, Strain.NONE, Trouble.NONE);
 
   static Condition read(WireReader in) {
     return new Condition(
         in.below(RecentDelays.LEVELS),
         in.below(RecentDelays.LEVELS),
         in.bool(),
+        Strain.read(in),
         in.oneOf(Trouble.values()));
   }
 
   void writeTo(WireWriter out) {
-    out.varint(loopLevel).varint(diskLevel).bool(diskFull).int8(impairment.ordinal());
+    strain.writeTo(out.varint(loopLevel).varint(diskLevel).bool(diskFull));
+    out.int8(impairment.ordinal());
   }
 
   boolean isImpaired() {
     return impairment != Trouble.NONE;
+  }
+
+  /** A mildly impaired node goes on leading if it is prompt again without its other work. */
+  boolean shouldHandOverTo(Condition other) {
+    return !other.isImpaired()
+        && (impairment.isMild()
+            ? strain.waitMillis()
+                > Math.max(StrainCheck.SLUGGISH_MILLIS / 2, other.strain.waitMillis())
+            : isWorseThan(other, impairment));
   }
 
   /** Whether it has that trouble over twice as badly. */
@@ -38,7 +50,7 @@ record Condition(int loopLevel, int diskLevel, boolean diskFull, Trouble impairm
   /** How badly it has that trouble. A full disk has the highest level, and any other the lowest. */
   int level(Trouble trouble) {
     return switch (trouble) {
-      case NONE -> 0;
+      case NONE, SLUGGISH, BUSY -> 0;
       case DISK_FULL -> diskFull ? RecentDelays.LEVELS - 1 : 0;
       case STARVED -> loopLevel;
       case SLOW_DISK -> diskLevel;

@@ -9,6 +9,7 @@ import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -48,6 +49,12 @@ public final class SelfCheck {
   /** The wait before a node that has recovered returns doubles up to this many times. */
   private static final int MAX_DOUBLINGS = 5;
 
+  /**
+   * A machine that is short of cores looks well without its work. So where its region can spare it,
+   * it waits this many times as long.
+   */
+  private static final int SPARE_WAIT_FACTOR = 32;
+
   /** Each stretch of this length at work undoes one doubling. */
   private static final long BACKOFF_DECAY_MICROS = Timing.BACKGROUND_MICROS / 5;
 
@@ -56,6 +63,7 @@ public final class SelfCheck {
   private final BooleanSupplier diskFull;
   private final RecentDelays loop;
   private final RecentDelays disk;
+  private final StrainCheck strain;
   private final long startedAtMicros;
   private long probedAtMicros;
   private long troubleSinceMicros = Micros.NEVER;
@@ -67,7 +75,8 @@ public final class SelfCheck {
   private int impairments;
   private long forgivenAtMicros;
 
-  public SelfCheck(Host host, FailureDetector detector, BooleanSupplier diskFull) {
+  public SelfCheck(
+      Host host, FailureDetector detector, BooleanSupplier diskFull, LongSupplier journalBytes) {
     this.host = host;
     this.detector = detector;
     this.diskFull = diskFull;
@@ -76,19 +85,30 @@ public final class SelfCheck {
     forgivenAtMicros = startedAtMicros;
     loop = new RecentDelays(startedAtMicros);
     disk = new RecentDelays(startedAtMicros);
+    strain = new StrainCheck(host, detector, journalBytes);
     host.loop().every(Timing.TICK_MICROS, this::probe);
   }
 
   /** Takes the time for which a write to the journal has waited for the disk. */
   public void noteWrite(long delayMicros) {
     host.counters().observe(Latency.JOURNAL_SYNC, delayMicros);
-    disk.add(host.loop().nowMicros(), delayMicros / host.layout().settings().pace());
+    long unpacedMicros = delayMicros / host.layout().settings().pace();
+    disk.add(host.loop().nowMicros(), unpacedMicros);
+    strain.noteWrite(unpacedMicros);
+  }
+
+  /** The wait by which it judges whether it is {@link Trouble#SLUGGISH}. */
+  public long usualWaitMicros() {
+    return host.layout().settings().paced(strain.waitMillis() * Micros.MILLI);
   }
 
   /** What is wrong with this node, whether or not others are any better. */
   public Trouble trouble() {
     Condition own = condition(JUDGED_SHARE);
-    return troubles().filter(kind -> has(own, kind)).findFirst().orElse(Trouble.NONE);
+    return troubles()
+        .filter(kind -> has(own, kind))
+        .findFirst()
+        .orElse(impairment.isMild() ? impairment : Trouble.NONE);
   }
 
   public boolean isImpaired() {
@@ -112,6 +132,7 @@ public final class SelfCheck {
     long now = host.loop().nowMicros();
     loop.add(now, (now - probedAtMicros - Timing.TICK_MICROS) / host.layout().settings().pace());
     probedAtMicros = now;
+    strain.tick(now);
     Condition reported = condition(REPORTED_SHARE);
     if (isImpaired()) {
       considerReturning(now);
@@ -133,14 +154,31 @@ public final class SelfCheck {
             .filter(kind -> has(own, kind) && mayJudge(kind, nowMicros))
             .filter(kind -> hasRoomWithout(node -> !isBetter(node, own, kind, nowMicros)))
             .findFirst()
-            .orElse(Trouble.NONE);
+            .orElseGet(() -> isSluggish(nowMicros) ? Trouble.SLUGGISH : Trouble.NONE);
     if (hasLasted(found != Trouble.NONE, Timing.SILENCE_MICROS, nowMicros)) {
       long forgiven = (nowMicros - forgivenAtMicros) / BACKOFF_DECAY_MICROS;
       impairments = (int) Math.min(Math.max(0, impairments - forgiven) + 1, MAX_DOUBLINGS + 1);
       host.counters().add(Counter.IMPAIRMENTS, 1);
-      LOG.warn("{}, unlike most nodes'. Other nodes take over its work.", found.description());
-      setImpairment(found, nowMicros);
+      setImpairment(causeOf(found), nowMicros);
+      LOG.warn(
+          "{}, unlike most nodes'. Work usually waits {} ms here, so other nodes take it over.",
+          impairment.description(),
+          usualWaitMicros() / Micros.MILLI);
     }
+  }
+
+  private boolean isSluggish(long nowMicros) {
+    return mayJudge(Trouble.SLUGGISH, nowMicros)
+        && strain.isSluggish()
+        && hasRoomWithout(node -> detector.isAway(node) || detector.isImpaired(node));
+  }
+
+  /** The thread that writes is short of cores too, so a busy node's disk may look slow. */
+  private Trouble causeOf(Trouble symptom) {
+    boolean mayBeLoad =
+        symptom != Trouble.DISK_FULL
+            && (symptom != Trouble.SLOW_DISK || loop.levelFor(REPORTED_SHARE) > 0);
+    return mayBeLoad && strain.hasHeavyPartitions() ? Trouble.BUSY : symptom;
   }
 
   /** It takes less to stay impaired than to become so, or a node at the limit would come and go. */
@@ -150,21 +188,26 @@ public final class SelfCheck {
         Stream.concat(Stream.of(impairment), troubles())
             .filter(kind -> own.level(kind) >= TROUBLE_LEVEL - 1 && isWorseThanMost(own, kind))
             .findFirst()
-            .orElse(Trouble.NONE);
+            .orElseGet(() -> strain.isStillSluggish() ? Trouble.SLUGGISH : Trouble.NONE);
     // Nodes may have stepped aside at the same moment. Those with the lowest numbers then stay out.
     boolean isNeeded =
         !hasRoomWithout(
             node -> detector.isAway(node) || (node < host.self() && detector.isImpaired(node)));
-    long waitMicros = (2 * host.layout().settings().returnMicros() / 5) << (impairments - 1);
-    if (isNeeded || hasLasted(left == Trouble.NONE, waitMicros, nowMicros)) {
+    if (isNeeded || hasLasted(left == Trouble.NONE, returnWaitMicros(), nowMicros)) {
       LOG.info(
           isNeeded
               ? "Too many nodes are out, so this one takes its work back."
               : "This node is no worse off than most any more, and takes its work back.");
       setImpairment(Trouble.NONE, nowMicros);
     } else if (left != Trouble.NONE) {
-      impairment = left;
+      impairment = causeOf(left);
     }
+  }
+
+  private long returnWaitMicros() {
+    int factor = impairment != Trouble.DISK_FULL && strain.spares() > 0 ? SPARE_WAIT_FACTOR : 1;
+    long firstMicros = factor * (2 * host.layout().settings().returnMicros() / 5);
+    return Math.min(Timing.BACKGROUND_MICROS, firstMicros << (impairments - 1));
   }
 
   private void setImpairment(Trouble trouble, long nowMicros) {
@@ -181,9 +224,10 @@ public final class SelfCheck {
   /** A new process is late while it warms up, and a node must run its lane in order to join. */
   private boolean mayJudge(Trouble kind, long nowMicros) {
     Settings settings = host.layout().settings();
+    long warmUpMicros = (kind == Trouble.SLUGGISH ? 6 : 2) * settings.returnMicros();
     return host.layout().state(host.self()) != MemberState.JOINING
         && (kind == Trouble.DISK_FULL
-            || nowMicros - startedAtMicros > settings.paced(2 * settings.returnMicros()));
+            || nowMicros - startedAtMicros > settings.paced(warmUpMicros));
   }
 
   /** News from before this node's trouble began says nothing: the other may have it by now. */
@@ -218,7 +262,11 @@ public final class SelfCheck {
 
   private Condition condition(double share) {
     return new Condition(
-        loop.levelFor(share), disk.levelFor(share), diskFull.getAsBoolean(), impairment);
+        loop.levelFor(share),
+        disk.levelFor(share),
+        diskFull.getAsBoolean(),
+        strain.own(),
+        impairment);
   }
 
   private static boolean has(Condition condition, Trouble kind) {

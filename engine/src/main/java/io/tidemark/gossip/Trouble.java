@@ -9,12 +9,28 @@ public enum Trouble {
 
   /** This comes before a slow disk, since a late loop also learns late that a write is done. */
   STARVED("Its process gets too little processor time"),
-  SLOW_DISK("Its own disk is slow");
+  SLOW_DISK("Its own disk is slow"),
+
+  /** Only in comparison with its region: see {@link StrainCheck}. */
+  SLUGGISH("Its messages and writes queue for long"),
+
+  /** It is starved or sluggish, and its partitions would do the same to a stand-in. */
+  BUSY("Its partitions keep it too busy");
 
   private final String description;
 
   Trouble(String description) {
     this.description = description;
+  }
+
+  /** Whether a node that is impaired by this gets stand-ins as an owner too. */
+  public boolean movesPartitions() {
+    return this != NONE && this != BUSY;
+  }
+
+  /** Whether this may pass once the node has given up some of its work. */
+  public boolean isMild() {
+    return this == SLUGGISH || this == BUSY;
   }
 
   /** Its name in status and metrics. */

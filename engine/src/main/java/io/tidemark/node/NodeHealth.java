@@ -128,6 +128,7 @@ final class NodeHealth {
         ingest.holds().byName(ingest.promisedMicros()),
         owner.incomplete().anywhere().spans(),
         survival(heldBackBy),
+        selfCheck.usualWaitMicros(),
         selfCheck.trouble(),
         impaired());
   }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param unavailableEntries what replays wait for in the lanes that this node holds
  * @param incomplete the windows that accepted losses have left incomplete in some partition
  * @param survival what may fail now, if each lane that goes on has replaced its absent holders
+ * @param usualWaitMicros how long messages and writes queue on this node
  * @param trouble what is wrong with this node, even if all others have it too
  * @param impaired the nodes that have asked to be replaced, by name, as far as is known here
  */
@@ -49,6 +50,7 @@ public record NodeStatus(
     Map<String, Holds.Hold> holds,
     List<IncompleteSpan> incomplete,
     Survival survival,
+    long usualWaitMicros,
     Trouble trouble,
     Map<String, Trouble> impaired) {
 

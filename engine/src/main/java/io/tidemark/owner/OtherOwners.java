@@ -63,18 +63,11 @@ final class OtherOwners {
 
   /**
    * The nodes that should compute a partition now, which may include this one. An impaired owner
-   * gets a stand-in, and goes on computing. But if most owners are starved, the cause is probably
-   * the partition itself, which would starve one stand-in after another.
+   * gets a stand-in, and goes on computing. One that is {@link Trouble#BUSY} gets none.
    */
   int[] placed(int partition) {
-    int[] usual = host.layout().owners(partition);
-    long starved =
-        IntStream.of(usual)
-            .filter(node -> failureDetector.impairment(node) == Trouble.STARVED)
-            .count();
     IntPredicate stays =
-        node ->
-            node == host.self() || 2 * starved > usual.length || !failureDetector.isImpaired(node);
+        node -> node == host.self() || !failureDetector.impairment(node).movesPartitions();
     return host.layout()
         .owners(
             partition,

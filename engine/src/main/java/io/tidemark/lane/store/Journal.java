@@ -361,6 +361,11 @@ public final class Journal {
     isWatchedClosely = closely;
   }
 
+  /** How much this process has written to the journal. */
+  public long syncedBytes() {
+    return appender.syncedBytes();
+  }
+
   /** Frees, when it suits, the chunks that lie wholly before that time. */
   public void removeBefore(long timeMicros) {
     history.removeBefore(SeriesKind.LANE, timeMicros);

@@ -133,6 +133,10 @@ public final class StreamMultiplexer {
     return micros > StreamConsumer.TIMEOUT_MICROS ? micros : 0;
   }
 
+  void noteArrival(long waitMicros) {
+    failureDetector.noteArrival(waitMicros);
+  }
+
   public RegionFailureDetector regions() {
     return regions;
   }

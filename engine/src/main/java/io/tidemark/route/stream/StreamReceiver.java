@@ -176,6 +176,9 @@ final class StreamReceiver {
     if (expected > 1) {
       silenceLimit.heard(now, now - freshAtMicros);
     }
+    if (expected > 1 && newer.current() && server != host.self()) {
+      consumer.streams.noteArrival(now - sentAtMicros - quickestMicros);
+    }
     heardAtMicros = now;
     boolean isBacklog = hasEvents && !newer.current();
     backlogAtMicros = isBacklog ? now : backlogAtMicros;

@@ -210,6 +210,10 @@ public final class Metrics {
                 .filter(kind -> kind != Trouble.NONE)
                 .forEach(kind -> value.call(kind == status.trouble() ? 1 : 0, kind.label())));
     gauge(
+        "usual_wait_seconds",
+        "The upper quartile of the waits of this node's incoming feeds, plus that of its journal's writes.",
+        s -> seconds(s.usualWaitMicros()));
+    gauge(
         "impaired",
         "1 if other nodes do this one's work, because it is in trouble and they are not.",
         s -> s.impaired().containsKey(s.node()) ? 1 : 0);

@@ -1,0 +1,181 @@
+package io.tidemark.gossip;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
+import io.tidemark.time.Micros;
+import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Measures this node's {@link Strain} for its {@link SelfCheck}, and compares it with others'.
+ *
+ * <p>A final waits for every node of a hub, so one machine that is merely short of cores sets its
+ * time. Such a machine's timers may be punctual, while messages queue beneath the process. So it
+ * goes by how late the feeds' messages arrive. The yardstick is the node's own region, which has
+ * the same roles and the same links.
+ */
+final class StrainCheck {
+  /** A shorter wait is not worth moving any work. */
+  static final int SLUGGISH_MILLIS = 10;
+
+  /** A neighbour is prompt if its wait is shorter by this factor. */
+  private static final double PROMPT_FACTOR = 2.5;
+
+  /** A region can spare one in so many of its nodes. */
+  private static final int NODES_PER_SPARE = 8;
+
+  /** A load of so many times the median explains a long wait. */
+  private static final int HEAVY_FACTOR = 3;
+
+  private final Host host;
+  private final FailureDetector detector;
+  private final UsualWait writes = new UsualWait();
+  private final Load ownerLoad;
+  private final Load laneLoad;
+  private long roundAtMicros;
+  private long waitingSinceMicros = Micros.NEVER;
+  private long maintainedAtMicros = Micros.BEGINNING;
+  private Strain own = Strain.NONE;
+
+  /** A rate that rises quickly and falls slowly, since a node suffers on after a flood. */
+  private final class Load {
+    private static final double RISE = 1.0 / 2;
+    private static final double FALL = 1.0 / 30;
+
+    private final LongSupplier totalBytes;
+    private long countedBytes;
+    private double bytesPerSecond;
+
+    Load(LongSupplier totalBytes) {
+      this.totalBytes = totalBytes;
+      countedBytes = totalBytes.getAsLong();
+    }
+
+    int after(long elapsedMicros) {
+      long bytes = totalBytes.getAsLong() - countedBytes;
+      countedBytes += bytes;
+      double excess = (double) bytes * Micros.SECOND / elapsedMicros - bytesPerSecond;
+      bytesPerSecond += excess * (excess > 0 ? RISE : FALL);
+      return (int) (bytesPerSecond / host.tuning().get(SizeLimit.MIN_INTAKE_BYTES_PER_SECOND));
+    }
+  }
+
+  StrainCheck(Host host, FailureDetector detector, LongSupplier journalBytes) {
+    this.host = host;
+    this.detector = detector;
+    ownerLoad = new Load(() -> host.counters().get(Counter.EVENT_BYTES_COMPUTED));
+    laneLoad = new Load(journalBytes);
+    roundAtMicros = host.loop().nowMicros();
+  }
+
+  void noteWrite(long delayMicros) {
+    writes.add(delayMicros);
+  }
+
+  void tick(long nowMicros) {
+    long elapsedMicros = nowMicros - roundAtMicros;
+    if (elapsedMicros < host.layout().settings().paced(Timing.REFRESH_MICROS)) {
+      return;
+    }
+    roundAtMicros = nowMicros;
+    if (host.layout().movingFrom().isPresent()) {
+      maintainedAtMicros = nowMicros;
+    }
+    maintainedAtMicros = Math.max(maintainedAtMicros, detector.lastPlannedStopMicros());
+    writes.endRound();
+    detector.arrivals().endRound();
+    int wait = waitMillis();
+    waitingSinceMicros =
+        wait < SLUGGISH_MILLIS ? Micros.NEVER : Math.min(waitingSinceMicros, nowMicros);
+    // Gossip need not carry a wait that is prompt beside any sluggish node's.
+    own =
+        new Strain(
+            wait * PROMPT_FACTOR <= SLUGGISH_MILLIS ? 0 : wait,
+            ownerLoad.after(elapsedMicros),
+            laneLoad.after(elapsedMicros));
+  }
+
+  int waitMillis() {
+    return detector.arrivals().millis() + writes.millis();
+  }
+
+  Strain own() {
+    return own;
+  }
+
+  /**
+   * How many nodes this one's region can do without. None for a while after a planned stop or a
+   * change of placement, since an operator then waits for every node to be whole.
+   */
+  int spares() {
+    return host.loop().nowMicros() - maintainedAtMicros < Timing.BACKGROUND_MICROS
+        ? 0
+        : region().length / NODES_PER_SPARE;
+  }
+
+  /**
+   * Whether two thirds of its neighbours are known to be prompt, and it is among the worst of the
+   * rest. A flooded lane is no reason, since that would do the same to its next holders.
+   */
+  boolean isSluggish() {
+    return own.waitMillis() >= SLUGGISH_MILLIS
+        && neighbours().filter(node -> isOut(node) || goesFirst(node)).count() < spares()
+        && 3 * neighbours().filter(this::isPrompt).count() >= 2 * neighbours().count()
+        && !hasHeavyLanes();
+  }
+
+  /** It takes less to stay out than to step aside, or a node at the limit would come and go. */
+  boolean isStillSluggish() {
+    return spares() > 0
+        && 3 * own.waitMillis() >= 2 * SLUGGISH_MILLIS
+        && own.waitMillis() > 2 * median(neighbours(), Strain::waitMillis);
+  }
+
+  boolean hasHeavyPartitions() {
+    Layout layout = host.layout();
+    IntStream owners =
+        IntStream.of(layout.members())
+            .filter(node -> node != host.self() && layout.partitionsOf(node).length > 0);
+    return own.ownerLoad() >= HEAVY_FACTOR * (median(owners, Strain::ownerLoad) + 1L);
+  }
+
+  private boolean hasHeavyLanes() {
+    return own.laneLoad() >= HEAVY_FACTOR * (median(neighbours(), Strain::laneLoad) + 1L);
+  }
+
+  private boolean isOut(int node) {
+    return detector.isAway(node) || detector.isImpaired(node);
+  }
+
+  private boolean goesFirst(int node) {
+    int longerMillis = strain(node).waitMillis() - own.waitMillis();
+    return longerMillis > 0 || (longerMillis == 0 && node < host.self());
+  }
+
+  private boolean isPrompt(int node) {
+    return !isOut(node)
+        && detector.hasWorkedSince(node, waitingSinceMicros)
+        && strain(node).waitMillis() * PROMPT_FACTOR <= own.waitMillis();
+  }
+
+  private int median(IntStream nodes, ToIntFunction<Strain> figure) {
+    int[] sorted = nodes.mapToObj(this::strain).mapToInt(figure).sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  }
+
+  private Strain strain(int node) {
+    return detector.condition(node).strain();
+  }
+
+  private IntStream neighbours() {
+    return IntStream.of(region()).filter(node -> node != host.self());
+  }
+
+  private int[] region() {
+    return host.layout().nodesIn(host.layout().cluster().region(host.self()));
+  }
+}
