@@ -326,7 +326,7 @@ public final class Layout {
         holders(lane),
         available,
         absent -> lane,
-        absent -> 1 + Arrays.binarySearch(lanesHeld[absent], lane));
+        absent -> placement().hasHubs() ? 1 + Arrays.binarySearch(lanesHeld[absent], lane) : 0);
   }
 
   /** A lane's usual holders. Without hubs, its relays are beside the first. */
