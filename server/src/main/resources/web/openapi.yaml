@@ -824,11 +824,15 @@ components:
       type: array
       items:
         type: object
-        required: [name, sql, since]
+        required: [name, sql, since, step, size, key, values]
         properties:
           name: {type: string}
           sql: {type: string}
           since: {$ref: "#/components/schemas/Time", description: Events with earlier midpoints are left out.}
+          step: {type: integer, format: int64, description: "From one window's end to the next, in microseconds."}
+          size: {type: integer, format: int64, description: "A window's length, in microseconds."}
+          key: {type: array, items: {type: string}, description: The columns that it groups by.}
+          values: {type: array, items: {type: string}, description: The names of its aggregates.}
 
     Receipt:
       type: object

@@ -25,6 +25,7 @@ import io.tidemark.cli.use.SendCommand;
 import io.tidemark.cli.use.SqlCommand;
 import io.tidemark.cli.use.StatusCommand;
 import io.tidemark.cli.use.TailCommand;
+import io.tidemark.cli.use.ViewsCommand;
 import io.tidemark.host.ColdStoreException;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.wire.Build;
@@ -61,6 +62,7 @@ public final class Main {
           MembersCommand.class,
           ConfigureCommand.class,
           SqlCommand.class,
+          ViewsCommand.class,
           AdoptCommand.class,
           RestoreCommand.class,
           ImportCommand.class,

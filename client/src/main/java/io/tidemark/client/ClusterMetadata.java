@@ -211,7 +211,7 @@ final class ClusterMetadata {
             newest.complete(layout);
           } else {
             newest.completeExceptionally(
-                new TidemarkException("No node has said which fields the cluster has."));
+                new TidemarkException("No node has said which fields and views the cluster has."));
           }
         });
     return newest;

@@ -18,8 +18,9 @@ public final class IncompleteException extends TidemarkException {
   }
 
   /**
-   * As computed from the events that are left: an {@link Answer.OneResult}, {@link Answer.PairPage}
-   * or {@link Answer.Found}, or {@link Answer.Lost} if a look-up has found nothing.
+   * As computed from the events that are left: an {@link Answer.OneResult}, {@link
+   * Answer.PairPage}, {@link Answer.ViewResults} or {@link Answer.Found}, or {@link Answer.Lost} if
+   * a look-up has found nothing.
    */
   public Answer answer() {
     return answer;

@@ -153,7 +153,10 @@ final class RemoteQuerySender implements QuerySender {
     public void onLost(boolean mayHaveArrived, String why) {
       // Any other read ends by itself, but a subscription would wait in silence for ever.
       Optional<String> lockedOut =
-          (query instanceof Query.Finals || query instanceof Query.Page) && !mayHaveArrived
+          (query instanceof Query.Finals
+                      || query instanceof Query.Page
+                      || query instanceof Query.Alerts)
+                  && !mayHaveArrived
               ? whyLockedOut()
               : Optional.empty();
       fail(

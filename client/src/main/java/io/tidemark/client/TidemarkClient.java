@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import static io.tidemark.client.Answers.expect;
 import static io.tidemark.client.TidemarkException.CLOSED;
 
 import io.tidemark.binary.Frame;
@@ -9,8 +10,9 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.event.AddedField;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
-import io.tidemark.event.Names;
 import io.tidemark.event.Receipt;
+import io.tidemark.query.AlertPosition;
+import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
 import io.tidemark.query.HedgedReads;
 import io.tidemark.query.Interest;
@@ -22,7 +24,7 @@ import io.tidemark.query.TotalsReader;
 import io.tidemark.result.Grade;
 import io.tidemark.result.KeyTotals;
 import io.tidemark.result.Result;
-import io.tidemark.result.Status;
+import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -63,9 +65,14 @@ public final class TidemarkClient implements AutoCloseable {
   private final long lingerMicros;
   private final Map<Destination, EventAccumulator> batchers = new ConcurrentHashMap<>();
   private final HedgedReads reads;
+
+  /** A view may be late on a sound node, which must not make that a suspect for totals. */
+  private final HedgedReads viewReads;
+
   private final TotalsCalls totals;
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
   private final Set<ResultStream> streams = ConcurrentHashMap.newKeySet();
+  private final Set<AlertStream> alertStreams = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
   private TidemarkClient(ClientLoop loop, ClientConfig config, ClusterMetadata.Bootstrap seed) {
@@ -74,10 +81,14 @@ public final class TidemarkClient implements AutoCloseable {
     this.producer = new BatchProducer(loop, nodes, config);
 
     this.lingerMicros = config.linger.toNanos() / 1000;
-    this.reads =
-        new HedgedReads(nodes::layout, nodes.region(), new RemoteQuerySender(nodes), loop)
-            .withWallClock(() -> System.currentTimeMillis() * Micros.MILLI);
+    this.reads = newReads();
+    this.viewReads = newReads();
     this.totals = new TotalsCalls(loop, new TotalsReader(reads));
+  }
+
+  private HedgedReads newReads() {
+    return new HedgedReads(nodes::layout, nodes.region(), new RemoteQuerySender(nodes), loop)
+        .withWallClock(() -> System.currentTimeMillis() * Micros.MILLI);
   }
 
   /**
@@ -135,19 +146,49 @@ public final class TidemarkClient implements AutoCloseable {
    * @throws TidemarkException if there is no such field, or no node answers
    */
   public AddedField field(String name) {
-    Optional<AddedField> known = layout().schema().field(name);
-    if (known.isEmpty() && !loop.isCurrent()) {
-      try {
-        known = fetchSchema().join().field(name);
-      } catch (CompletionException e) {
-        throw e.getCause() instanceof TidemarkException failure ? failure : e;
-      }
+    return layout()
+        .schema()
+        .field(name)
+        .or(() -> newestSchema().field(name))
+        .orElseThrow(
+            () ->
+                new TidemarkException(
+                    "Events have no field '%s'. Add it with ALTER TABLE events ADD COLUMN."
+                        .formatted(name)));
+  }
+
+  /** The cluster's views, asked for now, in the order of their making. */
+  public CompletableFuture<List<ViewOutline>> views() {
+    return fetchSchema().thenApply(schema -> schema.views().stream().map(schema::outline).toList());
+  }
+
+  /**
+   * A reader of the results and alerts of the view that has this name now. It blocks to ask the
+   * cluster, unless called on the client's own thread, so keep the reader.
+   *
+   * @throws TidemarkException if there is no such view, or no node answers
+   */
+  public ViewReader view(String name) {
+    return newestSchema()
+        .view(name)
+        .map(this::view)
+        .orElseThrow(
+            () ->
+                new TidemarkException(
+                    "There is no view '%s'. Make it with CREATE VIEW.".formatted(name)));
+  }
+
+  /** The same for one of {@link #views}. It never blocks. */
+  public ViewReader view(ViewOutline outline) {
+    return new ViewReader(this, outline);
+  }
+
+  private Schema newestSchema() {
+    try {
+      return loop.isCurrent() ? layout().schema() : fetchSchema().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof TidemarkException failure ? failure : e;
     }
-    return known.orElseThrow(
-        () ->
-            new TidemarkException(
-                "Events have no field '%s'. Add it with ALTER TABLE events ADD COLUMN."
-                    .formatted(name)));
   }
 
   /**
@@ -376,14 +417,15 @@ public final class TidemarkClient implements AutoCloseable {
   /** Any query, answered as by {@link HedgedReads#ask}. */
   public CompletableFuture<Answer> ask(Query query, Duration wait) {
     require(nodes.rights().mayRead(), "read");
-    Optional<String> fault = nameFaults(query).filter(Objects::nonNull).findFirst();
+    Optional<Answer> fault = Answers.toBadNames(query);
     if (fault.isPresent()) {
-      return CompletableFuture.completedFuture(new Answer.Invalid(fault.get()));
+      return CompletableFuture.completedFuture(fault.get());
     }
     return onLoop(
         () -> {
           CompletableFuture<Answer> answer = new CompletableFuture<>();
-          reads.ask(query, wait.toNanos() / 1000, answer::complete);
+          (query instanceof Query.OfView ? viewReads : reads)
+              .ask(query, wait.toNanos() / 1000, answer::complete);
           return answer;
         });
   }
@@ -404,6 +446,19 @@ public final class TidemarkClient implements AutoCloseable {
       stream.close();
       throw new TidemarkException(CLOSED);
     }
+    return stream;
+  }
+
+  AlertStream subscribe(ViewOutline view, AlertPosition from, AlertStream.Listener listener) {
+    require(nodes.rights().mayRead(), "read");
+    var stream =
+        new AlertStream(
+            loop, new AlertSubscription(viewReads, view, from), listener, alertStreams::remove);
+    alertStreams.add(stream);
+    if (closed) {
+      throw new TidemarkException(CLOSED);
+    }
+    stream.resume();
     return stream;
   }
 
@@ -438,6 +493,7 @@ public final class TidemarkClient implements AutoCloseable {
   public void close() {
     closed = true;
     streams.forEach(ResultStream::close);
+    alertStreams.forEach(AlertStream::close);
     batchers.values().forEach(EventAccumulator::flush);
     if (loop.isCurrent()) {
       new Thread(this::close, "tidemark-client-close").start();
@@ -465,53 +521,10 @@ public final class TidemarkClient implements AutoCloseable {
     return future;
   }
 
-  private static Stream<@Nullable String> nameFaults(Query query) {
-    if (query instanceof Query.FindEvent find) {
-      return Stream.of(Names.keyFault("key", find.key()), Names.idFault("id", find.id()));
-    } else if (query instanceof Query.Pairs pairs) {
-      String id = pairs.authorization();
-      return Stream.of(
-          Names.keyFault("key", pairs.key()),
-          id == null ? null : Names.idFault("authorization", id));
-    } else if (query instanceof Query.Events events) {
-      return Stream.ofNullable(Names.keyFault("key", events.key()));
-    }
-    return query instanceof Query.KeyResult result
-        ? Stream.ofNullable(Names.keyFault("key", result.key()))
-        : Stream.empty();
-  }
-
   private void require(boolean allowed, String right) {
     if (closed || !allowed) {
       throw new TidemarkException(
           closed ? CLOSED : "The token lacks the right to " + right + ". Use another.");
     }
-  }
-
-  static <T extends Answer> T expect(Class<T> type, Answer answer) {
-    if (answer instanceof Answer.Unavailable unavailable) {
-      throw new TidemarkException(unavailable.detail());
-    }
-    if (answer instanceof Answer.Invalid invalid) {
-      throw new TidemarkException(invalid.detail());
-    }
-    if (answer instanceof Answer.BeforeStart before) {
-      throw new TidemarkException(before.detail());
-    }
-    if (isIncomplete(answer)) {
-      throw new IncompleteException(answer);
-    }
-    if (answer instanceof Answer.Removed removed) {
-      throw new TidemarkException(
-          "The cluster keeps only the windows from " + removed.oldestWindow() + " on.");
-    }
-    return type.cast(answer);
-  }
-
-  private static boolean isIncomplete(Answer answer) {
-    return answer instanceof Answer.Lost
-        || (answer instanceof Answer.WithStatus whole && whole.status() == Status.INCOMPLETE)
-        || (answer instanceof Answer.OneResult one
-            && one.result().stage() != one.result().settled());
   }
 }

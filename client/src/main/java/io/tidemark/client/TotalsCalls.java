@@ -71,7 +71,7 @@ final class TotalsCalls {
     try {
       Answer failure = call.read.failure();
       if (failure != null) {
-        TidemarkClient.expect(Answer.Blocks.class, failure);
+        Answers.expect(Answer.Blocks.class, failure);
       }
       call.results.complete(call.read.results());
     } catch (RuntimeException e) {

@@ -12,7 +12,6 @@ import io.tidemark.views.AlertRule;
 import io.tidemark.views.Hop;
 import io.tidemark.views.LiveView;
 import io.tidemark.views.View;
-import io.tidemark.views.ViewCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -60,16 +59,7 @@ public final class ViewPlan {
             newest.valueNames(),
             rules.lastEntry().getValue(),
             newest.usedColumns());
-    List<Field> columns = new ViewCatalog(fields, List.of()).columns();
-    outline =
-        new ViewOutline(
-            newest.name(),
-            live.id(),
-            live.sinceMicros(),
-            hop.stepMicros(),
-            hop.sizeMicros(),
-            newest.keyColumns().stream().map(columns::get).toList(),
-            newest.valueNames());
+    outline = newest.shape().outline(newest.name(), live.id(), live.sinceMicros(), fields);
     long round = Math.max(settings.windowMicros(), settings.windowOf(Micros.SECOND));
     while (hop.stepMicros() % round != 0) {
       round -= settings.windowMicros();

@@ -2,6 +2,8 @@ package io.tidemark.event;
 
 import io.tidemark.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A column of the table {@code events}. Its values are Strings or Longs, and null is absent. */
@@ -13,6 +15,19 @@ public record Field(String name, Type type) {
 
   /** The most UTF-8 that a string may have. An integer has the limit of an amount. */
   public static final int MAX_TEXT_BYTES = 256;
+
+  private static final List<Field> BUILT_IN =
+      List.of(
+          new Field("id", Type.STRING),
+          new Field("key", Type.STRING),
+          new Field("kind", Type.STRING),
+          new Field("amount", Type.BIGINT),
+          new Field("device", Type.STRING));
+
+  /** The table's columns: those that it always has, and then the added ones. */
+  public static List<Field> columnsWith(List<Field> added) {
+    return Stream.concat(BUILT_IN.stream(), added.stream()).toList();
+  }
 
   public static boolean isInteger(long value) {
     return value > -Event.AMOUNT_LIMIT && value < Event.AMOUNT_LIMIT;

@@ -2,7 +2,9 @@ package io.tidemark.result;
 
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.event.Field;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -30,6 +32,20 @@ public record ViewOutline(
   /** The first multiple of the step at or after that time. */
   public long endFrom(long timeMicros) {
     return timeMicros + Math.floorMod(-timeMicros, stepMicros);
+  }
+
+  /** A result's aggregates, each under its name, in the order of SELECT. */
+  public Map<String, Bounds> named(ViewResult result) {
+    Map<String, Bounds> named = new LinkedHashMap<>();
+    for (int place = 0; place < valueNames.size(); place++) {
+      named.put(valueNames.get(place), result.values().get(place));
+    }
+    return named;
+  }
+
+  /** Whether a result's window starts before the view did, and so lacks the events until then. */
+  public boolean isPartial(ViewResult result) {
+    return result.endMicros() - sizeMicros < sinceMicros;
   }
 
   /** Whether it groups by {@code key}, so that each of its keys has all events in one partition. */

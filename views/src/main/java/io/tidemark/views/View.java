@@ -1,5 +1,6 @@
 package io.tidemark.views;
 
+import io.tidemark.result.ViewShape;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -22,6 +23,10 @@ public record View(
     List<String> valueNames,
     AlertRule having,
     Set<Integer> usedColumns) {
+
+  public ViewShape shape() {
+    return new ViewShape(hop.stepMicros(), hop.sizeMicros(), keyColumns, valueNames);
+  }
 
   /** Whether the row is one of this view's events: it passes WHERE, and has a whole key. */
   public boolean takes(@Nullable Object[] row) {

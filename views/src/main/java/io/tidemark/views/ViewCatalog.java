@@ -22,14 +22,6 @@ public record ViewCatalog(List<Field> fields, List<View> views) {
   public static final int DEVICE = 4;
   public static final int FIRST_FIELD = 5;
 
-  private static final List<Field> BUILT_IN =
-      List.of(
-          new Field("id", Field.Type.STRING),
-          new Field("key", Field.Type.STRING),
-          new Field("kind", Field.Type.STRING),
-          new Field("amount", Field.Type.BIGINT),
-          new Field("device", Field.Type.STRING));
-
   public ViewCatalog {
     fields = List.copyOf(fields);
     views = List.copyOf(views);
@@ -37,7 +29,7 @@ public record ViewCatalog(List<Field> fields, List<View> views) {
 
   /** The columns of a row. */
   public List<Field> columns() {
-    return Stream.concat(BUILT_IN.stream(), fields.stream()).toList();
+    return Field.columnsWith(fields);
   }
 
   public boolean hasColumn(String name) {

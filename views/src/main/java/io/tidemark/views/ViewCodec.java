@@ -1,6 +1,7 @@
 package io.tidemark.views;
 
 import io.tidemark.cluster.CompiledView;
+import io.tidemark.result.ViewShape;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -36,12 +37,9 @@ public final class ViewCodec {
   private ViewCodec() {}
 
   public static CompiledView encode(View view) {
-    WireWriter out =
-        new WireWriter().varint(view.hop().stepMicros()).varint(view.hop().sizeMicros());
+    WireWriter out = view.shape().writeTo(new WireWriter());
     writeCondition(out, view.where());
-    out.list(view.keyColumns(), (to, column) -> to.varint(column))
-        .list(view.aggregates(), ViewCodec::writeAggregate)
-        .list(view.valueNames(), WireWriter::string);
+    out.list(view.aggregates(), ViewCodec::writeAggregate);
     writeRule(out, view.having());
     out.list(new TreeSet<>(view.usedColumns()), (to, column) -> to.varint(column));
     return new CompiledView(view.name(), view.sql(), out.toBytes());
@@ -49,15 +47,16 @@ public final class ViewCodec {
 
   public static View decode(CompiledView saved) {
     WireReader in = saved.plan();
+    ViewShape shape = ViewShape.read(in);
     try {
       return new View(
           saved.name(),
           saved.sql(),
-          new Hop(in.varint(), in.varint()),
+          new Hop(shape.stepMicros(), shape.sizeMicros()),
           readCondition(in, 0),
-          in.list(WireReader::natural),
+          shape.keyColumns(),
           in.list(ViewCodec::readAggregate),
-          in.list(WireReader::string),
+          shape.valueNames(),
           readRule(in, 0),
           Set.copyOf(in.list(WireReader::natural)));
     } catch (IllegalArgumentException e) {

@@ -1,13 +1,7 @@
 package io.tidemark.cli.use;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.result.Status;
-import io.tidemark.server.runtime.SetupException;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +22,6 @@ import picocli.CommandLine.Parameters;
       "%nExits with 0 at --to or after --count results; " + ExitCodes.USUAL
     })
 public final class TailCommand implements Callable<Integer> {
-  private static final long RETRY_MILLIS = 500;
-  private static final int TOO_MANY_REQUESTS = 429;
-
   @Mixin private ClusterOptions options;
 
   @Parameters(paramLabel = "KEY", description = "The merchants. Default: all.")
@@ -59,11 +50,6 @@ public final class TailCommand implements Callable<Integer> {
   @Option(names = "--count", paramLabel = "N", description = "Stops after N results.")
   private long count = Long.MAX_VALUE;
 
-  private String lastId = "";
-
-  /** What was last said to be wrong, since the stream was last open. */
-  private String trouble = "";
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (keys.contains("")) {
@@ -71,85 +57,14 @@ public final class TailCommand implements Callable<Integer> {
       throw new IllegalArgumentException("A key can't be empty. To follow all keys, name none.");
     }
     NodeHttp node = options.connect();
-    String path = path(node.get("/v1/status"));
+    String path =
+        "/v1/results?%s&provisional=%s"
+                .formatted(EventFollower.span(options, node, from, to), provisional)
+            + keys.stream()
+                .map(key -> "&key=" + NodeHttp.encode(key))
+                .collect(Collectors.joining());
     var table = new ResultTable(options.out(), options.json);
-    while (true) {
-      try (BufferedReader events = node.open(path, 0, Map.of("Last-Event-ID", lastId))) {
-        trouble = "";
-        follow(events, table);
-        return ExitCodes.OK;
-      } catch (NodeHttp.Refused refused) {
-        if (refused.status != TOO_MANY_REQUESTS) {
-          throw refused;
-        }
-        moveOn(node, String.valueOf(refused.getMessage()));
-      } catch (IOException e) {
-        moveOn(node, "Lost the node.");
-      } catch (SetupException noneAnswers) {
-        moveOn(node, "Lost the node.");
-        // A local cluster's folder may name other nodes by now.
-        node = options.dir().isPresent() ? options.connect() : node;
-      }
-    }
-  }
-
-  private void moveOn(NodeHttp node, String why) throws InterruptedException {
-    if (!why.equals(trouble)) {
-      options.err().println(why + " Going on from the same place, as soon as possible.");
-    }
-    trouble = why;
-    node.moveOn();
-    Thread.sleep(RETRY_MILLIS);
-  }
-
-  /** The start is fixed here, so that a move before the first final misses nothing either. */
-  private String path(JsonNode status) {
-    long start =
-        from != null ? from : status.get("frontier").asLong(System.currentTimeMillis() * 1000);
-    if (to != null && to < start) {
-      throw options.misspelt(
-          "--to is %s, which is before the start, %s. Give an earlier --from."
-              .formatted(TextFormats.instant(to), TextFormats.instant(start)));
-    }
-    return "/v1/results?from=%s&provisional=%s".formatted(start, provisional)
-        + (to == null ? "" : "&to=" + to)
-        + keys.stream().map(key -> "&key=" + NodeHttp.encode(key)).collect(Collectors.joining());
-  }
-
-  /** An event counts only at the blank line that ends it: before that, it may be cut short. */
-  private void follow(BufferedReader events, ResultTable table) throws IOException {
-    Map<String, String> fields = new HashMap<>();
-    while (table.rows() < count && !options.out().checkError()) {
-      String line = events.readLine();
-      if (line == null) {
-        throw new IOException("The stream ended.");
-      } else if (!line.isEmpty()) {
-        String[] field = line.split(": ", 2);
-        fields.put(field[0], field[field.length - 1]);
-      } else if (Status.INCOMPLETE.text().equals(fields.get("event"))) {
-        options
-            .err()
-            .printf(
-                "Incomplete, after an accepted loss: %s.%n",
-                TextFormats.incompleteSpan(NodeHttp.JSON.readTree(fields.get("data"))));
-        fields.clear();
-      } else if ("end".equals(fields.get("event"))) {
-        return;
-      } else if (fields.containsKey("event")) {
-        JsonNode problem = NodeHttp.JSON.readTree(fields.get("data"));
-        String detail = problem.path("detail").asText();
-        if (problem.path("retry").asBoolean()) {
-          options.err().println(detail);
-          throw new IOException(detail);
-        }
-        throw new IllegalArgumentException(detail);
-      } else {
-        if (fields.containsKey("data")) {
-          table.add(fields.get("data"));
-        }
-        lastId = fields.getOrDefault("id", lastId);
-        fields.clear();
-      }
-    }
+    new EventFollower(options, count, table::add, TextFormats::incompleteSpan).follow(node, path);
+    return ExitCodes.OK;
   }
 }

@@ -15,6 +15,7 @@ import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -23,6 +24,7 @@ import picocli.CommandLine;
 public final class TextFormats {
   private static final DateTimeFormatter INSTANT = utc("yyyy-MM-dd'T'HH:mm:ss.SSS'Z'");
   private static final DateTimeFormatter TIME_OF_DAY = utc("HH:mm:ss.SSS");
+  private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
 
   private TextFormats() {}
 
@@ -39,10 +41,15 @@ public final class TextFormats {
   }
 
   static String ownerRegions(JsonNode json) {
-    return json.path("owner_regions")
-        .valueStream()
-        .map(JsonNode::asText)
-        .collect(Collectors.joining(", "));
+    return list(json.path("owner_regions"));
+  }
+
+  /** An array's members, with commas. Control characters are escaped, as a terminal obeys them. */
+  static String list(JsonNode array) {
+    String text = array.valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
+    return CONTROL
+        .matcher(text)
+        .replaceAll(one -> "\\\\u%04x".formatted(one.group().codePointAt(0)));
   }
 
   /** In a form that {@code --window} and {@code --from} take. */

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that choose a window, and how long to wait for it. */
-final class WindowOptions {
+final class WindowOptions extends WaitOption {
   @Option(
       names = "--window",
       paramLabel = "TIME",
@@ -17,14 +17,6 @@ final class WindowOptions {
           "A time in the window: microseconds, or like 2027-01-04T13:40:00Z."
               + " Default: the newest window with final totals.")
   private @Nullable Long time;
-
-  @Option(
-      names = "--wait",
-      paramLabel = "DURATION",
-      defaultValue = "5s",
-      converter = TextFormats.DurationConverter.class,
-      description = "How long to wait for a final answer. Default: ${DEFAULT-VALUE}.")
-  long waitMicros;
 
   /** The window's path, such as {@code /v1/windows/1799070000000000}. */
   String path(NodeHttp node) throws IOException {
@@ -35,9 +27,5 @@ final class WindowOptions {
     }
     long inside = time != null ? time : status.get("frontier").asLong() - length;
     return "/v1/windows/" + Math.floorDiv(inside, length) * length;
-  }
-
-  String waitParameter() {
-    return "wait=" + Micros.format(waitMicros);
   }
 }

@@ -7,7 +7,9 @@ import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Schema;
+import io.tidemark.event.Field;
 import io.tidemark.event.Refusal;
+import io.tidemark.result.ViewOutline;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
@@ -168,10 +170,16 @@ public final class SqlCalls {
   private static ArrayNode viewsOf(Schema schema) {
     ArrayNode list = Json.object().arrayNode();
     for (Schema.SavedView view : schema.views()) {
-      list.addObject()
-          .put("name", view.name())
-          .put("sql", view.newest().view().sql())
-          .put("since", view.sinceMicros());
+      ViewOutline outline = schema.outline(view);
+      ObjectNode json =
+          list.addObject()
+              .put("name", view.name())
+              .put("sql", view.newest().view().sql())
+              .put("since", view.sinceMicros())
+              .put("step", outline.stepMicros())
+              .put("size", outline.sizeMicros());
+      outline.keyColumns().stream().map(Field::name).forEach(json.putArray("key")::add);
+      outline.valueNames().forEach(json.putArray("values")::add);
     }
     return list;
   }

@@ -1,0 +1,49 @@
+package io.tidemark.cli.use;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.stream.Collectors;
+
+/** Prints a view's results as they come: as a table's rows, or as the JSON that they came in. */
+final class ViewTable {
+  private static final String ROW = "%-24s  %-24s %-9s %-20s %s%n";
+
+  private final PrintWriter out;
+  private final boolean json;
+  private boolean hasHeading;
+
+  ViewTable(PrintWriter out, boolean json) {
+    this.out = out;
+    this.json = json;
+  }
+
+  void add(String line) throws IOException {
+    if (json) {
+      out.println(line);
+      return;
+    }
+    JsonNode result = NodeHttp.JSON.readTree(line);
+    if (!hasHeading) {
+      out.printf(ROW, "WINDOW END", "KEY", "GRADE", "STATUS", "VALUES");
+      hasHeading = true;
+    }
+    out.printf(
+        ROW,
+        TextFormats.instant(result.get("window_end").asLong()),
+        TextFormats.list(result.get("key")),
+        result.get("grade").asText(),
+        result.get("status").asText() + (result.path("partial").asBoolean() ? ", partial" : ""),
+        result
+            .get("values")
+            .propertyStream()
+            .map(value -> value.getKey() + "=" + withBounds(value.getValue()))
+            .collect(Collectors.joining("  ")));
+  }
+
+  private static String withBounds(JsonNode bounds) {
+    return bounds.get("low").equals(bounds.get("high"))
+        ? bounds.get("value").asText()
+        : "%s (%s to %s)".formatted(bounds.get("value"), bounds.get("low"), bounds.get("high"));
+  }
+}

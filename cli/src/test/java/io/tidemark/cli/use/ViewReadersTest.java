@@ -1,0 +1,197 @@
+package io.tidemark.cli.use;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.tidemark.cli.Main;
+import io.tidemark.client.AlertStream;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.client.ViewReader;
+import io.tidemark.query.AlertPosition;
+import io.tidemark.query.Answer;
+import io.tidemark.result.Bounds;
+import io.tidemark.result.Status;
+import io.tidemark.result.ViewResult;
+import io.tidemark.server.http.HttpTestClient;
+import io.tidemark.server.http.OnCluster;
+import io.tidemark.server.http.SavedEventsFixture;
+import io.tidemark.server.http.SharedClusters;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The commands and the Java client read one view of a real cluster. */
+@OnCluster
+@Tag("slow")
+class ViewReadersTest {
+  private static final Duration WAIT = Duration.ofSeconds(60);
+  private static final String ESCAPE = "a/\u001b[2J";
+  private static final String SQL =
+      """
+      CREATE VIEW %s AS SELECT till, amount, COUNT(*) AS n
+      FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '2' SECOND))
+      GROUP BY till, amount, window_start, window_end HAVING n >= 2
+      """;
+
+  private static long end;
+
+  private record Run(int exit, String out, String err) {}
+
+  @BeforeAll
+  static void send() {
+    HttpTestClient node = SharedClusters.node(0);
+    sql("ALTER TABLE events ADD till STRING;" + SQL.formatted("twice"));
+    long start = SavedEventsFixture.holdFreshWindow(node, "twice");
+    end = start + Micros.SECOND;
+    ArrayNode events = HttpTestClient.JSON.createArrayNode();
+    for (int shop = 0; shop < 2; shop++) {
+      SavedEventsFixture.add(events, "shop" + shop, "a1", start, 100, 104)
+          .put("amount", 7)
+          .put("till", "");
+      SavedEventsFixture.add(events, "shop" + shop, "a2", start, 700, 900 + 200 * shop)
+          .put("amount", -5)
+          .put("till", ESCAPE);
+    }
+    SavedEventsFixture.save(node, events);
+    node.call("DELETE", "/v1/holds/twice", "");
+  }
+
+  @Test
+  void theCommandsListReadAndFollow() {
+    String at = "--window-end=" + end;
+
+    assertThat(run("list").out()).containsPattern("twice .* 1s +2s +till, amount +n");
+    assertThat(run("get", "twice", ESCAPE, "-5", at, "--wait=60s").out())
+        .contains("a/\\u001b[2J, -5", "likely", "n=2 (1 to 2)");
+    assertThat(run("get", "TWICE", "", "7", at, "--wait=60s", "--json"))
+        .matches(get -> get.exit() == 0 && get.out().contains("\"grade\":\"certain\""));
+    assertThat(
+            run(
+                    "get",
+                    "twice",
+                    "",
+                    "7",
+                    "--wait=0",
+                    "--window-end=" + (end + 3_600 * Micros.SECOND))
+                .exit())
+        .isEqualTo(ExitCodes.NO);
+    assertThat(
+            run("alerts", "twice", "--from=0", "--to=" + (end + 4 * Micros.SECOND), "--json").out())
+        .hasLineCount(5);
+    assertThat(run("alerts", "twice", "--from=0", "--count=2").out()).hasLineCount(3);
+    assertThat(run("get", "twice", "x").err()).contains("{till}/{amount}");
+    assertThat(run("alerts", "absent"))
+        .matches(alerts -> alerts.exit() == 1 && alerts.err().contains("no view 'absent'"));
+  }
+
+  @Test
+  void theClientReadsAKey() throws IOException {
+    try (TidemarkClient client = connect()) {
+      ViewReader view = client.view("Twice");
+
+      assertThat(client.views().join()).contains(view.outline());
+      ViewResult result = view.result(List.of(ESCAPE, -5), end, WAIT).join();
+      assertThat(view.outline().named(result))
+          .isEqualTo(Map.of("n", new Bounds(BigInteger.TWO, BigInteger.ONE, BigInteger.TWO)));
+      assertThat(view.result(List.of("idle", 1L), WAIT).join().status()).isEqualTo(Status.FINAL);
+      assertThatThrownBy(() -> view.result(List.of("", 7), end + 1, WAIT).join())
+          .hasMessageContaining("multiple");
+      assertThatThrownBy(() -> view.result(List.of("", "7"), WAIT).join())
+          .hasMessageContaining("'amount' must be");
+      assertThatThrownBy(() -> view.result(List.of(""), WAIT).join())
+          .hasMessageContaining("[till, amount]");
+      assertThatThrownBy(() -> client.view("absent")).isInstanceOf(TidemarkException.class);
+    }
+  }
+
+  @Test
+  void aStreamGoesOnFromTheMiddleOfAWindowInAnotherClient() throws IOException {
+    List<String> alerts = new ArrayList<>();
+    String stored = AlertPosition.before(0).format();
+    while (alerts.size() < 5) {
+      try (TidemarkClient client = connect()) {
+        OneAlert one = new OneAlert(client.view("twice"), AlertPosition.parse(stored));
+        ViewResult alert = one.alert.join();
+        alerts.add(
+            (alert.endMicros() - end) / Micros.SECOND
+                + " "
+                + alert.key().values().get(1)
+                + " "
+                + alert.grade().code());
+        stored = one.stream.join().position().format();
+      }
+    }
+
+    assertThat(alerts)
+        .containsExactly("0 7 certain", "0 -5 likely", "1 -5 certain", "2 7 none", "2 -5 none");
+  }
+
+  @Test
+  void aStreamEndsWhenItsViewIsDropped() throws IOException {
+    try (TidemarkClient client = connect()) {
+      sql(SQL.formatted("brief"));
+      OneAlert one = new OneAlert(client.view("brief"), AlertPosition.before(0));
+      sql("DROP VIEW brief");
+
+      assertThatThrownBy(one.alert::join).hasMessageContaining("dropped");
+    }
+  }
+
+  /** Pauses its stream at the first alert. */
+  private static final class OneAlert implements AlertStream.Listener {
+    final CompletableFuture<AlertStream> stream = new CompletableFuture<>();
+    final CompletableFuture<ViewResult> alert =
+        new CompletableFuture<ViewResult>().orTimeout(60, TimeUnit.SECONDS);
+
+    OneAlert(ViewReader view, AlertPosition from) {
+      stream.complete(view.subscribe(from, this));
+    }
+
+    @Override
+    public void onAlert(ViewResult first) {
+      stream.join().pause();
+      alert.complete(first);
+    }
+
+    @Override
+    public void onEnd(Answer why) {
+      alert.completeExceptionally(new AssertionError(why));
+    }
+  }
+
+  private static void sql(String text) {
+    assertThat(SharedClusters.node(0).post("/v1/sql", text).status()).isEqualTo(200);
+  }
+
+  private static TidemarkClient connect() throws IOException {
+    return TidemarkClient.connect(new ClientConfig(SharedClusters.plain().addresses()));
+  }
+
+  private static Run run(String... arguments) {
+    List<String> all = new ArrayList<>(List.of("views"));
+    all.addAll(List.of(arguments));
+    all.add("--dir=" + SharedClusters.plain().dir());
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int exit =
+        Main.commandLine()
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(all.toArray(String[]::new));
+    return new Run(exit, out.toString(), err.toString());
+  }
+}

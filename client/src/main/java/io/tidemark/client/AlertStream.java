@@ -1,0 +1,126 @@
+package io.tidemark.client;
+
+import io.tidemark.query.AlertPosition;
+import io.tidemark.query.AlertSubscription;
+import io.tidemark.query.Answer;
+import io.tidemark.result.IncompleteSpan;
+import io.tidemark.result.ViewResult;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/**
+ * A running subscription to a view's alerts. Any thread may call it: from its listener a call takes
+ * effect at once, and from elsewhere after the callback that may be running.
+ */
+public final class AlertStream implements AutoCloseable {
+  /** It runs on the client's thread, and must not block. What it throws is logged. */
+  public interface Listener {
+    /** Once for each alert, ordered by the window's end and then by key. */
+    void onAlert(ViewResult alert);
+
+    /**
+     * The windows that end in this span may lack alerts, or have wrong ones, since a loss was
+     * accepted. It comes before their alerts, and also if they have none.
+     */
+    default void onIncompleteWindows(IncompleteSpan ends) {}
+
+    /** All alerts of the windows that end before this time have been delivered. */
+    default void onCompleteBefore(long endMicros) {}
+
+    /**
+     * It can't go on: {@link Answer.Invalid} if the view was dropped or the token is refused, or
+     * {@link Answer.Removed}.
+     */
+    void onEnd(Answer why);
+  }
+
+  private final ClientLoop loop;
+  private final AlertSubscription subscription;
+  private final Listener listener;
+  private final Consumer<AlertStream> onClose;
+
+  /** The callbacks that are due. This and {@link #asking} are only for the loop. */
+  private final Deque<Runnable> due = new ArrayDeque<>();
+
+  private boolean asking;
+  private volatile AlertPosition position;
+  private volatile boolean paused;
+  private volatile boolean closed;
+
+  /** It begins with {@link #resume}. */
+  AlertStream(
+      ClientLoop loop,
+      AlertSubscription subscription,
+      Listener listener,
+      Consumer<AlertStream> onClose) {
+    this.loop = loop;
+    this.subscription = subscription;
+    this.listener = listener;
+    this.onClose = onClose;
+    position = subscription.position();
+  }
+
+  /** A paused stream asks for nothing more, and loses nothing. */
+  public void pause() {
+    paused = true;
+  }
+
+  public void resume() {
+    paused = false;
+    loop.execute(this::deliver);
+  }
+
+  /**
+   * Where a later subscription can go on: behind every alert that the listener has been given. It
+   * is there also once the stream or its client is closed.
+   */
+  public AlertPosition position() {
+    return position;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    onClose.accept(this);
+    loop.execute(subscription::cancel);
+  }
+
+  private void deliver() {
+    while (!paused && !closed && !asking) {
+      if (due.isEmpty()) {
+        asking = true;
+        subscription.next(this::take);
+      } else {
+        ClientLoop.runSafely(due.remove());
+      }
+    }
+  }
+
+  private void take(AlertSubscription.Batch batch) {
+    asking = false;
+    batch.incomplete().forEach(ends -> due.add(() -> listener.onIncompleteWindows(ends)));
+    for (ViewResult alert : batch.alerts()) {
+      moveTo(AlertPosition.behind(alert), () -> listener.onAlert(alert));
+    }
+    Answer end = batch.end();
+    if (end != null) {
+      due.add(
+          () -> {
+            close();
+            listener.onEnd(end);
+          });
+    } else if (batch.position().endMicros() > position.endMicros()) {
+      moveTo(batch.position(), () -> listener.onCompleteBefore(batch.position().endMicros()));
+    }
+    deliver();
+  }
+
+  private void moveTo(AlertPosition reached, Runnable callback) {
+    due.add(
+        () -> {
+          position = reached;
+          callback.run();
+        });
+  }
+}

@@ -1,0 +1,63 @@
+package io.tidemark.client;
+
+import io.tidemark.event.Names;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Status;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the client answers by itself, and what it makes of the answers that are failures. */
+final class Answers {
+  private Answers() {}
+
+  /** Empty if the query's names are well formed. */
+  static Optional<Answer> toBadNames(Query query) {
+    return nameFaults(query).filter(Objects::nonNull).findFirst().map(Answer.Invalid::new);
+  }
+
+  private static Stream<@Nullable String> nameFaults(Query query) {
+    if (query instanceof Query.FindEvent find) {
+      return Stream.of(Names.keyFault("key", find.key()), Names.idFault("id", find.id()));
+    } else if (query instanceof Query.Pairs pairs) {
+      String id = pairs.authorization();
+      return Stream.of(
+          Names.keyFault("key", pairs.key()),
+          id == null ? null : Names.idFault("authorization", id));
+    } else if (query instanceof Query.Events events) {
+      return Stream.ofNullable(Names.keyFault("key", events.key()));
+    }
+    return query instanceof Query.KeyResult result
+        ? Stream.ofNullable(Names.keyFault("key", result.key()))
+        : Stream.empty();
+  }
+
+  static <T extends Answer> T expect(Class<T> type, Answer answer) {
+    if (answer instanceof Answer.Unavailable unavailable) {
+      throw new TidemarkException(unavailable.detail());
+    }
+    if (answer instanceof Answer.Invalid invalid) {
+      throw new TidemarkException(invalid.detail());
+    }
+    if (answer instanceof Answer.BeforeStart before) {
+      throw new TidemarkException(before.detail());
+    }
+    if (isIncomplete(answer)) {
+      throw new IncompleteException(answer);
+    }
+    if (answer instanceof Answer.Removed removed) {
+      throw new TidemarkException(
+          "The cluster keeps only the windows from " + removed.oldestWindow() + " on.");
+    }
+    return type.cast(answer);
+  }
+
+  private static boolean isIncomplete(Answer answer) {
+    return answer instanceof Answer.Lost
+        || (answer instanceof Answer.WithStatus whole && whole.status() == Status.INCOMPLETE)
+        || (answer instanceof Answer.OneResult one
+            && one.result().stage() != one.result().settled());
+  }
+}

@@ -1,0 +1,83 @@
+package io.tidemark.client;
+
+import io.tidemark.event.Field;
+import io.tidemark.query.AlertPosition;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewOutline;
+import io.tidemark.result.ViewResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads one view. Any thread may use it. Once that view is dropped, or replaced in more than its
+ * HAVING, its calls fail, even if another has the name.
+ */
+public final class ViewReader {
+  private final TidemarkClient client;
+  private final ViewOutline outline;
+
+  ViewReader(TidemarkClient client, ViewOutline outline) {
+    this.client = client;
+    this.outline = outline;
+  }
+
+  public ViewOutline outline() {
+    return outline;
+  }
+
+  /**
+   * A key's result in the newest final window, with zeros if it was idle. While no window is final,
+   * it is that of the first, as it stands after {@code wait}.
+   *
+   * @param key a String, a Long or an Integer for each column of GROUP BY
+   * @throws IllegalArgumentException if the key does not fit the view
+   */
+  public CompletableFuture<ViewResult> result(List<?> key, Duration wait) {
+    return result(key, Query.KeyOfView.NEWEST, wait);
+  }
+
+  /**
+   * The same in the window that ends at {@code endMicros}: final, or as it stands after {@code
+   * wait}. It fails with an {@link IncompleteException} where a loss was accepted.
+   */
+  public CompletableFuture<ViewResult> result(List<?> key, long endMicros, Duration wait) {
+    ViewKey checked = keyOf(key);
+    int partition = outline.partitionOf(checked, client.layout().partitions());
+    return client
+        .ask(new Query.KeyOfView(partition, outline.id(), checked, endMicros), wait)
+        .thenApply(answer -> Answers.expect(Answer.ViewResults.class, answer).results().get(0));
+  }
+
+  /**
+   * Delivers each alert from that place on exactly once, whichever nodes fail meanwhile.
+   *
+   * @param from {@link AlertPosition#before} a time, or an earlier stream's position
+   */
+  public AlertStream subscribe(AlertPosition from, AlertStream.Listener listener) {
+    return client.subscribe(outline, from, listener);
+  }
+
+  private ViewKey keyOf(List<?> key) {
+    List<Field> columns = outline.keyColumns();
+    if (key.size() != columns.size() || key.stream().anyMatch(Objects::isNull)) {
+      throw new IllegalArgumentException(
+          "The key is %s. Give a value for each of %s."
+              .formatted(key, columns.stream().map(Field::name).toList()));
+    }
+    List<Object> values = new ArrayList<>();
+    for (Object given : key) {
+      Object value = given instanceof Integer small ? Long.valueOf(small) : given;
+      String fault = columns.get(values.size()).fault(value);
+      if (fault != null) {
+        throw new IllegalArgumentException(fault);
+      }
+      values.add(value);
+    }
+    return ViewKey.of(values);
+  }
+}
