@@ -5,6 +5,9 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.tidemark.views.Partial;
+import io.tidemark.views.SlidingWindow;
+import io.tidemark.views.ViewTotals;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +25,10 @@ class BenchImportsTest {
         .resideInAnyPackage(packages("bench"))
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(packages("window join owner.pairs owner.state"))
+        .resideInAnyPackage(packages("window join owner.pairs owner.state liveview"))
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(SlidingWindow.class, Partial.class, ViewTotals.class)
         .check(CLASSES);
   }
 

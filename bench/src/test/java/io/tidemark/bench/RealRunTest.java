@@ -56,7 +56,24 @@ class RealRunTest {
 
   @Test
   void partsMergeIntoTheSameReport() throws Exception {
-    Path workload = workload("");
+    JsonNode report = reportOfParts(workload(""));
+
+    assertAllRight(report);
+    assertThat(report.get("copies_in_doubt").asLong()).isPositive();
+  }
+
+  @Test
+  void alertsAreTimedAndCheckedThoughANodeIsKilled() throws Exception {
+    JsonNode report = reportOfParts(workloadWithViews());
+
+    assertThat(report.at("/alert_final_ms/p99").asDouble()).isPositive();
+    assertThat(report.get("alert_final_ms_by_view")).hasSize(2);
+    assertThat(report.at("/checked/alerts").asLong())
+        .isGreaterThan(100)
+        .isEqualTo(report.get("alerts").asLong());
+  }
+
+  private JsonNode reportOfParts(Path workload) throws Exception {
     List<Path> files = IntStream.range(0, 6).mapToObj(part -> dir.resolve(part + ".part")).toList();
     LocalSpec spec =
         new LocalSpec(dir.resolve("cluster")).nodes(6).perProcess(5).alone(Set.of(VICTIM));
@@ -87,14 +104,28 @@ class RealRunTest {
       parts.forEach(CompletableFuture::join);
     }
 
-    JsonNode report = report(Stream.concat(Stream.of("merge"), files.stream()).toArray());
-
-    assertAllRight(report);
-    assertThat(report.get("copies_in_doubt").asLong()).isPositive();
+    return report(Stream.concat(Stream.of("merge"), files.stream()).toArray());
   }
 
   private Path workload(String changes) throws IOException {
     return Files.writeString(dir.resolve("workload.json"), WorkloadFixtures.json(changes));
+  }
+
+  /** Its views are short, so that events leave them too. */
+  private Path workloadWithViews() throws IOException {
+    Files.writeString(
+        dir.resolve("views.sql"),
+        """
+        ALTER TABLE events ADD card STRING;
+        ALTER TABLE events ADD country STRING;
+        CREATE VIEW spend AS SELECT key, SUM(amount) AS total, COUNT(*) FILTER (WHERE amount < 0) AS refunds
+        FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '2' SECOND))
+        GROUP BY key, window_start, window_end HAVING total > 50000 AND refunds < 3;
+        CREATE VIEW spree AS SELECT card, COUNT(DISTINCT country) AS countries
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
+        GROUP BY card, window_start, window_end HAVING countries >= 3
+        """);
+    return workload("'cards': 500, 'sql': 'views.sql'");
   }
 
   private static void assertAllRight(JsonNode report) {

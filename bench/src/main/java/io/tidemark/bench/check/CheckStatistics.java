@@ -4,7 +4,14 @@ import org.HdrHistogram.Histogram;
 
 /** What the check learned on its way, apart from failures. */
 public record CheckStatistics(
-    Counts counts, Histogram authorizationFinal, Histogram provisional, Stamps stamps) {
+    Counts counts,
+    Histogram authorizationFinal,
+    Histogram provisional,
+    Stamps stamps,
+    Alerts alerts) {
+  /** Of the alerts that came, those of {@code keys} sampled keys were {@code checked}. */
+  public record Alerts(long received, long checked, long keys) {}
+
   /**
    * The stamps of the measured period, in microseconds.
    *

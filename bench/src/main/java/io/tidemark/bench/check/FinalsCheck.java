@@ -31,6 +31,7 @@ public final class FinalsCheck {
   private final EventRegenerator recount;
   private final ReferencePairCounter pairRule;
   private final SampleCheck samples;
+  private final AlertsCheck alerts;
 
   private FinalsCheck(Observations seen, ReceivedFinals finals, TrueTime trueTime) {
     this.seen = seen;
@@ -41,6 +42,7 @@ public final class FinalsCheck {
     recount = new EventRegenerator(seen.traffic(), seen.receiptLog(), trueTime);
     pairRule = new ReferencePairCounter(plan.settings());
     samples = new SampleCheck(seen);
+    alerts = new AlertsCheck(seen);
   }
 
   /** Failures go to the verdict of {@code seen}. */
@@ -59,6 +61,7 @@ public final class FinalsCheck {
     ExecutorService pool = Executors.newFixedThreadPool(threads());
     try {
       List<CompletableFuture<CheckStatistics.Counts>> windows = new ArrayList<>();
+      long firstMissing = Micros.NEVER;
       for (long next = plan.firstWindow();
           next <= seen.lastWindow() || seen.isComplete(next);
           next += plan.settings().windowMicros()) {
@@ -66,6 +69,7 @@ public final class FinalsCheck {
         if (seen.isComplete(window)) {
           windows.add(CompletableFuture.supplyAsync(() -> new OneWindow(window).check(), pool));
         } else {
+          firstMissing = Math.min(firstMissing, window);
           seen.failures()
               .add(
                   FailureKind.MISSING_FINALS,
@@ -82,7 +86,11 @@ public final class FinalsCheck {
               .reduce(CheckStatistics.Counts.NONE, CheckStatistics.Counts::plus);
       samples.finish();
       return new CheckStatistics(
-          counts, samples.authorizationTimes(), samples.provisionalTimes(), stamps());
+          counts,
+          samples.authorizationTimes(),
+          samples.provisionalTimes(),
+          stamps(),
+          alerts.finish(firstMissing));
     } finally {
       pool.shutdownNow();
     }
@@ -134,6 +142,7 @@ public final class FinalsCheck {
     }
 
     private void add(int merchant, List<CountedEvent> events) {
+      alerts.add(window, events);
       KeyWindow key = new KeyWindow(window, plan.settings().windowMicros(), events);
       if (!key.isTouched()) {
         return;

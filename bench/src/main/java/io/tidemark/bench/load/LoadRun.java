@@ -32,6 +32,7 @@ public final class LoadRun implements AutoCloseable {
   private final List<PairSampler> samplers = new ArrayList<>();
   private final List<LoadProducer> producers = new ArrayList<>();
   private final List<LoadSubscriber> subscribers = new ArrayList<>();
+  private final List<AlertRecorder> alerts = new ArrayList<>();
   private final List<FutureTask<Void>> sending = new ArrayList<>();
 
   /**
@@ -42,6 +43,7 @@ public final class LoadRun implements AutoCloseable {
    */
   public LoadRun(
       List<RegionClients> sites,
+      WorkloadStatements statements,
       Observations seen,
       ReceivedFinals finals,
       boolean sharesClock,
@@ -54,6 +56,9 @@ public final class LoadRun implements AutoCloseable {
         LoadSubscriber subscriber = new LoadSubscriber(site, stage, seen, finals);
         subscribers.add(subscriber);
         site.reader().subscribe(subscriber.interest(), Position.at(plan.firstWindow()), subscriber);
+      }
+      if (site.part().subscribes()) {
+        alerts.addAll(statements.follow(site.reader(), seen));
       }
       ProvisionalSampler.start(site, seen);
       produce(site, new ReceiptRecorder(seen, site.part().region(), sharesClock, unknowns));
@@ -119,6 +124,7 @@ public final class LoadRun implements AutoCloseable {
 
   private boolean isDone() {
     return producers.stream().allMatch(LoadProducer::isDone)
+        && alerts.stream().allMatch(AlertRecorder::isDone)
         && openSamples() == 0
         && completeBeforeMicros() > seen.lastWindow();
   }

@@ -93,8 +93,9 @@ public final class LocalRun {
     Runtime.getRuntime().addShutdownHook(atExit);
     try {
       double startSeconds = startCluster(dir);
-      WorkloadStatements.run(workload, 0, access(), log);
-      return loadAndCheck(dir, connect(), startSeconds);
+      List<RegionClients> sites = connect();
+      var statements = WorkloadStatements.run(workload, 0, access(), sites.get(0).reader(), log);
+      return loadAndCheck(dir, sites, statements, startSeconds);
     } finally {
       cleanUp(dir);
       Runtime.getRuntime().removeShutdownHook(atExit);
@@ -138,7 +139,8 @@ public final class LocalRun {
     return sites;
   }
 
-  private RunResult loadAndCheck(Path dir, List<RegionClients> sites, double startSeconds)
+  private RunResult loadAndCheck(
+      Path dir, List<RegionClients> sites, WorkloadStatements statements, double startSeconds)
       throws IOException, InterruptedException {
     long start = ((WallClock.nowMicros() + Micros.SECOND / 2) / Micros.SECOND + 1) * Micros.SECOND;
     Observations seen =
@@ -146,7 +148,7 @@ public final class LocalRun {
             new TrafficModel(new RunPlan(workload, settings, start, options.lingerMicros, 0)));
     try (FinalsFile finals =
         new FinalsFile(dir.resolve("received-finals"), seen.traffic().busiestKeys())) {
-      RunUsage usage = load(sites, seen, finals);
+      RunUsage usage = load(sites, statements, seen, finals);
       long diskBytes = diskBytes();
       long checking = WallClock.nowMicros();
       long inDoubt = unknowns.stream().mapToLong(unknown -> unknown.serials().length).sum();
@@ -172,7 +174,11 @@ public final class LocalRun {
     }
   }
 
-  private RunUsage load(List<RegionClients> sites, Observations seen, FinalsFile finals)
+  private RunUsage load(
+      List<RegionClients> sites,
+      WorkloadStatements statements,
+      Observations seen,
+      FinalsFile finals)
       throws InterruptedException {
     UsageMeter meter =
         new UsageMeter(
@@ -182,7 +188,7 @@ public final class LocalRun {
             local()::pids);
     try (WorkloadFaultInjector injector =
             new WorkloadFaultInjector(local(), seen.plan(), meter, clocks, seen.failures(), log);
-        LoadRun load = new LoadRun(sites, seen, finals, true, unknowns::add)) {
+        LoadRun load = new LoadRun(sites, statements, seen, finals, true, unknowns::add)) {
       load.await(injector::isDone, log);
     }
     RunUsage usage = meter.finish(seen.failures());

@@ -11,6 +11,7 @@ import io.tidemark.bench.record.FailureLog;
 import io.tidemark.bench.record.FinalArrivals;
 import io.tidemark.bench.record.Observations;
 import io.tidemark.bench.record.ProducerStatistics;
+import io.tidemark.bench.record.ReceivedAlerts;
 import io.tidemark.bench.record.Samples;
 import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.wire.MalformedException;
@@ -33,7 +34,7 @@ import org.HdrHistogram.Histogram;
  * gzipped.
  */
 final class PartFile {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .registerModule(new Jdk8Module())
@@ -47,6 +48,7 @@ final class PartFile {
       Map<Long, FinalArrivals.Arrival> totals,
       Map<Long, FinalArrivals.Arrival> pairs,
       List<FinalsChecksums.Row> checksums,
+      ReceivedAlerts.Summary alerts,
       Samples samples,
       FailureLog.Summary verdict) {}
 
@@ -75,6 +77,7 @@ final class PartFile {
             seen.totals().all(),
             seen.pairs().all(),
             checksums.rows(),
+            seen.alerts().summary(),
             seen.samples(),
             seen.failures().summary());
     WireWriter out = new WireWriter().int32(VERSION).bytes(JSON.writeValueAsBytes(summary));
@@ -108,6 +111,7 @@ final class PartFile {
     summary.checksums.forEach(checksums::add);
     seen.samples().authorizations().addAll(summary.samples.authorizations());
     seen.samples().provisionals().addAll(summary.samples.provisionals());
+    seen.alerts().add(summary.alerts);
     seen.failures().add(summary.verdict);
     seen.tally().add(readTally(rest));
     ReceiptLogCodec.read(rest, summary.plan, summary.part, seen.receiptLog());

@@ -32,8 +32,9 @@ public final class PartRun {
       throws IOException, InterruptedException {
     // A file that can't be written should stop the run before it starts.
     Files.write(out, new byte[0]);
-    WorkloadStatements.run(plan.workload(), plan.startMicros(), access, log);
     RegionClients site = RegionClients.connect(part, access);
+    var statements =
+        WorkloadStatements.run(plan.workload(), plan.startMicros(), access, site.reader(), log);
     // A part that is a little late catches up, and its lateness is in the report.
     if (WallClock.nowMicros() > plan.startMicros() + plan.settings().horizonMicros() / 3) {
       site.close();
@@ -46,7 +47,8 @@ public final class PartRun {
     UnknownReceiptResolver resolver = new UnknownReceiptResolver(site.reader(), seen);
     UsageMeter meter =
         new UsageMeter(plan, () -> access, ownNodes(plan, part, site.reader().layout()), null);
-    try (LoadRun load = new LoadRun(List.of(site), seen, checksums, false, resolver::add)) {
+    try (LoadRun load =
+        new LoadRun(List.of(site), statements, seen, checksums, false, resolver::add)) {
       load.await(() -> resolver.pursue(load.completeBeforeMicros()), log);
     }
     seen.failures()

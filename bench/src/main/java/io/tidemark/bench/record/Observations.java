@@ -18,19 +18,22 @@ public record Observations(
     ProducerStatistics tally,
     FinalArrivals totals,
     FinalArrivals pairs,
+    ReceivedAlerts alerts,
     Samples samples,
     FailureLog failures) {
   public static final List<Stage> STAGES = List.of(Stage.TOTALS_FINAL, Stage.FINAL);
 
   public static Observations empty(TrafficModel traffic) {
+    FailureLog failures = new FailureLog();
     return new Observations(
         traffic,
         new ReceiptLog(traffic),
         new ProducerStatistics(),
         new FinalArrivals(),
         new FinalArrivals(),
+        new ReceivedAlerts(failures),
         new Samples(),
-        new FailureLog());
+        failures);
   }
 
   public RunPlan plan() {

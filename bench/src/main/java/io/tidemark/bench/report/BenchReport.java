@@ -9,6 +9,7 @@ import io.tidemark.bench.record.FailureKind;
 import io.tidemark.bench.record.FinalArrivals;
 import io.tidemark.bench.record.Observations;
 import io.tidemark.bench.record.ProducerStatistics;
+import io.tidemark.bench.record.ReceivedAlerts;
 import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.bench.workload.WorkloadFault;
@@ -19,10 +20,12 @@ import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The figures of a run. {@code docs/benchmarking.md} says what each means. */
@@ -58,7 +61,7 @@ public final class BenchReport {
     bytesPerEvent(outcome);
     workload.faults().forEach(fault -> fault(out.withArrayProperty("faults").addObject(), fault));
     minutes(outcome.usage());
-    checked(outcome.findings().counts());
+    checked(outcome.findings().counts(), outcome.findings().alerts());
     new TreeMap<>(outcome.notes())
         .forEach(
             (name, value) ->
@@ -102,6 +105,7 @@ public final class BenchReport {
     put(out, "ack_ms", Latency.of(tally.ack()));
     put(out, "totals_final_ms", Latency.of(totals.measured()));
     put(out, "pairs_final_ms", Latency.of(pairs.measured()));
+    alertLatencies();
     put(out, "authorization_final_ms", Latency.of(findings.authorizationFinal()));
     put(out, "provisional_ms", Latency.of(findings.provisional()));
     put(out, "stamp_width_ms", Latency.of(findings.stamps().widths()));
@@ -112,6 +116,32 @@ public final class BenchReport {
     if (!workload.hot().isEmpty()) {
       byHeat(out.putObject("partitions_without_hot_key"), FinalArrivals.Arrival::lastCold);
       byHeat(out.putObject("partitions_with_hot_key"), FinalArrivals.Arrival::lastHot);
+    }
+  }
+
+  /** Where the windows of several views end together, the last of them counts. */
+  private void alertLatencies() {
+    Map<Long, Long> slowestByEnd = new HashMap<>();
+    ObjectNode byView = JSON.createObjectNode();
+    for (ReceivedAlerts.Followed view : seen.alerts().views()) {
+      LongStream.Builder waits = LongStream.builder();
+      for (long end : view.ends(plan.measuredFromMicros(), plan).toArray()) {
+        long arrived =
+            seen.alerts()
+                .complete(view.name(), end)
+                .map(window -> window.arrival().lastMicros())
+                .orElse(plan.deadlineMicros());
+        waits.add(arrived - end);
+        slowestByEnd.merge(end, arrived - end, Math::max);
+      }
+      put(byView, view.name(), Latency.of(waits.build().toArray()));
+    }
+    put(
+        out,
+        "alert_final_ms",
+        Latency.of(slowestByEnd.values().stream().mapToLong(Long::longValue).toArray()));
+    if (!byView.isEmpty()) {
+      out.set("alert_final_ms_by_view", byView);
     }
   }
 
@@ -197,13 +227,16 @@ public final class BenchReport {
     }
   }
 
-  private void checked(CheckStatistics.Counts counts) {
+  private void checked(CheckStatistics.Counts counts, CheckStatistics.Alerts alerts) {
+    out.put("alerts", alerts.received());
     out.putObject("checked")
         .put("events", counts.events())
         .put("results", counts.results())
         .put("possible_pairs", counts.possiblePairs())
         .put("events_against_true_time", counts.eventsWithTruth())
-        .put("true_pairs", counts.truePairs());
+        .put("true_pairs", counts.truePairs())
+        .put("view_keys", alerts.keys())
+        .put("alerts", alerts.checked());
     out.put(
         "possible_per_true_pair",
         round((double) counts.possibleWithTruth() / counts.truePairs(), 2));

@@ -1,0 +1,177 @@
+package io.tidemark.bench.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.result.AlertGrade;
+import io.tidemark.result.Bounds;
+import io.tidemark.result.Status;
+import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewResult;
+import io.tidemark.views.Aggregate;
+import io.tidemark.views.AlertRule;
+import io.tidemark.views.Measure;
+import io.tidemark.views.View;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out one key's alerts from its events, by the contract's words. It shares a view's parsed
+ * conditions with the owners, and none of their arithmetic.
+ */
+final class KeyAlerts {
+  /**
+   * One of the key's events.
+   *
+   * @param operands what it gives to each aggregate, or null for nothing
+   */
+  record Row(long earliest, long latest, List<@Nullable Object> operands) {
+    long midpoint() {
+      return Math.floorDiv(earliest + latest, 2);
+    }
+  }
+
+  /** One measure of one aggregate. */
+  private static final class Tally {
+    final Map<Object, Integer> distinct = new HashMap<>();
+    long sum;
+
+    long result() {
+      return sum + distinct.size();
+    }
+  }
+
+  private final View view;
+  private final long stepMicros;
+  private final long sizeMicros;
+  private final Map<Measure, List<Tally>> tallies = new EnumMap<>(Measure.class);
+
+  private KeyAlerts(View view) {
+    this.view = view;
+    stepMicros = view.hop().stepMicros();
+    sizeMicros = view.hop().sizeMicros();
+    for (Measure measure : Measure.values()) {
+      tallies.put(measure, view.aggregates().stream().map(each -> new Tally()).toList());
+    }
+  }
+
+  /** In order. No midpoint is before {@code sinceMicros}. */
+  static List<ViewResult> of(View view, long sinceMicros, ViewKey key, List<Row> rows) {
+    return new KeyAlerts(view).alerts(sinceMicros, key, rows);
+  }
+
+  private List<ViewResult> alerts(long sinceMicros, ViewKey key, List<Row> rows) {
+    List<ViewResult> alerts = new ArrayList<>();
+    AlertGrade before = AlertGrade.NONE;
+    for (var changing : byChangingEnd(sinceMicros, rows).entrySet()) {
+      long end = changing.getKey();
+      for (Row row : changing.getValue()) {
+        count(row, end, 1);
+        if (end - stepMicros > sinceMicros) {
+          count(row, end - stepMicros, -1);
+        }
+      }
+      AlertGrade grade = grade();
+      if (grade != before) {
+        alerts.add(new ViewResult(key, end, Status.FINAL, grade, values()));
+      }
+      before = grade;
+    }
+    return alerts;
+  }
+
+  /** Each row is under the ends of the windows in which it may count otherwise than before. */
+  private NavigableMap<Long, List<Row>> byChangingEnd(long sinceMicros, List<Row> rows) {
+    NavigableMap<Long, List<Row>> byEnd = new TreeMap<>();
+    for (Row row : rows) {
+      LongStream.of(row.earliest, row.midpoint(), row.latest)
+          .flatMap(time -> LongStream.of(time, time + sizeMicros))
+          .map(time -> (Math.floorDiv(Math.max(time, sinceMicros), stepMicros) + 1) * stepMicros)
+          .distinct()
+          .forEach(end -> byEnd.computeIfAbsent(end, first -> new ArrayList<>()).add(row));
+    }
+    return byEnd;
+  }
+
+  /** Adds or takes away what the row gives to the window that ends then. */
+  private void count(Row row, long end, int sign) {
+    long start = end - sizeMicros;
+    boolean touches = row.latest >= start && row.earliest < end;
+    boolean isFiled = row.midpoint() >= start && row.midpoint() < end;
+    boolean isInside = row.earliest >= start && row.latest < end;
+    for (int aggregate = 0; touches && aggregate < row.operands.size(); aggregate++) {
+      Object operand = row.operands.get(aggregate);
+      if (operand != null) {
+        boolean lowers = isSum(aggregate) && (Long) operand < 0;
+        add(Measure.VALUE, aggregate, operand, isFiled ? sign : 0);
+        add(Measure.LOW, aggregate, operand, isInside || lowers ? sign : 0);
+        add(Measure.HIGH, aggregate, operand, isInside || !lowers ? sign : 0);
+      }
+    }
+  }
+
+  private void add(Measure measure, int aggregate, Object operand, int times) {
+    Tally tally = tally(measure, aggregate);
+    if (isSum(aggregate)) {
+      tally.sum = Math.addExact(tally.sum, times * (Long) operand);
+    } else if (tally.distinct.merge(operand, times, Integer::sum) == 0) {
+      tally.distinct.remove(operand);
+    }
+  }
+
+  private boolean isSum(int aggregate) {
+    return view.aggregates().get(aggregate).function() == Aggregate.Function.SUM;
+  }
+
+  private Tally tally(Measure measure, int aggregate) {
+    return requireNonNull(tallies.get(measure)).get(aggregate);
+  }
+
+  private AlertGrade grade() {
+    if (holds(view.having(), Measure.LOW, Measure.HIGH)) {
+      return AlertGrade.CERTAIN;
+    } else if (holds(view.having(), Measure.VALUE, Measure.VALUE)) {
+      return AlertGrade.LIKELY;
+    }
+    return holds(view.having(), Measure.HIGH, Measure.LOW) ? AlertGrade.POSSIBLE : AlertGrade.NONE;
+  }
+
+  private boolean holds(AlertRule rule, Measure forAbove, Measure forBelow) {
+    if (rule instanceof AlertRule.Junction junction) {
+      Predicate<AlertRule> isMet = part -> holds(part, forAbove, forBelow);
+      Stream<AlertRule> parts = junction.parts().stream();
+      return junction.all() ? parts.allMatch(isMet) : parts.anyMatch(isMet);
+    }
+    var threshold = (AlertRule.Threshold) rule;
+    long above = tally(forAbove, threshold.aggregate()).result();
+    long below = tally(forBelow, threshold.aggregate()).result();
+    return switch (threshold.comparison()) {
+      case GREATER -> above > threshold.limit();
+      case GREATER_OR_EQUAL -> above >= threshold.limit();
+      case LESS -> below < threshold.limit();
+      case LESS_OR_EQUAL -> below <= threshold.limit();
+      case EQUAL, NOT_EQUAL -> throw new IllegalStateException("HAVING has " + threshold);
+    };
+  }
+
+  private List<Bounds> values() {
+    return IntStream.range(0, view.valueNames().size())
+        .mapToObj(
+            aggregate ->
+                new Bounds(
+                    BigInteger.valueOf(tally(Measure.VALUE, aggregate).result()),
+                    BigInteger.valueOf(tally(Measure.LOW, aggregate).result()),
+                    BigInteger.valueOf(tally(Measure.HIGH, aggregate).result())))
+        .toList();
+  }
+}
