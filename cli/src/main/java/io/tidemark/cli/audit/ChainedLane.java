@@ -182,7 +182,8 @@ final class ChainedLane extends LaneEntries {
   boolean skipAbsent() throws IOException {
     long position = --number;
     Ranges reported = copies.stream().map(copy -> copy.damaged).reduce(Ranges.NONE, Ranges::with);
-    if (!reported.contains(position) && position > lookedAgainAt) {
+    Ranges lost = MissingEntries.ranges(source.lostEntries(lane));
+if (!reported.with(lost).contains(position) && position > lookedAgainAt) {
       // Running nodes copy and delete history.
       lookedAgainAt = position;
       copies = open(true);
