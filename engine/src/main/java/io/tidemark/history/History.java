@@ -223,6 +223,11 @@ public final class History {
     return series(id).map(one -> rules.get(id.kind()));
   }
 
+  /** This node has left no later window of the partition to the cold store. */
+  public long coldUntilMicros(int partition) {
+    return catalogOrEmpty(SeriesId.archive(partition)).coverage().cold().end();
+  }
+
   /** Every series that has a catalog. */
   public List<SeriesId> ids() {
     return List.copyOf(catalogs.keySet());

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,8 +28,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It asks itself and a peer for the digest of the same windows, and moves on only when both have
  * answered. So a lost message or an owner that is behind delays a comparison, but never skips it.
- * One cursor follows the new windows. Another goes through all the older ones after each start, and
- * then again and again, because a restart or a repair computes finals anew.
+ * One cursor follows the new windows. Another goes through the older ones on the disk after each
+ * start, and then again and again, because a restart or a repair computes finals anew. What is cold
+ * is left out: two owners agreed on it, and all would read the same objects.
  */
 public final class DigestCheck {
   private static final Logger LOG = LoggerFactory.getLogger(DigestCheck.class);
@@ -43,6 +45,7 @@ public final class DigestCheck {
   private final QuerySender querySender;
   private final Supplier<PartitionSet> partitions;
   private final IntFunction<List<Integer>> owners;
+  private final IntToLongFunction coldUntilMicros;
 
   /** In the order in which they get their next step through history. */
   private final Map<OtherOwner, Comparison> comparisons = new LinkedHashMap<>();
@@ -53,7 +56,9 @@ public final class DigestCheck {
       Clock clock,
       QuerySender querySender,
       Supplier<PartitionSet> partitions,
-      IntFunction<List<Integer>> owners) {
+      IntFunction<List<Integer>> owners,
+      IntToLongFunction coldUntilMicros) {
+    this.coldUntilMicros = coldUntilMicros;
     this.partitions = partitions;
     this.owners = owners;
     this.host = host;
@@ -128,7 +133,11 @@ public final class DigestCheck {
       if (history.isAtEnd()) {
         beginPass();
       }
-      history.step();
+      history.fromMicros =
+          Math.max(history.fromMicros, coldUntilMicros.applyAsLong(replica.partition()));
+      if (!history.isAtEnd()) {
+        history.step();
+      }
     }
 
     private void beginPass() {

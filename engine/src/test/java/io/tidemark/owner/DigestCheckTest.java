@@ -2,6 +2,7 @@ package io.tidemark.owner;
 
 import static io.tidemark.owner.EventFixtures.KEY;
 import static io.tidemark.owner.EventFixtures.authorization;
+import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.clock.Clock;
@@ -29,6 +30,7 @@ class DigestCheckTest {
   private final World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
   private OwnerFixture[] owners;
   private boolean losesMessages;
+  private long coldUntilMicros = Micros.BEGINNING;
 
   @Test
   void equalFinalsRaiseNoAlarmHoweverEachOwnerStoredThem() {
@@ -108,6 +110,19 @@ class DigestCheckTest {
   }
 
   @Test
+  void whatIsColdIsNotReadAgain() {
+    feed(
+        with(authorization("cold", 42, 3_000, 3_000)),
+        with(authorization("local", 42, 300_000, 300_000)));
+    settle(0, 400);
+    settle(1, 400);
+    coldUntilMicros = EventFixtures.ms(290_000);
+    startAt(400);
+
+    assertThat(run(20)).isEqualTo(1);
+  }
+
+  @Test
   void windowsThatFilledAGapAreComparedAsTheyWereFilled() {
     for (int differences = 0; differences < 2; differences++) {
       feed(SAME, differences == 0 ? SAME : with(authorization("x", 42, 71_000, 71_000)));
@@ -179,7 +194,8 @@ class DigestCheckTest {
                   clock,
                   querySender,
                   () -> PartitionSet.of(IntStream.of(host.layout().partitionsOf(host.self()))),
-                  partition -> List.of(0, 1));
+                  partition -> List.of(0, 1),
+                  partition -> coldUntilMicros);
               return (from, message) -> {};
             });
     world.machine(0).start();

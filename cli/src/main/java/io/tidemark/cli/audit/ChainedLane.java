@@ -183,7 +183,7 @@ final class ChainedLane extends LaneEntries {
     long position = --number;
     Ranges reported = copies.stream().map(copy -> copy.damaged).reduce(Ranges.NONE, Ranges::with);
     Ranges lost = MissingEntries.ranges(source.lostEntries(lane));
-if (!reported.with(lost).contains(position) && position > lookedAgainAt) {
+    if (!reported.with(lost).contains(position) && position > lookedAgainAt) {
       // Running nodes copy and delete history.
       lookedAgainAt = position;
       copies = open(true);

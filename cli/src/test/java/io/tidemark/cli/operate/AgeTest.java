@@ -140,7 +140,7 @@ class AgeTest {
         noteTime("read of an old window");
         begin();
         String path = calls.save(first, "e" + random.nextLong(), 1);
-        noteTime("receipt");
+        noteTime("an event until its pairs are final");
         if (i % 20 == 19) {
           long window = calls.get(first + path + "?wait=30s").get("window").asLong();
           note("final, ms", System.currentTimeMillis() - (window + SECOND) / 1e3);

@@ -22,6 +22,7 @@ import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.lane.store.SavedLane;
 import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.loss.LossRecords;
+import io.tidemark.membership.SampleChanges;
 import io.tidemark.node.ClusterDescription;
 import io.tidemark.node.SampleAges;
 import io.tidemark.owner.archive.SampleWindows;
@@ -114,8 +115,9 @@ record AgedCluster(
     for (Path folder : folders) {
       Files.deleteIfExists(folder.resolve("progress/stored"));
       Files.createFile(Files.createDirectories(folder.resolve("started")).resolve("" + fromMicros));
-      SampleAges.write(
-          new FolderDisk(folder), fromMicros, fromMicros + (periods + 1) * periodMicros);
+      long untilMicros = fromMicros + (periods + 1) * periodMicros;
+      SampleAges.write(new FolderDisk(folder), fromMicros, untilMicros);
+      SampleChanges.write(new FolderDisk(folder), cluster.layout(), untilMicros);
     }
     return periods;
   }
