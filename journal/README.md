@@ -91,6 +91,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [one-jvm-policy.md](one-jvm-policy.md) | Which JVM flags do `node` and `bench` share? |
 | [audit.md](audit.md) | How is any length of history replayed on a fixed heap? |
 | [audit-speed.md](audit-speed.md) | How does the audit replay half a million events a second on each core, from any source? |
+| [age.md](age.md) | What grows with 13 months of history? |
 | [checkpoints.md](checkpoints.md) | How do five lines commit to the history of 400 lanes? |
 | [checking-every-answer.md](checking-every-answer.md) | How does `bench` check every final without slowing the run? |
 | [simulation.md](simulation.md) | What does the seeded simulation show, and what not? |

@@ -14,3 +14,26 @@
 | stored events | **A sum of keyed universal hashes for each window, and the old sort only if sums differ** | We had turned sums down since they can't name the event. They need not |
 | scratch | Independent audits of short spans | Not built: each reads two horizons twice, and no length suits both idle and busy times |
 | | **Lanes that stay open, read abreast, and rounds that end by bytes** | The last two horizons are carried over, and so is the copy that counts for each chain of repeats |
+
+## Measurements
+
+11.7 million events of `everyday.json` on six nodes, audited on four cores of a busy machine. The CPU time includes the JVM's start and its compiler.
+
+| Source | Code | CPU s | Events for each CPU second |
+|---|---|---|---|
+| the cold store: one copy | 62e9deaa | 54.4 | 214,000 |
+| | this design, with the JVM's defaults | 19.7 | 590,000 |
+| | with the launcher's flags, three runs | 19.6, 20.6, 24.2 | 480,000 to 600,000 |
+| | the same in a heap of 200 MB | 21.0 | 560,000 |
+| folders: three copies | with the parallel collector | 28.3 | 410,000 |
+| | and `FreqInlineSize=60`, as in the launcher | 20.8 | 560,000 |
+| running nodes: three copies | the launcher's flags | 21.7 | 540,000 |
+| | `--part 1/4`, by partitions | 11.4 | |
+
+Runs differ by a fifth with the machine's other work, which is why one copy looks no cheaper than three. The four changes were timed only together.
+A profile of the folders under the JVM's defaults gave the compiler 26%, the owners' stored events and finals 31%, lanes 12%, the filter and the groups 13%, and counting 11%.
+
+**Roofline.** Hashing and checking 40 bytes takes about 30 ns, and we take 1,800. The next steps would be to unpack equal owners' finals once, and to take fingerprints without building rows.
+A partition is replayed on one core, so a merchant with a fifth of the events limits a process to about five cores. Parts by time get round that.
+
+**Not measured:** the latency of finals while `audit --url` runs, a history of hours at full rate, and links with real round trips.

@@ -291,6 +291,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [damage-in-the-last-write](bugs/damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
 - [damaged-start-loses-votes](bugs/damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
 - [digest-holds-all-repeats](bugs/digest-holds-all-repeats.md): A snapshot's digest held all repeats of a window at once
+- [digests-read-the-cold-store](bugs/digests-read-the-cold-store.md): Owners read all cold history again and again, to compare it with itself
 - [direct-buffer-for-each-write](bugs/direct-buffer-for-each-write.md): A slow disk cost a megabyte of direct memory for each waiting write, for good
 - [duplicate-notices-lack-founding-number](bugs/duplicate-notices-lack-founding-number.md): A replacement that met its old process took a made-up founding number
 - [duration-not-read-back](bugs/duration-not-read-back.md): Some durations were accepted, and could not be read back
@@ -360,6 +361,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [journal-rot-in-turn-loses-event](bugs/journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
 - [json-names-stay](bugs/json-names-stay.md): Long member names stayed on the heap
 - [keep-during-search-gives-410](bugs/keep-during-search-gives-410.md): A look-up got a 410 for an event that was still kept
+- [keep-late-by-a-week](bugs/keep-late-by-a-week.md): `keep` ended 13 months of history up to a week late
 - [keep-late-by-two-horizons](bugs/keep-late-by-two-horizons.md): `keep` is late by two horizons
 - [keep-not-noted-on-a-full-disk](bugs/keep-not-noted-on-a-full-disk.md): A `keep` that was set on full disks failed the audit
 - [keep-starves-a-slow-salvage](bugs/keep-starves-a-slow-salvage.md): With `keep`, a slow salvage was never recorded, and all nodes stayed frozen
