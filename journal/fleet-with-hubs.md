@@ -35,3 +35,8 @@ A million events cost 69 CPU s, against 43 to 56 then, without TLS and on other 
 
 **Towards the peak,** we raised the rate in steps of 2 million, with a fifth on one merchant. At 6 million the cluster collapsed. Only that merchant's three owners were full, with 3.2 GB live on one.
 They then judged themselves starved, so others took the partition over as well. Ingest was throttled to its floor, and finals stood still for 30 s at a time, even after the load had ended. That run's answers were not checked.
+
+## The second question
+
+Since then, nodes send fewer messages, [a lost packet costs less](lost-packets.md), [windows are pushed from two hubs](pushed-subscriptions.md), and sluggish nodes give up their roles.
+The last of these has met only simulated trouble, and all were tuned on 48 nodes or in the simulator. **Do they bring the same 400 machines nearer to 190 ms, and does the cluster now bear more than it can take without collapsing?**
