@@ -57,6 +57,7 @@ final class LaneWriter {
   private long unconfirmedBytes;
   private long lastWantedMicros = Micros.BEGINNING;
   private long stepAtMicros = Micros.NEVER;
+  private long slotAtMicros = Micros.BEGINNING;
   private long commitTookMicros;
   private int lastSubmissionCount;
   private int unconfirmedSubmissions;
@@ -98,12 +99,20 @@ final class LaneWriter {
   void wake() {
     if (entryBuilder.bytes() >= host.tuning().get(SizeLimit.ENTRY_BYTES)) {
       run();
+    } else if (waitsForSlots()) {
+      alarm.ringBy(slotAtMicros);
     } else {
       // An entry just before a step would make the step's own entry a nearly empty one.
       long wait = lingerMicros();
       long due = Math.max(appendedAtMicros + wait, host.loop().nowMicros());
       alarm.ringBy(stepAtMicros > due && stepAtMicros - due < wait / 2 ? stepAtMicros : due);
     }
+  }
+
+  /** A lone producer that waits for each receipt would gain nothing by it. */
+  private boolean waitsForSlots() {
+    return FrontierSteps.isLarge(host.layout())
+        && (unconfirmedSubmissions > 0 || lastSubmissionCount > 1);
   }
 
   /**
@@ -127,11 +136,12 @@ final class LaneWriter {
     if (!lane.leads() || lane.promisedMicros() == Micros.NEVER) {
       return;
     }
-    long limit = Math.max(lane.promisedMicros(), lane.soundUntilMicros());
+    long promised = lane.promisedMicros();
+    long limit = Math.max(promised, lane.soundUntilMicros());
     long wanted = Math.min(wantedFrontier.getAsLong(), limit);
-    long reached = Math.max(wanted, lane.promisedMicros());
+    long reached = Math.max(wanted, promised);
     // A clock that has stepped back, or is behind the last leader's, still runs. A hold does not.
-    boolean moving = wanted > lane.promisedMicros() || wanted != lastWantedMicros;
+    boolean moving = wanted > promised || wanted != lastWantedMicros;
     lastWantedMicros = wanted;
     if (!entryBuilder.isEmpty()) {
       activity.sawEvents();
@@ -139,7 +149,7 @@ final class LaneWriter {
     if (activity.sinceEventsMicros() > ROUND_AFTER_MICROS) {
       long rounded = roundDown(wanted);
       append(
-          Math.max(lane.promisedMicros(), rounded > lane.promisedMicros() ? rounded : wanted),
+          Math.max(promised, rounded > promised ? rounded : wanted),
           roundDown(clock.passedMicros()));
     } else {
       append(reached, clock.passedMicros());
@@ -148,8 +158,10 @@ final class LaneWriter {
     long next =
         activity.isIdle()
             ? settings.windowOf(reached) + settings.windowMicros()
-            : FrontierSteps.after(host.layout(), reached);
+            : FrontierSteps.commonAfter(host.layout(), reached);
     stepAtMicros = moving ? now + next - wanted : Micros.NEVER;
+    slotAtMicros =
+        now + (wanted > promised ? FrontierSteps.slotAfter(host.layout(), wanted) - wanted : settings.paced(FrontierSteps.SLOT_MICROS));
     alarm.ringBy(Math.min(stepAtMicros, now + settings.paced(Timing.HEARTBEAT_MICROS)));
   }
 

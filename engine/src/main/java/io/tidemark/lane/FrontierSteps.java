@@ -8,19 +8,36 @@ import io.tidemark.time.Micros;
 /**
  * The times at which batches end. Every stage from a lane to an owner batches events, and sends its
  * batch when its frontier passes one of these steps. All stages use the same steps, so a frontier
- * that has waited for one at its lane waits nowhere else. With a timer at each stage, the waits
- * would add up.
+ * that has waited for one at its lane waits nowhere else, and one wake-up serves many lanes.
  *
- * <p>A window's end is a step, and so are a few moments soon after it, the <i>early steps</i>. The
- * window's pairs usually become final at one of those. On a small grid the steps that follow them
- * are half as long as usual, for as long as pairs may wait for wide stamps. The rest are a
- * twentieth longer, so that a window of one second has no more steps for it.
+ * <pre>
+ * ms after a window's end  0  25 40 55 70    110             197    ...    980 1000
+ * slots                    |  |  |  |  |  |  |   |   |   |   |   |  ...  | |   |
+ * steps (of two slots)     |  |  |  |  |     |       |       |      ...    |   |
+ * common steps             |  |  |  |  |     |               |      ...    |   |
+ *                                                '-------- quiet --------'
+ * </pre>
+ *
+ * <p>A lane's entries end at <i>slots</i>. Totals wait for the window's end, and pairs for one of
+ * the <i>early steps</i> after it, or for a later one if stamps are wide. In a large cluster the
+ * rest of the window is <i>quiet</i>: a lane with few events then takes only the <i>common
+ * steps</i>, and its holders put off what no receipt waits for.
  */
 public final class FrontierSteps {
-  private static final int MAX_MULTIPLES = 3;
+  /** It gives a window of one second a common step 20 ms before its end. */
+  public static final long SLOT_MICROS = 21_750;
+
+  /** Common steps are this far apart, which is just within a heartbeat. */
+  private static final long COMMON_STEP_MICROS = 4 * SLOT_MICROS;
+
+  /** A smaller cluster has few messages to save, and is often run where every delay shows. */
+  private static final int LARGE_CLUSTER_NODES = 10;
 
   /** A step sends a message to each relay and each owner, so wider grids take longer steps. */
-  private static final int ROWS_AND_COLUMNS_PER_MULTIPLE = 13;
+  private static final int WIDE_GRID_SPAN = 13;
+
+  /** A lane with such entries takes every step, or its owners would get their work in bursts. */
+  private static final int BUSY_ENTRY_BYTES = 16 << 10;
 
   /** After a window's end. Its pairs wait for {@code within} and half of its widest stamp. */
   private static final long[] EARLY_STEPS_MICROS = {
@@ -30,8 +47,11 @@ public final class FrontierSteps {
   private static final long LAST_EARLY_STEP_MICROS =
       EARLY_STEPS_MICROS[EARLY_STEPS_MICROS.length - 1];
 
-  /** After a window's end. Pairs wait this long for clocks that declare 100 ms either way. */
-  private static final long WIDE_STAMPS_AWAITED_MICROS = 110 * Micros.MILLI;
+  /** Half of the stamp of a clock that declares 100 ms either way. */
+  private static final long HALF_WIDE_STAMP_MICROS = 100 * Micros.MILLI;
+
+  /** After a window's end. With the usual {@code within}, pairs wait this long for such stamps. */
+  private static final long WIDE_STAMPS_STEP_MICROS = HALF_WIDE_STAMP_MICROS + 10 * Micros.MILLI;
 
   /** After a window's end. A packet that is lost at a step between two is made good by the next. */
   private static final long[] EXPEDITED_STEPS_MICROS = {
@@ -39,56 +59,68 @@ public final class FrontierSteps {
     EARLY_STEPS_MICROS[1],
     LAST_EARLY_STEP_MICROS,
     90 * Micros.MILLI,
-    WIDE_STAMPS_AWAITED_MICROS
+    WIDE_STAMPS_STEP_MICROS
   };
 
   private FrontierSteps() {}
 
-  /** The usual distance between two steps, before the {@code pace} setting stretches it. */
-  public static long lengthMicros(Layout layout) {
-    int multiples = layout.gridSpan() / ROWS_AND_COLUMNS_PER_MULTIPLE;
-    return Timing.BATCH_MICROS * Math.min(MAX_MULTIPLES, 1 + multiples);
+  /** Whether windows have a quiet part, if they are long enough. */
+  public static boolean isLarge(Layout layout) {
+    return layout.cluster().size() >= LARGE_CLUSTER_NODES;
   }
 
   /**
    * How long events wait to be sent if the frontier reaches no step, as under a hold or a stall.
    */
   public static long longestBatchMicros(Layout layout) {
-    return 2 * lengthMicros(layout);
+    return (isLarge(layout) ? COMMON_STEP_MICROS : SLOT_MICROS) + SLOT_MICROS;
   }
 
   /** How much longer than usual an idle node's streams may be silent. 0 on a small grid. */
   public static long restMicros(Layout layout) {
-    return Math.max(0, 5 * lengthMicros(layout) - Timing.HEARTBEAT_MICROS);
+    return Timing.HEARTBEAT_MICROS * Math.min(2, layout.gridSpan() / WIDE_GRID_SPAN);
+  }
+
+  /** The first slot that is later than a frontier. Every step is one. */
+  public static long slotAfter(Layout layout, long frontier) {
+    return Math.min(
+        after(layout, frontier), next(layout, frontier, Timing.BATCH_MICROS, SLOT_MICROS));
   }
 
   /** The first step that is later than a frontier. */
   public static long after(Layout layout, long frontier) {
-    Settings settings = layout.settings();
-    long window = settings.windowOf(frontier);
-    return window + Math.min(nextOffsetMicros(layout, frontier - window), settings.windowMicros());
+    // The nodes of a small grid have few witnesses, so pairs often wait beyond the early steps.
+    return layout.gridSpan() < WIDE_GRID_SPAN
+        ? next(layout, frontier, Timing.BATCH_MICROS / 2, SLOT_MICROS)
+        : next(layout, frontier, 2 * Timing.BATCH_MICROS, 2 * SLOT_MICROS);
   }
 
-  private static long nextOffsetMicros(Layout layout, long offsetMicros) {
+  /** The first step after a frontier that every lane takes. */
+  public static long commonAfter(Layout layout, long frontier) {
+    long step = after(layout, frontier);
+    return isLarge(layout) && arePairsDone(layout.settings(), frontier)
+        ? next(layout, frontier, Timing.BATCH_MICROS, COMMON_STEP_MICROS)
+        : step;
+  }
+
+  /** One length holds from the last early step to that of wide stamps, and the other after that. */
+  private static long next(Layout layout, long frontier, long firstMicros, long laterMicros) {
     Settings settings = layout.settings();
-    for (long early : EARLY_STEPS_MICROS) {
-      if (offsetMicros < settings.paced(early)) {
-        return settings.paced(early);
-      }
+    long window = settings.windowOf(frontier);
+    long offset = (frontier - window) / settings.pace();
+    long length = offset < WIDE_STAMPS_STEP_MICROS ? firstMicros : laterMicros;
+    long next = offset + length - Math.floorMod(offset - WIDE_STAMPS_STEP_MICROS, length);
+    for (int i = EARLY_STEPS_MICROS.length - 1; i >= 0 && offset < EARLY_STEPS_MICROS[i]; i--) {
+      next = EARLY_STEPS_MICROS[i];
     }
-    long length = settings.paced(lengthMicros(layout));
-    long from = settings.paced(LAST_EARLY_STEP_MICROS);
-    // The nodes of a small grid have few witnesses, so pairs often wait beyond the early steps.
-    if (lengthMicros(layout) == Timing.BATCH_MICROS) {
-      long awaited = settings.paced(WIDE_STAMPS_AWAITED_MICROS);
-      if (offsetMicros < awaited) {
-        length /= 2;
-      } else {
-        from = awaited;
-        length += length / 20;
-      }
-    }
-    return offsetMicros + length - (offsetMicros - from) % length;
+    return window + Math.min(settings.paced(next), settings.windowMicros());
+  }
+
+  private static boolean arePairsDone(Settings settings, long frontier) {
+    return frontier - settings.windowOf(frontier)
+        >= Math.max(
+            settings.paced(WIDE_STAMPS_STEP_MICROS),
+            settings.withinMicros() + HALF_WIDE_STAMP_MICROS);
   }
 
   /**
@@ -107,7 +139,7 @@ public final class FrontierSteps {
   public static boolean isExpedited(Layout layout, long fromMicros, long toMicros) {
     Settings settings = layout.settings();
     long window = settings.windowOf(fromMicros);
-    boolean smallGrid = LAST_EARLY_STEP_MICROS + lengthMicros(layout) <= WIDE_STAMPS_AWAITED_MICROS;
+    boolean smallGrid = layout.gridSpan() < 2 * WIDE_GRID_SPAN;
     for (long offset : EXPEDITED_STEPS_MICROS) {
       long step = window + settings.paced(offset);
       if (fromMicros < step
@@ -122,5 +154,39 @@ public final class FrontierSteps {
   /** Whether a frontier that moves from one time to the other reaches a step. */
   public static boolean passes(Layout layout, long fromMicros, long toMicros) {
     return toMicros > fromMicros && toMicros >= after(layout, fromMicros);
+  }
+
+  /** Whether a lane whose frontier was at that time reaches one of its own steps with the entry. */
+  public static boolean endsBatch(Layout layout, long fromMicros, LaneEntry entry) {
+    return passes(layout, fromMicros, entry.frontier())
+        && (isBusy(entry) || entry.frontier() >= commonAfter(layout, fromMicros));
+  }
+
+  /** Whether the work on that entry may be put off for a moment, with no final the later for it. */
+  public static boolean isQuiet(Layout layout, long fromMicros, LaneEntry entry) {
+    Settings settings = layout.settings();
+    long end = settings.windowOf(fromMicros) + settings.windowMicros();
+    return isLarge(layout)
+        && !isBusy(entry)
+        && arePairsDone(settings, fromMicros)
+        && entry.frontier() < end - settings.paced(SLOT_MICROS);
+  }
+
+  private static boolean isBusy(LaneEntry entry) {
+    return entry.sizeBytes() >= BUSY_ENTRY_BYTES;
+  }
+
+  /**
+   * Within what time, at a pace of 1, a sender should speak again that has just moved its frontier
+   * between those times. Around a window's end that is far less than its usual gap. One that has
+   * skipped steps is idle, and will skip the next ones too.
+   */
+  public static long nextMessageMicros(Layout layout, long fromMicros, long toMicros) {
+    if (toMicros <= fromMicros) {
+      return Micros.NEVER;
+    }
+    long ahead = nextAwaitedMicros(layout, toMicros) - toMicros;
+    long micros = ahead > 0 ? ahead : toMicros - fromMicros;
+    return Math.max(SLOT_MICROS, micros / layout.settings().pace());
   }
 }

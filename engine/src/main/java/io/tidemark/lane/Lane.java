@@ -71,7 +71,7 @@ public interface Lane {
   /** How many accepted losses have ended the lane. Each uses some entry numbers again. */
   int generation();
 
-  /** While leading: the term of the next entry. No other process appends in it. */
+  /** This copy's term. While leading, no other process appends in it. */
   long term();
 
   /** While leading: the number of the log's last entry, committed or not. */

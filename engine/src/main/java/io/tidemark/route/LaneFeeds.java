@@ -82,7 +82,7 @@ final class LaneFeeds {
       activity.sawEvents();
       alarm.ringBy(pumpedAtMicros + FrontierSteps.longestBatchMicros(host.layout()));
     }
-    if (restMicros == 0 && FrontierSteps.passes(host.layout(), frontier, entry.frontier())) {
+    if (restMicros == 0 && FrontierSteps.endsBatch(host.layout(), frontier, entry)) {
       alarm.ringBy(host.loop().nowMicros());
     }
     reachMicros = Math.max(reachMicros, entry.reachMicros());

@@ -19,6 +19,8 @@ import java.util.Deque;
  * committed, and the question is repeated.
  */
 final class ReadIndex {
+  private static final int UNKNOWN = -1;
+
   private record Reply(long barrier, long term, long last) {}
 
   private final Host host;
@@ -27,6 +29,11 @@ final class ReadIndex {
   private final Deque<Reply> unconfirmed = new ArrayDeque<>();
   private Reply confirmed = new Reply(0, Lane.NO_TERM, 0);
   private long raised;
+
+  /** The holder that replied last, or {@link #UNKNOWN}. Only it is asked while its term lasts. */
+  private int leader = UNKNOWN;
+
+  private long leadersTerm;
   private long askedAtMicros = Micros.BEGINNING;
 
   /** Tells replies to this run from replies to an earlier one. Drawn at the first question. */
@@ -47,6 +54,7 @@ final class ReadIndex {
   void askAgainIfDue() {
     if (confirmed.barrier() < raised
         && host.loop().nowMicros() - askedAtMicros >= Timing.ROUND_TRIP_MICROS) {
+      leader = UNKNOWN;
       ask();
     }
   }
@@ -54,7 +62,8 @@ final class ReadIndex {
   private void ask() {
     askedAtMicros = host.loop().nowMicros();
     run = run == 0 ? host.random().nextLong() | 1 : run;
-    for (int holder : lane.holders()) {
+    boolean knowsLeader = leader != UNKNOWN && lane.term() == leadersTerm && !lane.lags();
+    for (int holder : knowsLeader ? new int[] {leader} : lane.holders()) {
       // After a crash, the lane may name nodes that the layout does not yet have.
       if (host.layout().isMember(holder)) {
         host.network().send(holder, message(run, raised).bool(false));
@@ -79,6 +88,8 @@ final class ReadIndex {
         unconfirmed.remove();
       }
       unconfirmed.add(new Reply(barrier, in.varint(), in.varint()));
+      leader = from;
+      leadersTerm = unconfirmed.getLast().term();
     }
   }
 

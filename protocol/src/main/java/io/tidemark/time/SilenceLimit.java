@@ -17,6 +17,8 @@ public final class SilenceLimit {
 
   private final long longestGapMicros;
   private long usualGapMicros;
+  private long nextGapMicros = Micros.NEVER;
+  private long sinceExpectedMicros;
   private long extendedUntilMicros = Micros.BEGINNING;
 
   /** The sender means to speak at least every {@code longestGapMicros}. */
@@ -32,12 +34,20 @@ public final class SilenceLimit {
     }
     long gap = Math.max(0, gapMicros);
     usualGapMicros = Math.min(longestGapMicros, Math.max(gap, usualGapMicros - gap / DECAY));
+    sinceExpectedMicros += Math.min(gap, longestGapMicros);
+    nextGapMicros = sinceExpectedMicros < nextGapMicros ? nextGapMicros : Micros.NEVER;
+  }
+
+  /** Notes that a message is due within that time of the last, whatever the usual gap. Others that come sooner do not stand for it. */
+  public void expectWithin(long micros) {
+    nextGapMicros = micros;
+    sinceExpectedMicros = 0;
   }
 
   /**
    * The limit as of now, which is {@code extendedMicros} for a sender that has lately been late.
    */
   public long micros(long nowMicros, long extendedMicros) {
-    return nowMicros < extendedUntilMicros ? extendedMicros : usualGapMicros + SLACK_MICROS;
+    return nowMicros < extendedUntilMicros ? extendedMicros : Math.min(usualGapMicros, nextGapMicros) + SLACK_MICROS;
   }
 }

@@ -44,9 +44,10 @@ final class ElectionTimeouts {
     }
   }
 
-  /** Notes when the next entry that finals wait for is due. */
-  void expectAwaitedEntryIn(long micros) {
-    awaitedEntryDueAtMicros = clock.nowMicros() + micros;
+  /** Notes how soon the next entry is due, and the next that finals wait for. */
+  void expectEntriesIn(long nextMicros, long awaitedMicros) {
+    leaderSilence.expectWithin(nextMicros);
+    awaitedEntryDueAtMicros = clock.nowMicros() + awaitedMicros;
   }
 
   /** Notes entries, or a sign of life, from the lane's leader. */

@@ -116,21 +116,21 @@ final class FollowerReplicator {
 
   void sendInBatches(boolean inBatches) {
     batches = inBatches;
-    releaseIfDue();
+    releaseAfter(Timing.HEARTBEAT_MICROS);
   }
 
   /** The leader has appended that entry. One that finals wait for ends the batch. */
-  void onAppend(LaneEntry entry, boolean finalsWait) {
-    batchBytes += entry.bytes().length;
-    if (finalsWait) {
+  void onAppend(LaneEntry entry, EntryUrgency urgency) {
+    batchBytes += entry.sizeBytes();
+    if (urgency.finalsWait()) {
       release();
     } else {
-      releaseIfDue();
+      releaseAfter(urgency.feedsWait() ? Timing.HEARTBEAT_MICROS : BATCH_MICROS);
     }
   }
 
-  private void releaseIfDue() {
-    if (!batches || batchBytes >= BATCH_BYTES || clock.nowMicros() - sentAtMicros >= BATCH_MICROS) {
+  private void releaseAfter(long micros) {
+    if (!batches || batchBytes >= BATCH_BYTES || clock.nowMicros() - sentAtMicros >= micros) {
       release();
     }
   }
@@ -167,7 +167,7 @@ final class FollowerReplicator {
 
   /** An empty message shows that the leader lives, and lets the follower notice what was lost. */
   void tick() {
-    releaseIfDue();
+    releaseAfter(Timing.HEARTBEAT_MICROS);
     pump();
     if (clock.nowMicros() - sentAtMicros > PROBE_AFTER_MICROS) {
       send(List.of());

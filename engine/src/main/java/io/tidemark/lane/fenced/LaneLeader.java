@@ -81,8 +81,8 @@ final class LaneLeader extends LaneRole {
     Settings settings = host.layout().settings();
     long before = replica.frontier();
     replica.append(entry);
-    boolean finalsWait = notices.noteEntries(replica.log.last(), before, entry.frontier());
-    replicators.values().forEach(replicator -> replicator.onAppend(entry, finalsWait));
+    EntryUrgency urgency = notices.noteEntries(replica.log.last(), before, entry);
+    replicators.values().forEach(replicator -> replicator.onAppend(entry, urgency));
     if (settings.endsWindow(before, entry.frontier())) {
       windowEnd = new WindowEnd(replica.log.last(), settings.windowOf(entry.frontier()));
       host.reached(Milestone.PROMISED, windowEnd.windowMicros());

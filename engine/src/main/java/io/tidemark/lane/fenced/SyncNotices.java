@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
@@ -40,20 +41,21 @@ final class SyncNotices {
     this.holders = holders;
   }
 
-  /**
-   * The log has grown up to that entry, and its frontier has moved between those times. Returns
-   * whether finals wait for it.
-   */
-  boolean noteEntries(long number, long fromMicros, long toMicros) {
+  /** The log has grown up to that entry, from one with that frontier. */
+  EntryUrgency noteEntries(long number, long fromMicros, LaneEntry entry) {
     Layout layout = host.layout();
-    boolean finalsWait = false;
-    if (FrontierSteps.passes(layout, fromMicros, toMicros)
-        || clock.nowMicros() - grewAtMicros > IDLE_GAP_MICROS) {
-      finalsWait = FrontierSteps.nextAwaitedMicros(layout, fromMicros) <= toMicros;
-      due.add(new Due(number, finalsWait, FrontierSteps.isExpedited(layout, fromMicros, toMicros)));
+    boolean quiet = FrontierSteps.isQuiet(layout, fromMicros, entry);
+    long idleMicros = quiet ? Timing.HEARTBEAT_MICROS - Timing.BATCH_MICROS : IDLE_GAP_MICROS;
+    boolean feedsWait =
+        FrontierSteps.endsBatch(layout, fromMicros, entry)
+            || clock.nowMicros() - grewAtMicros > idleMicros;
+    boolean finalsWait =
+        feedsWait && FrontierSteps.nextAwaitedMicros(layout, fromMicros) <= entry.frontier();
+    if (feedsWait) {
+      due.add(new Due(number, finalsWait, FrontierSteps.isExpedited(layout, fromMicros, entry.frontier())));
     }
     grewAtMicros = clock.nowMicros();
-    return finalsWait;
+    return new EntryUrgency(feedsWait, finalsWait, quiet);
   }
 
   void clear() {

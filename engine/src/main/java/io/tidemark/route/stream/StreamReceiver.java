@@ -1,5 +1,6 @@
 package io.tidemark.route.stream;
 
+import io.tidemark.lane.FrontierSteps;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.SizeLimit;
@@ -175,6 +176,7 @@ final class StreamReceiver {
         Math.min(now - sentAtMicros, quickestMicros + Math.max(0, now - heardAtMicros) / 1_000);
     if (expected > 1) {
       silenceLimit.heard(now, now - freshAtMicros);
+      silenceLimit.expectWithin(FrontierSteps.nextMessageMicros(host.layout(), mark.frontier().micros(), newer.frontier().micros()));
     }
     if (expected > 1 && newer.current() && server != host.self()) {
       consumer.streams.noteArrival(now - sentAtMicros - quickestMicros);
