@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.wire.MalformedException;
@@ -15,6 +16,7 @@ import java.util.Optional;
  *
  * @param synced how much of its log the leader has on its own disk
  * @param installed as {@link HolderReport#installed}
+ * @param syncWithinMicros how long the follower may put off its write
  * @param after the entry before the first
  * @param skipTo present if the receiver may skip all up to {@code after}
  */
@@ -23,10 +25,14 @@ record AppendEntries(
     long committed,
     long synced,
     long installed,
+    long syncWithinMicros,
     LogPosition after,
     Optional<SkipPoint> skipTo,
     long[] terms,
     List<LaneEntry> entries) {
+  /** Another lane's sync usually comes within this time. Provisional results wait for it. */
+  static final int MAX_SYNC_WAIT_MICROS = (int) (2 * FrontierSteps.SLOT_MICROS / 3);
+
   private static final int MIN_VIEW_BYTES = 2 << 10;
 
   static AppendEntries read(WireReader in) {
@@ -34,6 +40,7 @@ record AppendEntries(
     long committed = LogPosition.natural(in);
     long synced = LogPosition.natural(in);
     long installed = LogPosition.natural(in);
+    long syncWithinMicros = in.below(MAX_SYNC_WAIT_MICROS + 1);
     LogPosition after = LogPosition.read(in);
     Optional<SkipPoint> skipTo = in.bool() ? Optional.of(SkipPoint.read(in)) : Optional.empty();
     if (skipTo.filter(point -> point.number() != after.number()).isPresent()) {
@@ -45,12 +52,13 @@ record AppendEntries(
       terms[i] = Terms.read(in);
       entries.add(entry(in));
     }
-    return new AppendEntries(term, committed, synced, installed, after, skipTo, terms, entries);
+    return new AppendEntries(term, committed, synced, installed, syncWithinMicros, after, skipTo, terms, entries);
   }
 
   /** The message that begins with {@code out}. It shares the entries' bytes. */
   Slices toMessage(WireWriter out) {
-    after.writeTo(Terms.write(out, term).varint(committed).varint(synced).varint(installed));
+    Terms.write(out, term).varint(committed).varint(synced).varint(installed);
+    after.writeTo(out.varint(syncWithinMicros));
     out.bool(skipTo.isPresent());
     skipTo.ifPresent(point -> point.writeTo(out));
     out.varint(terms.length);

@@ -1,5 +1,10 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.lane.FrontierSteps;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Alarm;
+import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Tuning;
@@ -15,7 +20,7 @@ import java.util.Optional;
 /**
  * Streams the leader's log to one follower, without waiting for answers, up to a window of bytes. A
  * follower that no receipt waits for is sent its entries in batches, which saves it messages and
- * syncs.
+ * syncs. So is one that is much nearer than another that they wait for, while no final is near.
  */
 final class FollowerReplicator {
   /** Counted for each message, so that small ones fill the window too. */
@@ -29,7 +34,7 @@ final class FollowerReplicator {
   /** Beyond this, a message costs little beside its bytes. */
   private static final int BATCH_BYTES = 32 << 10;
 
-  private record Sent(long upTo, int bytes, long atMicros) {}
+  private record Sent(long upTo, int bytes, long atMicros, long syncWithinMicros) {}
 
   final LanePeer peer;
   private final LaneReplica replica;
@@ -37,18 +42,24 @@ final class FollowerReplicator {
   private final LaneLog log;
   private final AwakeClock clock;
   private final Tuning tuning;
+  private final Loop loop;
+  private final Alarm alarm;
   private final long term;
   private final long openedAtMicros;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
   private long sent;
   private long sentAtMicros;
-  private boolean batches;
+  private long answerMicros;
+  private long spareMicros;
+  private long syncWithinMicros;
 
   /** The entries after this one wait for their batch to end. */
   private long released;
 
   private int batchBytes;
+  private long batchBeganAtMicros = Micros.NEVER;
+  private boolean quiet;
 
   /** The committed entry that the follower was last told to skip to. */
   private Optional<SkipPoint> skipTo = Optional.empty();
@@ -59,9 +70,11 @@ final class FollowerReplicator {
   private long awaited;
   private long awaitedSinceMicros;
 
-  FollowerReplicator(LanePeer peer, LaneReplica replica, AwakeClock clock, Tuning tuning) {
+  FollowerReplicator(LanePeer peer, LaneReplica replica, AwakeClock clock, Host host) {
 
-    this.tuning = tuning;
+    tuning = host.tuning();
+    loop = host.loop();
+    alarm = new Alarm(loop, this::release);
     this.peer = peer;
     this.replica = replica;
     this.log = replica.log;
@@ -114,36 +127,72 @@ final class FollowerReplicator {
         && (inFlight.isEmpty() || clock.nowMicros() - inFlight.peek().atMicros() < limitMicros);
   }
 
-  void sendInBatches(boolean inBatches) {
-    batches = inBatches;
-    releaseAfter(Timing.HEARTBEAT_MICROS);
+  /** How long it usually takes to acknowledge entries, or 0 if it has not yet done so. */
+  long answerMicros() {
+    return answerMicros;
   }
 
-  /** The leader has appended that entry. One that finals wait for ends the batch. */
+  /**
+   * Says how soon receipts need this follower.
+   *
+   * @param spareMicros how much sooner it answers than they need, or {@code NEVER} if they do without it
+   */
+  void setSpareTime(long spareMicros) {
+    this.spareMicros = spareMicros;
+    if (spareLeftMicros() <= 0 || clock.nowMicros() - sentAtMicros >= Timing.HEARTBEAT_MICROS) {
+      release();
+    } else if (spareMicros < Micros.NEVER && released < log.last()) {
+      alarm.ringBy(loop.nowMicros() + spareLeftMicros());
+    }
+  }
+
+  /** The leader has appended that entry. */
   void onAppend(LaneEntry entry, EntryUrgency urgency) {
     batchBytes += entry.sizeBytes();
-    if (urgency.finalsWait()) {
+    batchBeganAtMicros = Math.min(batchBeganAtMicros, clock.nowMicros());
+    quiet = urgency.quiet();
+    if (urgency.finalsWait() || batchBytes >= BATCH_BYTES) {
       release();
+    } else if (spareMicros == Micros.NEVER) {
+      // At a step, the batch goes with the leader's notice.
+      long mostMicros = urgency.feedsWait() ? Timing.HEARTBEAT_MICROS : BATCH_MICROS;
+      if (clock.nowMicros() - sentAtMicros >= mostMicros) {
+        release();
+      }
+    } else if (quiet && !urgency.feedsWait() && spareLeftMicros() > FrontierSteps.SLOT_MICROS) {
+      alarm.ringBy(loop.nowMicros() + spareLeftMicros());
     } else {
-      releaseAfter(urgency.feedsWait() ? Timing.HEARTBEAT_MICROS : BATCH_MICROS);
+      release();
     }
   }
 
-  private void releaseAfter(long micros) {
-    if (!batches || batchBytes >= BATCH_BYTES || clock.nowMicros() - sentAtMicros >= micros) {
-      release();
-    }
+  private long spareLeftMicros() {
+    return spareMicros - Math.max(0, clock.nowMicros() - batchBeganAtMicros);
   }
 
   private void release() {
+    alarm.cancel();
+    syncWithinMicros =
+        quiet ? Math.max(0, Math.min(AppendEntries.MAX_SYNC_WAIT_MICROS, spareLeftMicros())) : 0;
     released = log.last();
     batchBytes = 0;
+    batchBeganAtMicros = Micros.NEVER;
     pump();
+    syncWithinMicros = 0;
+  }
+
+  /** No batch is sent from now on. */
+  void close() {
+    alarm.cancel();
   }
 
   void onReport(HolderReport report) {
     while (!inFlight.isEmpty() && inFlight.peek().upTo() <= synced()) {
-      inFlightBytes -= inFlight.poll().bytes();
+      Sent answered = inFlight.remove();
+      inFlightBytes -= answered.bytes();
+      long tookMicros = LaneReplica.withoutWait(clock.nowMicros() - answered.atMicros(), answered.syncWithinMicros(), answerMicros);
+      // It rises slowly, so that one late answer makes no other follower wait.
+      answerMicros = Math.min(tookMicros, answerMicros + (tookMicros - answerMicros) / 8);
     }
     if (synced() >= awaited) {
       awaited = log.last();
@@ -167,7 +216,6 @@ final class FollowerReplicator {
 
   /** An empty message shows that the leader lives, and lets the follower notice what was lost. */
   void tick() {
-    releaseAfter(Timing.HEARTBEAT_MICROS);
     pump();
     if (clock.nowMicros() - sentAtMicros > PROBE_AFTER_MICROS) {
       send(List.of());
@@ -242,6 +290,7 @@ final class FollowerReplicator {
             log.committed(),
             replica.saved().matched(),
             replica.saved().installed(),
+            syncWithinMicros,
             new LogPosition(log.termAt(after), after),
             skipTo.filter(point -> point.number() == after),
             terms,
@@ -249,7 +298,7 @@ final class FollowerReplicator {
     sent = after + entries.size();
     sentAtMicros = clock.nowMicros();
     if (!entries.isEmpty()) {
-      inFlight.add(new Sent(sent, append.entryBytes() + MESSAGE_BYTES, sentAtMicros));
+      inFlight.add(new Sent(sent, append.entryBytes() + MESSAGE_BYTES, sentAtMicros, syncWithinMicros));
       inFlightBytes += inFlight.getLast().bytes();
     }
     peer.send(append);

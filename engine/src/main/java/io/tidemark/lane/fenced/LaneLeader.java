@@ -29,14 +29,12 @@ final class LaneLeader extends LaneRole {
 
   private static final long AFTER_WINDOW_END_MICROS = Timing.ROUND_TRIP_MICROS - Timing.TICK_MICROS;
 
-  /** They make a majority of five with the leader. Of three, either makes up for the other. */
-  private static final int PROMPT_FOLLOWERS = 2;
-
   private record WindowEnd(long number, long windowMicros) {}
 
   private final long term;
   private final HolderPlacement placement;
   private final SyncNotices notices;
+  private final SpareTime spareTime;
   private final Map<Integer, FollowerReplicator> replicators = new TreeMap<>();
   private final long inherited;
   private final long sinceMicros;
@@ -55,6 +53,7 @@ final class LaneLeader extends LaneRole {
     term = replica.log.term();
     placement = new HolderPlacement(host, holders, timeouts, lane.shared.available());
     notices = new SyncNotices(host, clock, holders);
+    spareTime = new SpareTime(replica);
     inherited = replica.log.last();
     sinceMicros = clock.nowMicros();
     preferredWellSinceMicros = sinceMicros;
@@ -77,11 +76,16 @@ final class LaneLeader extends LaneRole {
     return lane.become(new LaneFollower(lane, term, abstainMicros));
   }
 
+  /** Another role takes over. */
+  void close() {
+    replicators.values().forEach(FollowerReplicator::close);
+  }
+
   void append(LaneEntry entry) {
     Settings settings = host.layout().settings();
     long before = replica.frontier();
-    replica.append(entry);
-    EntryUrgency urgency = notices.noteEntries(replica.log.last(), before, entry);
+    EntryUrgency urgency = notices.noteEntries(replica.log.last() + 1, before, entry);
+    replica.append(entry, spareTime.ownSyncWithinMicros(urgency));
     replicators.values().forEach(replicator -> replicator.onAppend(entry, urgency));
     if (settings.endsWindow(before, entry.frontier())) {
       windowEnd = new WindowEnd(replica.log.last(), settings.windowOf(entry.frontier()));
@@ -142,7 +146,7 @@ final class LaneLeader extends LaneRole {
 
   /** The vote follows the last entries down the same way, so the successor can lead on arrival. */
   boolean handOverIfDue() {
-    chooseBatched();
+    shareSpareTime();
     Optional<Integer> successor = successor();
     successor.ifPresent(
         node -> {
@@ -154,12 +158,8 @@ final class LaneLeader extends LaneRole {
     return successor.isPresent();
   }
 
-  /**
-   * Receipts wait only for the nearest two followers that are punctual, so any others get their
-   * entries in batches. Only the home has enough entries for that, and a successor must have them
-   * all.
-   */
-  private void chooseBatched() {
+  /** Only the home has enough entries to batch, and a successor must have them all. */
+  private void shareSpareTime() {
     LaneConfiguration configuration = holders.configuration();
     boolean stays =
         holders.self == holders.lane
@@ -167,13 +167,7 @@ final class LaneLeader extends LaneRole {
             && !configuration.isJoint()
             && !lane.reporter.hints(HolderReport.STOPPING)
             && !lane.shared.available().isImpaired(holders.self);
-    List<FollowerReplicator> nearestFirst = new ArrayList<>(replicators.values());
-    nearestFirst.sort(Comparator.comparingLong(replicator -> replicator.peer.roundTripMicros()));
-    int punctual = 0;
-    for (FollowerReplicator replicator : nearestFirst) {
-      replicator.sendInBatches(stays && punctual >= PROMPT_FOLLOWERS);
-      punctual += configuration.hasVoter(replicator.peer.node) && replicator.isPunctual() ? 1 : 0;
-    }
+    spareTime.share(stays, configuration, replicators.values());
   }
 
   /**
@@ -361,16 +355,18 @@ final class LaneLeader extends LaneRole {
 
   private void updateReplicators() {
     LaneConfiguration configuration = holders.configuration();
-    replicators
-        .keySet()
-        .removeIf(node -> !configuration.hasVoter(node) && !learners.contains(node));
+    for (int node : List.copyOf(replicators.keySet())) {
+      if (!configuration.hasVoter(node) && !learners.contains(node)) {
+        requireNonNull(replicators.remove(node)).close();
+      }
+    }
     holders.otherVoters().forEach(this::openReplicator);
     learners.forEach(node -> openReplicator(holders.peer(node)));
   }
 
   private void openReplicator(LanePeer peer) {
     replicators.computeIfAbsent(
-        peer.node, node -> new FollowerReplicator(peer, replica, clock, host.tuning()));
+        peer.node, node -> new FollowerReplicator(peer, replica, clock, host));
   }
 
   private long syncedOn(int node) {

@@ -36,6 +36,10 @@ final class LaneReplica {
   private LaneMembership membership;
   private long membershipSavedAtMicros;
   private State saved;
+
+  /** The newest state that is on the disk or on its way there. */
+  private State saving;
+
   private long matched;
 
   private boolean behind;
@@ -51,6 +55,7 @@ final class LaneReplica {
     matched = log.committed();
     membership = LaneMembership.savedIn(log);
     saved = state();
+    saving = saved;
   }
 
   LogPosition end() {
@@ -119,11 +124,11 @@ final class LaneReplica {
     save();
   }
 
-  /** As the leader. */
-  void append(LaneEntry entry) {
+  /** As the leader. The write may be put off for that long. */
+  void append(LaneEntry entry, long syncWithinMicros) {
     log.append(log.term(), entry);
     matched = log.last();
-    save();
+    saveWithin(syncWithinMicros);
   }
 
   /** As a follower, from the leader of the current term. */
@@ -156,7 +161,12 @@ final class LaneReplica {
     behind = matched < append.committed();
 
     commit(append.committed());
-    save();
+    if (append.entries().isEmpty() && append.skipTo().isEmpty() && state().equals(saving)) {
+      // A notice must not hurry the writes that other lanes have put off.
+      onSaved.run();
+    } else {
+      saveWithin(append.syncWithinMicros());
+    }
   }
 
   /** Takes the leader's committed number. */
@@ -202,20 +212,31 @@ final class LaneReplica {
     commitListeners.add(listener);
   }
 
+  /** Of a time that included a wait of up to that long, the rest that is nearest to a guess. */
+  static long withoutWait(long tookMicros, long mostWaitMicros, long guessMicros) {
+    return Math.max(tookMicros - mostWaitMicros, Math.min(tookMicros, guessMicros));
+  }
+
   private boolean has(long number, long term) {
     return number <= log.last() && log.termAt(number) == term;
   }
 
   private void save() {
+    saveWithin(0);
+  }
+
+  private void saveWithin(long micros) {
     State state = state();
+    saving = state;
     long start = clock.nowMicros();
-    store.sync(
+    store.syncWithin(
+        micros,
         () -> {
           if (state.membership() != saved.membership()) {
             membershipSavedAtMicros = clock.stamp();
           }
           saved = state;
-          syncTimeMicros = clock.nowMicros() - start;
+          syncTimeMicros = withoutWait(clock.nowMicros() - start, micros, syncTimeMicros);
           onSaved.run();
         });
   }

@@ -294,6 +294,11 @@ public final class Journal {
     appender.sync(done);
   }
 
+  /** As {@link #sync}, but the write may wait that long for another to share. */
+  public void syncWithin(long micros, Runnable done) {
+    appender.syncWithin(micros, done);
+  }
+
   /** Takes a message of topic {@code LANE_TAIL}. */
   public void receive(int from, WireReader message) {
     tailCheck.receive(from, message);

@@ -1,5 +1,7 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.time.Micros;
+import io.tidemark.time.Alarm;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Worker;
@@ -26,7 +28,7 @@ final class JournalAppender {
    */
   private static final long BYTES_PER_MICRO = 50;
 
-  private record Waiter(long records, Runnable done) {}
+  private record Waiter(long records, long dueMicros, Runnable done) {}
 
   private final Host host;
   private final Worker writing;
@@ -37,6 +39,11 @@ final class JournalAppender {
   private final Runnable onBatch;
   private final Runnable onCheckpointNeeded;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private final Alarm alarm;
+
+  /** The earliest of the waiters' times. */
+  private long dueMicros = Micros.NEVER;
+
   private List<JournalRecord> batch = new ArrayList<>();
   private long segment;
   private long end;
@@ -80,6 +87,7 @@ final class JournalAppender {
     this.maintenance = maintenance;
     this.onBatch = onBatch;
     this.onCheckpointNeeded = onCheckpointNeeded;
+    alarm = new Alarm(host.loop(), this::flushSoon);
     writing = host.worker("journal", host.loop());
     segment = replay.segment();
     salt = JournalSalt.choose(host, segment);
@@ -123,7 +131,14 @@ final class JournalAppender {
   }
 
   void sync(Runnable done) {
-    waiters.add(new Waiter(added, done));
+    syncWithin(0, done);
+  }
+
+  /** Its write begins within that time, or sooner with one that another caller needs. */
+  void syncWithin(long micros, Runnable done) {
+    Waiter waiter = new Waiter(added, host.loop().nowMicros() + micros, done);
+    waiters.add(waiter);
+    dueMicros = Math.min(dueMicros, waiter.dueMicros());
     flushSoon();
   }
 
@@ -257,7 +272,13 @@ final class JournalAppender {
   }
 
   private void flushSoon() {
-    if (!flushing && !waiters.isEmpty()) {
+    if (flushing || waiters.isEmpty()) {
+      return;
+    }
+    if (host.loop().nowMicros() < dueMicros) {
+      alarm.ringBy(dueMicros);
+    } else {
+      alarm.cancel();
       flushing = true;
       host.loop().execute(this::flush);
     }
@@ -310,6 +331,8 @@ final class JournalAppender {
     for (int left = waiters.size(); left > 0 && waiters.peek().records() <= synced; left--) {
       waiters.poll().done().run();
     }
+    dueMicros = Micros.NEVER;
+    waiters.forEach(waiter -> dueMicros = Math.min(dueMicros, waiter.dueMicros()));
     flushing = false;
     flushSoon();
   }

@@ -42,7 +42,7 @@ class LaneReplicaTest {
     for (LaneReplica replica : replicas) {
       replica.fence(1);
       for (int number = 1; number <= 5; number++) {
-        replica.append(new LaneEntry(LaneEntry.header(number, number, 0).toBytes()));
+        replica.append(new LaneEntry(LaneEntry.header(number, number, 0).toBytes()), 0);
       }
     }
     world.runFor(SECOND);
