@@ -109,7 +109,7 @@ public final class RegionFailureDetector {
     long now = host.loop().nowMicros();
     boolean excused = stoodStill(now) || idle.getAsBoolean();
     reviewedAtMicros = now;
-    alarm.ringBy(now + Timing.TICK_MICROS);
+    alarm.ringBy(now + host.loop().pauseMicros(Timing.TICK_MICROS));
     for (Region region : regions) {
       if (excused) {
         region.resetSilence(now);

@@ -31,6 +31,11 @@ public record PacedHost(Host real, Loop loop) implements Host {
     public Cancellable schedule(long delayMicros, Runnable task) {
       return real.schedule(delayMicros * pace, task);
     }
+
+    @Override
+    public long pauseMicros(long periodMicros) {
+      return real.pauseMicros(periodMicros * pace) / pace;
+    }
   }
 
   @Override

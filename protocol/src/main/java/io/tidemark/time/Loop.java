@@ -10,17 +10,22 @@ public interface Loop {
 
   Cancellable schedule(long delayMicros, Runnable task);
 
-  /** Runs the task again and again, {@code periodMicros} after it last ended. */
+  /** How long {@link #every} waits from now. A loop may move that a little, to save wake-ups. */
+  default long pauseMicros(long periodMicros) {
+    return periodMicros;
+  }
+
+  /** Runs the task again and again, about {@code periodMicros} after it last ended. */
   default Cancellable every(long periodMicros, Runnable task) {
     class Repeat implements Cancellable, Runnable {
-      private Cancellable next = schedule(periodMicros, this);
+      private Cancellable next = schedule(pauseMicros(periodMicros), this);
       private boolean cancelled;
 
       @Override
       public void run() {
         task.run();
         if (!cancelled) {
-          next = schedule(periodMicros, this);
+          next = schedule(pauseMicros(periodMicros), this);
         }
       }
 

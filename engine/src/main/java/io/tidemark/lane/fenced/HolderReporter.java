@@ -8,6 +8,8 @@ import java.util.Optional;
 final class HolderReporter {
   static final long PERIOD_MICROS = Timing.ROUND_TRIP_MICROS / 2;
 
+  static final long CALM_PERIOD_MICROS = 2 * PERIOD_MICROS;
+
   /** Until the successor has its term, no other is told, or the news could overtake entries. */
   private record HandOver(int successor, long quietUntilMicros) {}
 
@@ -61,7 +63,7 @@ final class HolderReporter {
   void announce(HolderReport own) {
     if (own.isNewsAfter(announced)
         || announcedMembershipAtMicros != replica.membershipSavedAtMicros()) {
-      sendToAll(own, 0);
+      sendToAll(own);
     } else if (own.synced() > announced.synced()) {
       holders.owner(replica.log.term()).ifPresent(leader -> send(leader, own));
     }
@@ -69,8 +71,26 @@ final class HolderReporter {
     announcedMembershipAtMicros = replica.membershipSavedAtMicros();
   }
 
+  /** Ticks are not exact, so each period is taken to the nearest. */
   void tick() {
-    sendToAll(announced, PERIOD_MICROS);
+    boolean calm = announced.isCaughtUp() && !announced.is(HolderReport.LEADERLESS) && replica.log.termAt(replica.log.committed()) == announced.term();
+    for (LanePeer peer : holders.peers()) {
+      long sinceMicros = peer.sinceOwnReportMicros() + Timing.TICK_MICROS / 2;
+      if (sinceMicros >= PERIOD_MICROS
+          && getsReports(peer)
+          && (sinceMicros >= CALM_PERIOD_MICROS || !calm || !needsFewReports(peer))) {
+        send(peer, announced);
+      }
+    }
+  }
+
+  /** A follower that is well needs reports only to be in touch when an election comes. */
+  private boolean needsFewReports(LanePeer peer) {
+    HolderReport theirs = peer.current();
+    return peer.node != holders.ownerOf(announced.term())
+        && theirs.term() == announced.term()
+        && theirs.isCaughtUp()
+        && !theirs.is(HolderReport.LEADERLESS);
   }
 
   void send(LanePeer peer, HolderReport own) {
@@ -99,9 +119,9 @@ final class HolderReporter {
     }
   }
 
-  private void sendToAll(HolderReport own, long minGapMicros) {
+  private void sendToAll(HolderReport own) {
     for (LanePeer peer : holders.peers()) {
-      if (peer.sinceOwnReportMicros() >= minGapMicros && getsReports(peer)) {
+      if (getsReports(peer)) {
         send(peer, own);
       }
     }

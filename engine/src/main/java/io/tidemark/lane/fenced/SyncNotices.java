@@ -25,7 +25,7 @@ final class SyncNotices {
   private static final long IDLE_GAP_MICROS = Timing.HEARTBEAT_MICROS / 2;
 
   /** A holder that has been silent for this long is not relied on to give notice. */
-  private static final long SILENT_MICROS = 2 * HolderReporter.PERIOD_MICROS;
+  private static final long SILENT_MICROS = HolderReporter.CALM_PERIOD_MICROS + Timing.TICK_MICROS;
 
   private record Due(long number, boolean finalsWait, boolean expedited) {}
 

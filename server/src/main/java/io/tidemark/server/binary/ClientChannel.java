@@ -115,10 +115,11 @@ final class ClientChannel {
             Unpooled.wrappedBuffer(
                 Unpooled.wrappedBuffer(type.header(call, body.size())),
                 Unpooled.wrappedBuffer(body.array(), 0, body.size())));
-    if ((type != Frame.ANSWER && type != Frame.PUSH) || !channel.isWritable()) {
+    boolean comesInBursts = type == Frame.ANSWER || type == Frame.PUSH || type == Frame.RECEIPTS;
+    if (!comesInBursts || !channel.isWritable()) {
       channel.flush();
     } else if (flushDue.compareAndSet(false, true)) {
-      // When a window ends, thousands of these may be sent at once. They share system calls.
+      // A window's end or a commit sends many of these at once. They share system calls.
       channel.eventLoop().execute(this::flush);
     }
     return written;

@@ -1,5 +1,6 @@
 package io.tidemark.server.runtime;
 
+import io.tidemark.host.Timing;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import io.tidemark.time.Cancellable;
@@ -10,6 +11,9 @@ import java.util.concurrent.TimeUnit;
 
 /** A {@link Loop} on one of Netty's threads, which would only log an exception and go on. */
 public final class NettyLoop implements Loop {
+  /** A process's nodes share threads, so they tick together. A machine's processes should not. */
+  private static final long FIRST_TICK_MICROS = System.nanoTime() / 1_000;
+
   private final EventExecutor thread;
   private final HaltHandler halt;
   private final Set<Future<?>> timers = ConcurrentHashMap.newKeySet();
@@ -39,6 +43,15 @@ public final class NettyLoop implements Loop {
     timers.add(timer);
     timer.addListener(timers::remove);
     return () -> timer.cancel(false);
+  }
+
+  /** A period of whole ticks ends at the nearest tick, so that one wake-up serves all such tasks. */
+  @Override
+  public long pauseMicros(long periodMicros) {
+    long tick = Timing.TICK_MICROS;
+    return periodMicros % tick != 0
+        ? periodMicros
+        : periodMicros + tick / 2 - Math.floorMod(nowMicros() - FIRST_TICK_MICROS + tick / 2, tick);
   }
 
   /** Drops every task from now on. The thread goes on, for other nodes of the process. */
