@@ -31,6 +31,8 @@ final class LinearizableLookUps implements QueryTransport.Local {
       new Answer.Unavailable(
           "This owner has not heard from every lane lately, so it can't tell whether the event was saved. Ask another node, or again soon.");
 
+  private static final long BARRIER_TAKES_MICROS = Timing.REFRESH_MICROS;
+
   /** How far one partition's feeds have come, and the look-ups that wait for that. */
   private record FeedMarks(ThresholdWaiters barrier, ThresholdWaiters frontier) {}
 
@@ -87,8 +89,11 @@ final class LinearizableLookUps implements QueryTransport.Local {
       return owner.ask(query, token, waitMicros, reply);
     }
     LookUp lookUp = new LookUp(find, token, waitMicros, reply);
-    if (waitMicros > 0) {
-      // It is passed during the wait, and so adds nothing to it.
+    // A barrier that is passed during the wait adds nothing to it. Most events come before that.
+    long untilNeededMicros = waitMicros - host.layout().settings().paced(BARRIER_TAKES_MICROS);
+    if (untilNeededMicros > 0) {
+      lookUp.waits.add(host.loop().schedule(untilNeededMicros, lookUp::needBarrier));
+    } else if (waitMicros > 0) {
       lookUp.needBarrier();
     }
     lookUp.search(waitMicros);
@@ -101,7 +106,7 @@ final class LinearizableLookUps implements QueryTransport.Local {
     private final Consumer<Answer> reply;
     private final long giveUpAtMicros;
 
-    /** 0 until it is needed, so that an event which is found without a wait costs no messages. */
+    /** 0 until it is needed, so that an event which is found soon costs no messages. */
     private long barrier;
 
     /** Whichever of these ends first has it confirmed again. */
@@ -133,6 +138,7 @@ final class LinearizableLookUps implements QueryTransport.Local {
                   // The read from the disk usually ends within milliseconds.
                   waits.add(host.loop().schedule(Timing.BATCH_MICROS, this::confirm));
                 } else if (upToDate || !(answer instanceof Answer.NotFound)) {
+                  stopWaiting();
                   reply.accept(answer);
                 } else {
                   confirm();
