@@ -166,7 +166,7 @@ class NarrowedClockTest {
     assertThat(witnessesOfTheFirst(48, "auto").nodes()).hasSize(7).allMatch(n -> n % 6 == 0);
     assertThat(witnessesOfTheFirst(400, "auto").faults()).isEqualTo(6);
     assertThat(witnessesOfTheFirst(400, "auto").nodes()).hasSize(66).allMatch(n -> n % 6 == 0);
-    assertThat(witnessesOfTheFirst(1000, "auto").nodes()).hasSize(96);
+    assertThat(witnessesOfTheFirst(1000, "auto").nodes()).hasSize(128);
     // Its one neighbour, and one node from each of the two nearest regions.
     assertThat(witnessesOfTheFirst(12, "auto").nodes()).containsExactly(6, 1, 2);
   }
