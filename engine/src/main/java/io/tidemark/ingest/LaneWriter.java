@@ -161,7 +161,10 @@ final class LaneWriter {
             : FrontierSteps.commonAfter(host.layout(), reached);
     stepAtMicros = moving ? now + next - wanted : Micros.NEVER;
     slotAtMicros =
-        now + (wanted > promised ? FrontierSteps.slotAfter(host.layout(), wanted) - wanted : settings.paced(FrontierSteps.SLOT_MICROS));
+        now
+            + (wanted > promised
+                ? FrontierSteps.slotAfter(host.layout(), wanted) - wanted
+                : settings.paced(FrontierSteps.SLOT_MICROS));
     alarm.ringBy(Math.min(stepAtMicros, now + settings.paced(Timing.HEARTBEAT_MICROS)));
   }
 

@@ -38,7 +38,10 @@ public final class SilenceLimit {
     nextGapMicros = sinceExpectedMicros < nextGapMicros ? nextGapMicros : Micros.NEVER;
   }
 
-  /** Notes that a message is due within that time of the last, whatever the usual gap. Others that come sooner do not stand for it. */
+  /**
+   * Notes that a message is due within that time of the last, whatever the usual gap. Others that
+   * come sooner do not stand for it.
+   */
   public void expectWithin(long micros) {
     nextGapMicros = micros;
     sinceExpectedMicros = 0;
@@ -48,6 +51,8 @@ public final class SilenceLimit {
    * The limit as of now, which is {@code extendedMicros} for a sender that has lately been late.
    */
   public long micros(long nowMicros, long extendedMicros) {
-    return nowMicros < extendedUntilMicros ? extendedMicros : Math.min(usualGapMicros, nextGapMicros) + SLACK_MICROS;
+    return nowMicros < extendedUntilMicros
+        ? extendedMicros
+        : Math.min(usualGapMicros, nextGapMicros) + SLACK_MICROS;
   }
 }

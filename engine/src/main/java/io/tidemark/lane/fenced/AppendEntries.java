@@ -52,7 +52,8 @@ record AppendEntries(
       terms[i] = Terms.read(in);
       entries.add(entry(in));
     }
-    return new AppendEntries(term, committed, synced, installed, syncWithinMicros, after, skipTo, terms, entries);
+    return new AppendEntries(
+        term, committed, synced, installed, syncWithinMicros, after, skipTo, terms, entries);
   }
 
   /** The message that begins with {@code out}. It shares the entries' bytes. */

@@ -1,16 +1,16 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.lane.FrontierSteps;
-import io.tidemark.time.Micros;
-import io.tidemark.time.Loop;
-import io.tidemark.time.Alarm;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Tuning;
+import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.SkipPoint;
+import io.tidemark.time.Alarm;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -135,7 +135,8 @@ final class FollowerReplicator {
   /**
    * Says how soon receipts need this follower.
    *
-   * @param spareMicros how much sooner it answers than they need, or {@code NEVER} if they do without it
+   * @param spareMicros how much sooner it answers than they need, or {@code NEVER} if they do
+   *     without it
    */
   void setSpareTime(long spareMicros) {
     this.spareMicros = spareMicros;
@@ -190,7 +191,9 @@ final class FollowerReplicator {
     while (!inFlight.isEmpty() && inFlight.peek().upTo() <= synced()) {
       Sent answered = inFlight.remove();
       inFlightBytes -= answered.bytes();
-      long tookMicros = LaneReplica.withoutWait(clock.nowMicros() - answered.atMicros(), answered.syncWithinMicros(), answerMicros);
+      long tookMicros =
+          LaneReplica.withoutWait(
+              clock.nowMicros() - answered.atMicros(), answered.syncWithinMicros(), answerMicros);
       // It rises slowly, so that one late answer makes no other follower wait.
       answerMicros = Math.min(tookMicros, answerMicros + (tookMicros - answerMicros) / 8);
     }
@@ -298,7 +301,8 @@ final class FollowerReplicator {
     sent = after + entries.size();
     sentAtMicros = clock.nowMicros();
     if (!entries.isEmpty()) {
-      inFlight.add(new Sent(sent, append.entryBytes() + MESSAGE_BYTES, sentAtMicros, syncWithinMicros));
+      inFlight.add(
+          new Sent(sent, append.entryBytes() + MESSAGE_BYTES, sentAtMicros, syncWithinMicros));
       inFlightBytes += inFlight.getLast().bytes();
     }
     peer.send(append);

@@ -73,7 +73,10 @@ final class HolderReporter {
 
   /** Ticks are not exact, so each period is taken to the nearest. */
   void tick() {
-    boolean calm = announced.isCaughtUp() && !announced.is(HolderReport.LEADERLESS) && replica.log.termAt(replica.log.committed()) == announced.term();
+    boolean calm =
+        announced.isCaughtUp()
+            && !announced.is(HolderReport.LEADERLESS)
+            && replica.log.termAt(replica.log.committed()) == announced.term();
     for (LanePeer peer : holders.peers()) {
       long sinceMicros = peer.sinceOwnReportMicros() + Timing.TICK_MICROS / 2;
       if (sinceMicros >= PERIOD_MICROS

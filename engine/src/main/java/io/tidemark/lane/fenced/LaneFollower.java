@@ -98,14 +98,17 @@ final class LaneFollower extends LaneRole {
     replica.accept(append);
     long after = replica.frontier();
     if (!append.entries().isEmpty() && !replica.hasGap()) {
-      notices.noteEntries(replica.state().matched(), before, append.entries().get(append.entries().size() - 1));
+      notices.noteEntries(
+          replica.state().matched(), before, append.entries().get(append.entries().size() - 1));
     }
     timeouts.heardLeader(leader.node);
     if (after > before && after < Micros.NEVER) {
       // A frontier that moves keeps pace with real time, and the leader appends as it ends a
       // window.
       long aheadMicros = FrontierSteps.nextAwaitedMicros(host.layout(), after) - after;
-      timeouts.expectEntriesIn(FrontierSteps.nextMessageMicros(host.layout(), before, after), aheadMicros / host.layout().settings().pace());
+      timeouts.expectEntriesIn(
+          FrontierSteps.nextMessageMicros(host.layout(), before, after),
+          aheadMicros / host.layout().settings().pace());
     }
     takeOverAtMicros = timeouts.leaderDeadlineMicros();
     leaderlessAtMicros =

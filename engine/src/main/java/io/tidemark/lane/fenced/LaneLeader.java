@@ -8,7 +8,6 @@ import io.tidemark.host.Milestone;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.time.Micros;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -31,13 +31,17 @@ final class SpareTime {
 
   /** Tells each replicator what it has to spare, which is nothing unless {@code mayWait}. */
   void share(
-      boolean mayWait, LaneConfiguration configuration, Collection<FollowerReplicator> replicators) {
+      boolean mayWait,
+      LaneConfiguration configuration,
+      Collection<FollowerReplicator> replicators) {
     List<FollowerReplicator> nearestFirst = new ArrayList<>(replicators);
     nearestFirst.sort(Comparator.comparingLong(replicator -> replicator.peer.roundTripMicros()));
     List<FollowerReplicator> punctual = new ArrayList<>(nearestFirst);
-    punctual.removeIf(one -> !mayWait || !configuration.hasVoter(one.peer.node) || !one.isPunctual());
+    punctual.removeIf(
+        one -> !mayWait || !configuration.hasVoter(one.peer.node) || !one.isPunctual());
     int needed = configuration.holders().size() / 2;
-    commitMicros = needed == 0 || punctual.size() < needed ? 0 : punctual.get(needed - 1).answerMicros();
+    commitMicros =
+        needed == 0 || punctual.size() < needed ? 0 : punctual.get(needed - 1).answerMicros();
     int ahead = 0;
     for (FollowerReplicator replicator : nearestFirst) {
       replicator.setSpareTime(
@@ -54,6 +58,7 @@ final class SpareTime {
 
   /** A write may have to wait for another that has just begun, so its time counts twice. */
   private long spareMicros(long takesMicros) {
-    return Math.max(0, commitMicros - takesMicros - Math.max(MARGIN_MICROS, replica.syncTimeMicros()));
+    return Math.max(
+        0, commitMicros - takesMicros - Math.max(MARGIN_MICROS, replica.syncTimeMicros()));
   }
 }

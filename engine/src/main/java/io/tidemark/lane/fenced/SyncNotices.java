@@ -1,11 +1,11 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.lane.LaneEntry;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.FrontierSteps;
+import io.tidemark.lane.LaneEntry;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;

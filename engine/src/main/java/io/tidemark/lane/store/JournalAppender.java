@@ -1,10 +1,10 @@
 package io.tidemark.lane.store;
 
-import io.tidemark.time.Micros;
-import io.tidemark.time.Alarm;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Worker;
+import io.tidemark.time.Alarm;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.Slices;
 import java.io.IOException;
 import java.util.ArrayDeque;

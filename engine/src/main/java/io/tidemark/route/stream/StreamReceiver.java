@@ -1,10 +1,10 @@
 package io.tidemark.route.stream;
 
-import io.tidemark.lane.FrontierSteps;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.time.Micros;
 import io.tidemark.time.SilenceLimit;
@@ -176,7 +176,9 @@ final class StreamReceiver {
         Math.min(now - sentAtMicros, quickestMicros + Math.max(0, now - heardAtMicros) / 1_000);
     if (expected > 1) {
       silenceLimit.heard(now, now - freshAtMicros);
-      silenceLimit.expectWithin(FrontierSteps.nextMessageMicros(host.layout(), mark.frontier().micros(), newer.frontier().micros()));
+      silenceLimit.expectWithin(
+          FrontierSteps.nextMessageMicros(
+              host.layout(), mark.frontier().micros(), newer.frontier().micros()));
     }
     if (expected > 1 && newer.current() && server != host.self()) {
       consumer.streams.noteArrival(now - sentAtMicros - quickestMicros);

@@ -1,8 +1,8 @@
 package io.tidemark.server.runtime;
 
-import io.tidemark.host.Timing;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import java.util.Set;
@@ -45,7 +45,9 @@ public final class NettyLoop implements Loop {
     return () -> timer.cancel(false);
   }
 
-  /** A period of whole ticks ends at the nearest tick, so that one wake-up serves all such tasks. */
+  /**
+   * A period of whole ticks ends at the nearest tick, so that one wake-up serves all such tasks.
+   */
   @Override
   public long pauseMicros(long periodMicros) {
     long tick = Timing.TICK_MICROS;
