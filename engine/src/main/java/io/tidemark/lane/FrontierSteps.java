@@ -78,7 +78,12 @@ public final class FrontierSteps {
 
   /** How much longer than usual an idle node's streams may be silent. 0 on a small grid. */
   public static long restMicros(Layout layout) {
-    return Timing.HEARTBEAT_MICROS * Math.min(2, layout.gridSpan() / WIDE_GRID_SPAN);
+    return Timing.HEARTBEAT_MICROS * width(layout);
+  }
+
+  /** 0 for a small grid, 1 from about 40 nodes, and 2 from about 170. */
+  private static int width(Layout layout) {
+    return Math.min(2, layout.gridSpan() / WIDE_GRID_SPAN);
   }
 
   /** The first slot that is later than a frontier. Every step is one. */
@@ -90,7 +95,7 @@ public final class FrontierSteps {
   /** The first step that is later than a frontier. */
   public static long after(Layout layout, long frontier) {
     // The nodes of a small grid have few witnesses, so pairs often wait beyond the early steps.
-    return layout.gridSpan() < WIDE_GRID_SPAN
+    return width(layout) == 0
         ? next(layout, frontier, Timing.BATCH_MICROS / 2, SLOT_MICROS)
         : next(layout, frontier, 2 * Timing.BATCH_MICROS, 2 * SLOT_MICROS);
   }
@@ -187,6 +192,7 @@ public final class FrontierSteps {
     }
     long ahead = nextAwaitedMicros(layout, toMicros) - toMicros;
     long micros = ahead > 0 ? ahead : toMicros - fromMicros;
-    return Math.max(SLOT_MICROS, micros / layout.settings().pace());
+    // A wider grid has more senders that may be late by chance.
+    return Math.max(Timing.BATCH_MICROS * (1 + width(layout)), micros / layout.settings().pace());
   }
 }

@@ -62,7 +62,7 @@ final class ReadIndex {
   private void ask() {
     askedAtMicros = host.loop().nowMicros();
     run = run == 0 ? host.random().nextLong() | 1 : run;
-    boolean knowsLeader = leader != UNKNOWN && lane.term() == leadersTerm && !lane.lags();
+    boolean knowsLeader = leader != UNKNOWN && lane.term() == leadersTerm;
     for (int holder : knowsLeader ? new int[] {leader} : lane.holders()) {
       // After a crash, the lane may name nodes that the layout does not yet have.
       if (host.layout().isMember(holder)) {
