@@ -75,11 +75,6 @@ final class LaneLeader extends LaneRole {
     return lane.become(new LaneFollower(lane, term, abstainMicros));
   }
 
-  /** Another role takes over. */
-  void close() {
-    replicators.values().forEach(FollowerReplicator::close);
-  }
-
   void append(LaneEntry entry) {
     Settings settings = host.layout().settings();
     long before = replica.frontier();
@@ -354,18 +349,16 @@ final class LaneLeader extends LaneRole {
 
   private void updateReplicators() {
     LaneConfiguration configuration = holders.configuration();
-    for (int node : List.copyOf(replicators.keySet())) {
-      if (!configuration.hasVoter(node) && !learners.contains(node)) {
-        requireNonNull(replicators.remove(node)).close();
-      }
-    }
+    replicators
+        .keySet()
+        .removeIf(node -> !configuration.hasVoter(node) && !learners.contains(node));
     holders.otherVoters().forEach(this::openReplicator);
     learners.forEach(node -> openReplicator(holders.peer(node)));
   }
 
   private void openReplicator(LanePeer peer) {
     replicators.computeIfAbsent(
-        peer.node, node -> new FollowerReplicator(peer, replica, clock, host));
+        peer.node, node -> new FollowerReplicator(peer, replica, clock, host.tuning()));
   }
 
   private long syncedOn(int node) {
