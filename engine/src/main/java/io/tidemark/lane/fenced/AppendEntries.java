@@ -30,6 +30,9 @@ record AppendEntries(
     Optional<SkipPoint> skipTo,
     long[] terms,
     List<LaneEntry> entries) {
+  /** Another lane's sync usually comes within this time. Provisional results wait for it. */
+  static final int MAX_SYNC_WAIT_MICROS = (int) (2 * FrontierSteps.SLOT_MICROS / 3);
+
   private static final int MIN_VIEW_BYTES = 2 << 10;
 
   static AppendEntries read(WireReader in) {
@@ -37,7 +40,7 @@ record AppendEntries(
     long committed = LogPosition.natural(in);
     long synced = LogPosition.natural(in);
     long installed = LogPosition.natural(in);
-    long syncWithinMicros = in.below((int) EntryUrgency.MAX_WAIT_MICROS + 1);
+    long syncWithinMicros = in.below(MAX_SYNC_WAIT_MICROS + 1);
     LogPosition after = LogPosition.read(in);
     Optional<SkipPoint> skipTo = in.bool() ? Optional.of(SkipPoint.read(in)) : Optional.empty();
     if (skipTo.filter(point -> point.number() != after.number()).isPresent()) {

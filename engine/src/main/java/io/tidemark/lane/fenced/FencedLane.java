@@ -572,6 +572,9 @@ final class FencedLane implements Lane {
   }
 
   <R extends LaneRole> R become(R next) {
+    if (role instanceof LaneLeader leader) {
+      leader.close();
+    }
     role = next;
     return next;
   }

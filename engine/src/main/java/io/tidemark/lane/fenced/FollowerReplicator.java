@@ -20,7 +20,7 @@ import java.util.Optional;
 /**
  * Streams the leader's log to one follower, without waiting for answers, up to a window of bytes. A
  * follower that no receipt waits for is sent its entries in batches, which saves it messages and
- * syncs.
+ * syncs. So is one that is much nearer than another that they wait for, while no final is near.
  */
 final class FollowerReplicator {
   /** Counted for each message, so that small ones fill the window too. */
@@ -42,6 +42,8 @@ final class FollowerReplicator {
   private final LaneLog log;
   private final AwakeClock clock;
   private final Tuning tuning;
+  private final Loop loop;
+  private final Alarm alarm;
   private final long term;
   private final long openedAtMicros;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
@@ -56,6 +58,8 @@ final class FollowerReplicator {
   private long released;
 
   private int batchBytes;
+  private long batchBeganAtMicros = Micros.NEVER;
+  private boolean quiet;
 
   /** The committed entry that the follower was last told to skip to. */
   private Optional<SkipPoint> skipTo = Optional.empty();
@@ -66,9 +70,11 @@ final class FollowerReplicator {
   private long awaited;
   private long awaitedSinceMicros;
 
-  FollowerReplicator(LanePeer peer, LaneReplica replica, AwakeClock clock, Tuning tuning) {
+  FollowerReplicator(LanePeer peer, LaneReplica replica, AwakeClock clock, Host host) {
 
-    this.tuning = tuning;
+    tuning = host.tuning();
+    loop = host.loop();
+    alarm = new Alarm(loop, this::release);
     this.peer = peer;
     this.replica = replica;
     this.log = replica.log;
@@ -118,7 +124,7 @@ final class FollowerReplicator {
   boolean isPunctual() {
     long limitMicros = peer.roundTripMicros() + 2 * replica.syncTimeMicros() + Timing.BATCH_MICROS;
     return peer.current().isCaughtUp()
-        && (inFlight.isEmpty() || clock.nowMicros() - inFlight.peek().atMicros() < limitMicros + inFlight.peek().syncWithinMicros());
+        && (inFlight.isEmpty() || clock.nowMicros() - inFlight.peek().atMicros() < limitMicros);
   }
 
   /** How long it usually takes to acknowledge entries, or 0 if it has not yet done so. */
@@ -134,32 +140,51 @@ final class FollowerReplicator {
    */
   void setSpareTime(long spareMicros) {
     this.spareMicros = spareMicros;
-    releaseAfter(Timing.HEARTBEAT_MICROS);
+    if (spareLeftMicros() <= 0 || clock.nowMicros() - sentAtMicros >= Timing.HEARTBEAT_MICROS) {
+      release();
+    } else if (spareMicros < Micros.NEVER && released < log.last()) {
+      alarm.ringBy(loop.nowMicros() + spareLeftMicros());
+    }
   }
 
-  /** The leader has appended that entry. At a step, a batch waits for the leader's notice. */
+  /** The leader has appended that entry. */
   void onAppend(LaneEntry entry, EntryUrgency urgency) {
     batchBytes += entry.sizeBytes();
-    syncWithinMicros = urgency.syncWithinMicros(spareMicros);
-    if (urgency.finalsWait()) {
+    batchBeganAtMicros = Math.min(batchBeganAtMicros, clock.nowMicros());
+    quiet = urgency.quiet();
+    if (urgency.finalsWait() || batchBytes >= BATCH_BYTES) {
       release();
+    } else if (spareMicros == Micros.NEVER) {
+      // At a step, the batch goes with the leader's notice.
+      long mostMicros = urgency.feedsWait() ? Timing.HEARTBEAT_MICROS : BATCH_MICROS;
+      if (clock.nowMicros() - sentAtMicros >= mostMicros) {
+        release();
+      }
+    } else if (quiet && !urgency.feedsWait() && spareLeftMicros() > FrontierSteps.SLOT_MICROS) {
+      alarm.ringBy(loop.nowMicros() + spareLeftMicros());
     } else {
-      releaseAfter(urgency.feedsWait() ? Timing.HEARTBEAT_MICROS : BATCH_MICROS);
+      release();
     }
   }
 
-  private void releaseAfter(long micros) {
-    if (spareMicros < Micros.NEVER
-        || batchBytes >= BATCH_BYTES
-        || clock.nowMicros() - sentAtMicros >= micros) {
-      release();
-    }
+  private long spareLeftMicros() {
+    return spareMicros - Math.max(0, clock.nowMicros() - batchBeganAtMicros);
   }
 
   private void release() {
+    alarm.cancel();
+    syncWithinMicros =
+        quiet ? Math.max(0, Math.min(AppendEntries.MAX_SYNC_WAIT_MICROS, spareLeftMicros())) : 0;
     released = log.last();
     batchBytes = 0;
+    batchBeganAtMicros = Micros.NEVER;
     pump();
+    syncWithinMicros = 0;
+  }
+
+  /** No batch is sent from now on. */
+  void close() {
+    alarm.cancel();
   }
 
   void onReport(HolderReport report) {

@@ -75,6 +75,11 @@ final class LaneLeader extends LaneRole {
     return lane.become(new LaneFollower(lane, term, abstainMicros));
   }
 
+  /** Another role takes over. */
+  void close() {
+    replicators.values().forEach(FollowerReplicator::close);
+  }
+
   void append(LaneEntry entry) {
     Settings settings = host.layout().settings();
     long before = replica.frontier();
@@ -349,16 +354,18 @@ final class LaneLeader extends LaneRole {
 
   private void updateReplicators() {
     LaneConfiguration configuration = holders.configuration();
-    replicators
-        .keySet()
-        .removeIf(node -> !configuration.hasVoter(node) && !learners.contains(node));
+    for (int node : List.copyOf(replicators.keySet())) {
+      if (!configuration.hasVoter(node) && !learners.contains(node)) {
+        requireNonNull(replicators.remove(node)).close();
+      }
+    }
     holders.otherVoters().forEach(this::openReplicator);
     learners.forEach(node -> openReplicator(holders.peer(node)));
   }
 
   private void openReplicator(LanePeer peer) {
     replicators.computeIfAbsent(
-        peer.node, node -> new FollowerReplicator(peer, replica, clock, host.tuning()));
+        peer.node, node -> new FollowerReplicator(peer, replica, clock, host));
   }
 
   private long syncedOn(int node) {

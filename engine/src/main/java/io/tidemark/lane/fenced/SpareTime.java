@@ -52,7 +52,8 @@ final class SpareTime {
 
   /** How long the leader's own write of such an entry may be put off. */
   long ownSyncWithinMicros(EntryUrgency urgency) {
-    return urgency.syncWithinMicros(spareMicros(replica.syncTimeMicros()));
+    long micros = urgency.quiet() ? spareMicros(replica.syncTimeMicros()) : 0;
+    return urgency.feedsWait() ? Math.min(micros, AppendEntries.MAX_SYNC_WAIT_MICROS / 2) : micros;
   }
 
   /** A write may have to wait for another that has just begun, so its time counts twice. */
