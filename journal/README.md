@@ -18,6 +18,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [gossip-shape.md](gossip-shape.md) | How do frontiers reach every owner without n x n messages? |
 | [distance.md](distance.md) | How is the way from a window's end to a subscriber kept short, also when packets are lost? |
 | [placement.md](placement.md) | Where do holders, owners and relays go, so that two failures stop nothing and finals come sooner? |
+| [idle-work.md](idle-work.md) | What does a lightly loaded node leave out or share between windows' ends? |
 | [frontier-steps.md](frontier-steps.md) | Why do batches end when the frontier passes a step, and not on a timer? |
 | [the-usual-window.md](the-usual-window.md) | Why did an absent node delay every window's pairs, and what else makes the usual window shorter? |
 | [replication-library.md](replication-library.md) | Which consensus library, and what did it take to use it? |

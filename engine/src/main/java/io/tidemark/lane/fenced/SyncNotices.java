@@ -52,7 +52,9 @@ final class SyncNotices {
     boolean finalsWait =
         feedsWait && FrontierSteps.nextAwaitedMicros(layout, fromMicros) <= entry.frontier();
     if (feedsWait) {
-      due.add(new Due(number, finalsWait, FrontierSteps.isExpedited(layout, fromMicros, entry.frontier())));
+      due.add(
+          new Due(
+              number, finalsWait, FrontierSteps.isExpedited(layout, fromMicros, entry.frontier())));
     }
     grewAtMicros = clock.nowMicros();
     return new EntryUrgency(feedsWait, finalsWait, quiet);

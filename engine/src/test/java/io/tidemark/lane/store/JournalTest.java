@@ -26,6 +26,8 @@ import io.tidemark.lane.LaneEntry;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.Format;
 import java.io.IOException;
@@ -72,6 +74,34 @@ class JournalTest {
           return opened::receive;
         });
     return booted;
+  }
+
+  @Test
+  void aWriteThatMayWaitGoesWithAnotherOrAtItsOwnTime() {
+    fill(1);
+    List<String> synced = new ArrayList<>();
+    Loop loop = world.machine(0).host().loop();
+    loop.execute(
+        () -> {
+          log().append(log().termAt(1), entry(2));
+          journals[0].syncWithin(60 * Micros.MILLI, () -> synced.add("patient"));
+        });
+    world.runFor(20 * Micros.MILLI);
+    assertThat(synced).isEmpty();
+
+    loop.execute(() -> journals[0].sync(() -> synced.add("urgent")));
+    world.runFor(20 * Micros.MILLI);
+    assertThat(synced).containsExactly("patient", "urgent");
+
+    loop.execute(
+        () -> {
+          log().append(log().termAt(1), entry(3));
+          journals[0].syncWithin(30 * Micros.MILLI, () -> synced.add("alone"));
+        });
+    world.runFor(25 * Micros.MILLI);
+    assertThat(synced).hasSize(2);
+    world.runFor(25 * Micros.MILLI);
+    assertThat(synced).endsWith("alone");
   }
 
   @Test

@@ -50,10 +50,15 @@ public final class NettyLoop implements Loop {
    */
   @Override
   public long pauseMicros(long periodMicros) {
-    long tick = Timing.TICK_MICROS;
-    return periodMicros % tick != 0
-        ? periodMicros
-        : periodMicros + tick / 2 - Math.floorMod(nowMicros() - FIRST_TICK_MICROS + tick / 2, tick);
+    long now = nowMicros();
+    return periodMicros % Timing.TICK_MICROS == 0
+        ? nearestTickMicros(now + periodMicros) - now
+        : periodMicros;
+  }
+
+  static long nearestTickMicros(long timeMicros) {
+    long later = timeMicros + Timing.TICK_MICROS / 2;
+    return later - Math.floorMod(later - FIRST_TICK_MICROS, Timing.TICK_MICROS);
   }
 
   /** Drops every task from now on. The thread goes on, for other nodes of the process. */
