@@ -75,3 +75,6 @@ A home that restarts before its lane has begun still asks every member, and so d
 **Wrong guess.** The first version left 1,015,000 sessions on the heap all the same. A node that waited for `found` had been asking everybody, though none of its messages were let out.
 
 **What is left.** After every start a node learns who holds each lane, at 11 lanes a second, and is not whole before. That is the same rate at any size, and no final waits for it.
+
+**Result.** The run at 1,000 nodes ends in 7 CPU minutes and 8 GB, with the simulator's light load capped at 20,000 events a second in all. Its totals took 187 ms, against 168 at 400 nodes.
+Of a node's 96 witnesses 16 may be wrong, so stamps were 62 ms wide, and not 42. With 128 witnesses, totals take 174 ms against 170.

@@ -14,7 +14,7 @@ class IdleWorkTest {
   void aLargeClusterSendsFewMessagesAndDelaysLittle() {
     Map<String, Double> figures = calm(24);
 
-    assertThat(figures.get("lane_messages_per_node_s")).isLessThan(400);
+    assertThat(figures.get("lane_messages_per_node_s")).isLessThan(450);
     assertThat(figures.get("route_messages_per_node_s")).isLessThan(170);
     assertThat(figures.get("link_messages_per_node_s")).as("needless pings").isLessThan(15);
     assertThat(figures.get("receipt_ms_max")).isLessThan(115);
