@@ -136,7 +136,7 @@ final class HolderDiscovery {
   }
 
   private Stream<Integer> unheardFounders() {
-    if (shared.sawFounding().getAsBoolean()) {
+    if (host.layout().version() == 0 && shared.sawFounding().getAsBoolean()) {
       return holders.usual().stream().filter(node -> !hasAnswered(node));
     }
     return IntStream.of(host.layout().members())
