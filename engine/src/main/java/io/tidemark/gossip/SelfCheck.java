@@ -178,7 +178,9 @@ public final class SelfCheck {
     boolean mayBeLoad =
         symptom != Trouble.DISK_FULL
             && (symptom != Trouble.SLOW_DISK || loop.levelFor(REPORTED_SHARE) > 0);
-    return mayBeLoad && strain.hasHeavyPartitions() ? Trouble.BUSY : symptom;
+    return mayBeLoad && strain.hasHeavyPartitions(impairment == Trouble.BUSY)
+        ? Trouble.BUSY
+        : symptom;
   }
 
   /** It takes less to stay impaired than to become so, or a node at the limit would come and go. */

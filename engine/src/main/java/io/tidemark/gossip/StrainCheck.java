@@ -31,6 +31,9 @@ final class StrainCheck {
   /** A load of so many times the median explains a long wait. */
   private static final int HEAVY_FACTOR = 3;
 
+  /** After a snapshot, an owner has a backlog to compute, and its waits take a while to pass. */
+  private static final long CATCH_UP_MICROS = 2 * Timing.GIVE_UP_MICROS;
+
   private final Host host;
   private final FailureDetector detector;
   private final UsualWait writes = new UsualWait();
@@ -39,6 +42,8 @@ final class StrainCheck {
   private long roundAtMicros;
   private long waitingSinceMicros = Micros.NEVER;
   private long maintainedAtMicros = Micros.BEGINNING;
+  private long snapshotBytes;
+  private long copiedAtMicros = Micros.BEGINNING;
   private Strain own = Strain.NONE;
 
   /** A rate that rises quickly and falls slowly, since a node suffers on after a flood. */
@@ -82,10 +87,7 @@ final class StrainCheck {
       return;
     }
     roundAtMicros = nowMicros;
-    if (host.layout().movingFrom().isPresent()) {
-      maintainedAtMicros = nowMicros;
-    }
-    maintainedAtMicros = Math.max(maintainedAtMicros, detector.lastPlannedStopMicros());
+    noteUnusualWork(nowMicros);
     writes.endRound();
     detector.arrivals().endRound();
     int wait = waitMillis();
@@ -97,6 +99,16 @@ final class StrainCheck {
             wait * PROMPT_FACTOR <= SLUGGISH_MILLIS ? 0 : wait,
             ownerLoad.after(elapsedMicros),
             laneLoad.after(elapsedMicros));
+  }
+
+  private void noteUnusualWork(long nowMicros) {
+    if (host.layout().movingFrom().isPresent()) {
+      maintainedAtMicros = nowMicros;
+    }
+    maintainedAtMicros = Math.max(maintainedAtMicros, detector.lastPlannedStopMicros());
+    long copiedBytes = host.counters().get(Counter.SNAPSHOT_BYTES_COPIED);
+    copiedAtMicros = copiedBytes > snapshotBytes ? nowMicros : copiedAtMicros;
+    snapshotBytes = copiedBytes;
   }
 
   int waitMillis() {
@@ -119,13 +131,14 @@ final class StrainCheck {
 
   /**
    * Whether two thirds of its neighbours are known to be prompt, and it is among the worst of the
-   * rest. A flooded lane is no reason, since that would do the same to its next holders.
+   * rest. A flooded lane or a catch-up is no reason, since that would do the same to the next node.
    */
   boolean isSluggish() {
     return own.waitMillis() >= SLUGGISH_MILLIS
         && neighbours().filter(node -> isOut(node) || goesFirst(node)).count() < spares()
         && 3 * neighbours().filter(this::isPrompt).count() >= 2 * neighbours().count()
-        && !hasHeavyLanes();
+        && !hasHeavyLanes()
+        && roundAtMicros - copiedAtMicros > host.layout().settings().paced(CATCH_UP_MICROS);
   }
 
   /** It takes less to stay out than to step aside, or a node at the limit would come and go. */
@@ -135,12 +148,14 @@ final class StrainCheck {
         && own.waitMillis() > 2 * median(neighbours(), Strain::waitMillis);
   }
 
-  boolean hasHeavyPartitions() {
+  /** Each change of this answer starts or stops stand-ins, so it takes less to stay heavy. */
+  boolean hasHeavyPartitions(boolean hadThem) {
     Layout layout = host.layout();
     IntStream owners =
         IntStream.of(layout.members())
             .filter(node -> node != host.self() && layout.partitionsOf(node).length > 0);
-    return own.ownerLoad() >= HEAVY_FACTOR * (median(owners, Strain::ownerLoad) + 1L);
+    return own.ownerLoad()
+        >= (hadThem ? 1 : HEAVY_FACTOR) * (median(owners, Strain::ownerLoad) + 1L);
   }
 
   private boolean hasHeavyLanes() {

@@ -99,6 +99,17 @@ class SluggishNodesTest {
     assertThat(impairments()).isZero();
   }
 
+  @Test
+  void aNodeThatHasJustCopiedASnapshotGetsTimeToCatchUp() {
+    world.machine(VICTIM).host().counters().add(Counter.SNAPSHOT_BYTES_COPIED, 1);
+    slowDown(VICTIM);
+    world.runFor(18 * SECOND);
+    assertThat(impairments()).isZero();
+
+    world.runFor(7 * SECOND);
+    assertThat(impairments()).isOne();
+  }
+
   /** Each has its own period, or they would always wake together. */
   private Cancellable slowDown(int node) {
     return world.machine(node).starve(30 * MILLI + node * MILLI / 3, 3 * MILLI);
