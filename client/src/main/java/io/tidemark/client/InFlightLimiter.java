@@ -6,6 +6,7 @@ import io.tidemark.time.Alarm;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -37,6 +38,9 @@ final class InFlightLimiter {
   /** How long a node is left alone after it has let a batch down. */
   private static final long REST_MICROS = 30 * Micros.MILLI;
 
+  /** While a node refuses as overloaded, its rest doubles up to so many times that. */
+  private static final double MAX_BACKOFF = 16;
+
   /** If a batch was saved this recently, the cluster works and is only too slow. */
   private static final long RECENTLY_MICROS = 2 * Micros.SECOND;
 
@@ -52,10 +56,18 @@ final class InFlightLimiter {
   private long[] limit = {};
   private long[] owed = {};
   private long[] cutAt = {};
+
+  /** How many times the usual rest each node gets. Its least limit shrinks to match. */
+  private double[] backoff = {};
+
   private int[] targets;
   private final Queue<NodeLimit> line =
       new PriorityQueue<>(
           Comparator.comparingLong(NodeLimit::deadlineMicros).thenComparing(NodeLimit::order));
+
+  /** The nodes that have saved something since their last cut. */
+  private final BitSet hasSaved = new BitSet();
+
   private long joined;
   private long savedAtMicros = Micros.BEGINNING;
   private Receipt.Refused lastRefusal = OVERLOADED;
@@ -74,12 +86,15 @@ final class InFlightLimiter {
     limit = Arrays.copyOf(limit, size);
     owed = Arrays.copyOf(owed, size);
     cutAt = Arrays.copyOf(cutAt, size);
+    backoff = Arrays.copyOf(backoff, size);
+    Arrays.fill(backoff, known, size, 1);
     Arrays.fill(limit, known, size, MAX_BYTES);
     Arrays.fill(cutAt, known, size, Micros.BEGINNING);
   }
 
   boolean hasRoom(int node) {
-    return owed[node] < limit[node] && loop.nowMicros() >= cutAt[node] + REST_MICROS;
+    return owed[node] < limit[node]
+        && loop.nowMicros() >= cutAt[node] + (long) (backoff[node] * REST_MICROS);
   }
 
   /** Gives the waiter its turn, at once if it can. */
@@ -106,6 +121,7 @@ final class InFlightLimiter {
 
   void saved(int node, int bytes) {
     limit[node] = Math.min(MAX_BYTES, limit[node] + bytes / 2);
+    hasSaved.set(node);
     savedAtMicros = loop.nowMicros();
   }
 
@@ -113,7 +129,14 @@ final class InFlightLimiter {
   void failed(int node, long sentAtMicros, Receipt.Refused why) {
     lastRefusal = why;
     if (sentAtMicros > cutAt[node]) {
-      limit[node] = Math.max(MIN_BYTES, Math.min(limit[node], owed[node]) / 2);
+      double factor = hasSaved.get(node) ? 0.5 : 2;
+      backoff[node] =
+          why.refusal() == Refusal.OVERLOADED
+              ? Math.max(1, Math.min(MAX_BACKOFF, factor * backoff[node]))
+              : 1;
+      hasSaved.clear(node);
+      limit[node] =
+          Math.max((long) (MIN_BYTES / backoff[node]), Math.min(limit[node], owed[node]) / 2);
       cutAt[node] = loop.nowMicros();
     }
   }

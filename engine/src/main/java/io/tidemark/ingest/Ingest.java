@@ -16,6 +16,8 @@ import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.PacedHost;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.fenced.FencedLanes;
@@ -61,11 +63,14 @@ public final class Ingest {
   private static final Receipt.Refused SHUTTING_DOWN =
       new Receipt.Refused(Refusal.UNAVAILABLE, "This node is shutting down. Send to another node.");
 
+  private static final Congestion LANE_BACKED_UP =
+      new Congestion("The lane's disks or links can't keep up", 2 * Timing.QUEUE_MICROS);
+
   private final Host host;
   private final Clock clock;
   private final FencedLanes lanes;
   private final Lane home;
-  private final BooleanSupplier ownersOverloaded;
+  private final Supplier<Congestion> downstream;
   private final Holds holds;
   private final HoldNotices notices;
   private final EntryBuilder entryBuilder;
@@ -84,12 +89,12 @@ public final class Ingest {
       Clock clock,
       FencedLanes lanes,
       EventActivity activity,
-      BooleanSupplier ownersOverloaded) {
+      Supplier<Congestion> downstream) {
     this.host = host;
     this.clock = clock;
     this.lanes = lanes;
     this.home = requireNonNull(lanes.get(host.self()));
-    this.ownersOverloaded = ownersOverloaded;
+    this.downstream = downstream;
     Settings settings = host.layout().settings();
     holds =
         new Holds(host.layout().cluster().name(host.self()), host.loop(), settings.horizonMicros());
@@ -109,7 +114,10 @@ public final class Ingest {
     writer = new LaneWriter(host, clock, activity, home, entryBuilder, this::wantedFrontier);
     throttle =
         new IngestThrottle(
-            host.loop(), host.layout().cluster().size(), host.tuning(), this::congestion);
+            PacedHost.of(host).loop(),
+            host.layout().cluster().size(),
+            host.tuning(),
+            this::congestion);
     lanes.onOpen(
         lane -> {
           if (lane != home) {
@@ -128,6 +136,7 @@ public final class Ingest {
   public int submit(EventBatch events, Consumer<Receipts> done) {
     Clock.Reading now = clock.read();
     Receipt.Refused blocker = blocker(now);
+    throttle.steer();
     if (blocker == null && (isBackedUp() || !throttle.admits(events.sizeBytes()))) {
       // Not judged one by one: a refusal must cost far less than the work that it sheds.
       int count = count(events);
@@ -330,11 +339,8 @@ public final class Ingest {
     return host.layout().state(node).compareTo(MemberState.LEAVING) >= 0;
   }
 
-  private @Nullable String congestion() {
-    if (isBackedUp()) {
-      return "The lane's disks or links can't keep up";
-    }
-    return ownersOverloaded.getAsBoolean() ? "Some keys' owners can't keep up" : null;
+  private Congestion congestion() {
+    return downstream.get().orWorse(isBackedUp() ? LANE_BACKED_UP : Congestion.NONE);
   }
 
   /**

@@ -6,37 +6,42 @@ import io.tidemark.host.Tuning;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the rate at which a node can take events in. There is no limit until the cluster is
- * congested. Then the best guess at what it can take is what it has taken lately: the limit is
- * below that while queues drain, and further and further above it while all is calm. News of
- * congestion comes late, so a door that is only open or shut would let in a flood and then starve.
+ * Finds the rate at which a node can take events in. There is no limit until its events wait for
+ * longer than {@link Timing#QUEUE_MICROS} somewhere. From then on the limit steers that wait
+ * towards this target, at which the cluster is never idle and finals are still quick.
+ *
+ * <p>The best guess at what the cluster can take is what the node has taken lately. The limit is
+ * below that while the wait is too long, and above it while it is too short, both in proportion.
+ * News of a queue comes late, so a door that is only open or shut would let in a flood and then
+ * starve. See journal/overload.md.
  */
 final class IngestThrottle {
   private static final Logger LOG = LoggerFactory.getLogger(IngestThrottle.class);
 
-  /** Two ticks in a row this late are a busy loop. One may be a pause. */
-  private static final long LATE_MICROS = 3 * Timing.BATCH_MICROS;
-
   /** What "lately" means. */
   private static final long MEMORY_MICROS = 2 * Timing.REFRESH_MICROS;
 
-  private static final double WHILE_DRAINING = 0.7;
-  private static final double WHILE_CALM = 1.05;
-
   /**
-   * After this much calm the limit is twice the usual rate, and it is lifted if nobody meets it.
+   * The limit aims to bring the wait to its target in this time. It would swing if that were not
+   * well above the time in which an event reaches its owners, and news of them comes back.
    */
-  private static final long LONG_CALM_MICROS = 3 * MEMORY_MICROS;
+  private static final long CORRECTION_MICROS = 4 * Timing.ROUND_TRIP_MICROS;
 
+  /** The least share of the usual rate that is taken, however long the wait. */
+  private static final double LEAST_SHARE = 0.25;
+
+  /** While nothing waits, the limit's lead over the usual rate doubles in this time. */
+  private static final long DOUBLING_MICROS = 3 * Timing.REFRESH_MICROS;
+
+  private static final long LOG_PERIOD_MICROS = Timing.GIVE_UP_MICROS;
   private static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
   private final Loop loop;
-  private final Supplier<@Nullable String> congestion;
+  private final Supplier<Congestion> congestion;
   private final double floor;
 
   /** In bytes per microsecond, as are the floor and the usual rate. */
@@ -46,34 +51,30 @@ final class IngestThrottle {
   private double allowance;
   private long allowedAtMicros;
   private long admittedBytes;
-  private long tickedAtMicros;
-  private long congestedAtMicros = Micros.BEGINNING;
+  private long steeredAtMicros;
+  private long queuedAtMicros = Micros.BEGINNING;
   private long refusedAtMicros = Micros.BEGINNING;
   private long loggedAtMicros = Micros.BEGINNING;
-  private boolean wasLate;
 
-  /** {@code congestion} gives what is congested beyond this loop, in words, or null. */
-  IngestThrottle(Loop loop, int nodes, Tuning tuning, Supplier<@Nullable String> congestion) {
+  IngestThrottle(Loop loop, int nodes, Tuning tuning, Supplier<Congestion> congestion) {
     this.loop = loop;
     this.congestion = congestion;
     floor =
         (double) tuning.get(SizeLimit.MIN_INTAKE_BYTES_PER_SECOND)
             / Math.min(nodes, 16)
             / Micros.SECOND;
-    tickedAtMicros = loop.nowMicros();
-    allowedAtMicros = tickedAtMicros;
-    loop.every(Timing.HEARTBEAT_MICROS, this::tick);
+    steeredAtMicros = loop.nowMicros();
   }
 
   /** A batch of any size may go into debt, which later ones must wait out. */
   boolean admits(int bytes) {
+    steer();
     if (limit != UNLIMITED) {
       long now = loop.nowMicros();
-      allowance =
-          Math.min(allowance + limit * (now - allowedAtMicros), limit * Timing.HEARTBEAT_MICROS);
+      allowance = Math.min(allowance + limit * (now - allowedAtMicros), mostAllowance());
       allowedAtMicros = now;
       if (allowance < 0) {
-        refusedAtMicros = now;
+        noteRefusal(now);
         return false;
       }
       allowance -= bytes;
@@ -82,35 +83,52 @@ final class IngestThrottle {
     return true;
   }
 
-  private void tick() {
-    long now = loop.nowMicros();
-    long elapsed = Math.max(1, now - tickedAtMicros);
-    boolean late = elapsed > Timing.HEARTBEAT_MICROS + LATE_MICROS;
-    double rate = (double) admittedBytes / elapsed;
-    // Under a limit, a lull says nothing of what the cluster could take.
-    double sample = limit == UNLIMITED ? rate : Math.max(rate, Math.min(limit, usual));
-    usual += (sample - usual) * elapsed / (elapsed + MEMORY_MICROS);
-    String cause = late && wasLate ? "This node is short of processor time" : congestion.get();
-    if (usual > floor && cause != null) {
-      if (now - loggedAtMicros > LONG_CALM_MICROS) {
-        LOG.warn(
-            "{}. Events beyond about {} KB/s are refused as overloaded.",
-            cause,
-            Math.round(usual * 1000));
-        loggedAtMicros = now;
-      }
-      congestedAtMicros = now;
-      limit = Math.max(floor, WHILE_DRAINING * usual);
-    } else if (now - congestedAtMicros > LONG_CALM_MICROS
-        && now - refusedAtMicros > Timing.REFRESH_MICROS) {
-      limit = UNLIMITED;
-      allowance = 0;
-    } else {
-      limit =
-          usual * (WHILE_CALM + Math.pow((double) (now - congestedAtMicros) / LONG_CALM_MICROS, 2));
+  /** A limit starts with all of it, so a brief queue under a steady load refuses nothing. */
+  private double mostAllowance() {
+    return limit * Timing.HEARTBEAT_MICROS;
+  }
+
+  private void noteRefusal(long nowMicros) {
+    refusedAtMicros = nowMicros;
+    if (nowMicros - loggedAtMicros > LOG_PERIOD_MICROS && congestion.get().waitMicros() > 0) {
+      loggedAtMicros = nowMicros;
+      LOG.warn(
+          "{}. Events beyond about {} KB/s are refused as overloaded.",
+          congestion.get().cause(),
+          Math.round(usual * 1000));
     }
+  }
+
+  /** Sets the limit anew. Call it also for a batch that is refused without asking here. */
+  void steer() {
+    long now = loop.nowMicros();
+    long elapsed = now - steeredAtMicros;
+    if (elapsed < Timing.BATCH_MICROS) {
+      return;
+    }
+    usual += (admittedBytes - usual * elapsed) / (elapsed + MEMORY_MICROS);
     admittedBytes = 0;
-    tickedAtMicros = now;
-    wasLate = late;
+    steeredAtMicros = now;
+
+    long waitMicros = congestion.get().waitMicros();
+    queuedAtMicros = waitMicros >= Timing.QUEUE_MICROS / 2 ? now : queuedAtMicros;
+    long calmMicros = now - queuedAtMicros;
+    if (limit == UNLIMITED) {
+      if (waitMicros > Timing.QUEUE_MICROS && usual > floor) {
+        limit = limitFor(waitMicros, calmMicros);
+        allowance = mostAllowance();
+        allowedAtMicros = now;
+      }
+    } else if (calmMicros > MEMORY_MICROS && now - refusedAtMicros > Timing.REFRESH_MICROS) {
+      limit = UNLIMITED;
+    } else {
+      limit = limitFor(waitMicros, calmMicros);
+    }
+  }
+
+  private double limitFor(long waitMicros, long calmMicros) {
+    double share = 1 + (double) (Timing.QUEUE_MICROS - waitMicros) / CORRECTION_MICROS;
+    double probe = 1 + Math.pow((double) calmMicros / DOUBLING_MICROS, 2);
+    return Math.max(floor, Math.max(floor, usual) * Math.max(LEAST_SHARE, share) * probe);
   }
 }

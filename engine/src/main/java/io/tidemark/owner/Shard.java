@@ -43,18 +43,9 @@ final class Shard {
    * @param exactFromMicros the first window that the shard has the events to compute
    */
   record ShardStatus(
-      long workedBeforeMicros,
-      long storedBeforeMicros,
-      long syncedBeforeMicros,
-      long oldestMicros,
-      long exactFromMicros) {
+      long storedBeforeMicros, long syncedBeforeMicros, long oldestMicros, long exactFromMicros) {
     static final ShardStatus NONE =
-        new ShardStatus(
-            Micros.BEGINNING,
-            Micros.BEGINNING,
-            Micros.BEGINNING,
-            Micros.BEGINNING,
-            Micros.BEGINNING);
+        new ShardStatus(Micros.BEGINNING, Micros.BEGINNING, Micros.BEGINNING, Micros.BEGINNING);
   }
 
   /**
@@ -185,10 +176,10 @@ final class Shard {
    * Returns how many it took in full. A snapshot's chunk is one batch, and may be far too large.
    */
   private int take(List<SavedBatch> batches, Open open) {
-    long bytes = 0;
     int taken = 0;
     while (taken < batches.size() && stage == open && hasRoom(open)) {
       arrivals.clear();
+      long bytes = 0;
       while (taken < batches.size() && arrivals.count() < Intake.USUAL_EVENTS) {
         WireReader blocks = begunBatch != null ? begunBatch : batches.get(taken).blocks();
         if (blocks.remaining() > 0) {
@@ -198,8 +189,6 @@ final class Shard {
         bytes += begunBatch == null ? batches.get(taken++).sizeBytes() : 0;
       }
       open.intake().take(arrivals, fedBeforeMicros);
-    }
-    if (bytes > 0) {
       context.host.counters().add(Counter.EVENT_BYTES_COMPUTED, bytes);
       handle.took(bytes);
     }
@@ -240,6 +229,7 @@ final class Shard {
 
   private void tellWhatIsOwed(Open open) {
     handle.owes(open.deduplicator().pendingCheckBytes(), open.evictor().owedBytes());
+    handle.worked(open.finalizer().workedBeforeMicros());
   }
 
   private void report() {
@@ -253,7 +243,6 @@ final class Shard {
     handle.resume();
     handle.reported(
         new ShardStatus(
-            open.finalizer().workedBeforeMicros(),
             state.storedBeforeMicros(),
             open.finalizer().syncedBeforeMicros(),
             state.oldestMicros(),

@@ -60,6 +60,7 @@ final class ShardHandle {
   private volatile long checkBytes;
 
   private volatile long spillBytes;
+  private volatile long workedBeforeMicros = Micros.BEGINNING;
 
   private ShardGroup shardGroup;
   private List<SavedBatch> gathered = new ArrayList<>();
@@ -88,6 +89,10 @@ final class ShardHandle {
   /** From when on the shard needs events. Empty while it reads its archive. */
   OptionalLong openedFrom() {
     return openedFrom;
+  }
+
+  long workedBeforeMicros() {
+    return workedBeforeMicros;
   }
 
   long backlogBytes() {
@@ -299,6 +304,10 @@ final class ShardHandle {
   void owes(long forChecks, long forSpills) {
     checkBytes = forChecks;
     spillBytes = forSpills;
+  }
+
+  void worked(long beforeMicros) {
+    workedBeforeMicros = beforeMicros;
   }
 
   void took(long bytes) {

@@ -8,9 +8,11 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
+import io.tidemark.ingest.Congestion;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.route.stream.StreamCredit;
 import io.tidemark.route.stream.StreamMultiplexer;
 import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.route.stream.StreamSender;
@@ -71,6 +73,7 @@ public final class FeedRouting implements Feeds.Opener {
     this.host = host;
     this.backpressure = new BackpressureSignal(host);
     this.streams = new StreamMultiplexer(host, failureDetector, this::serve);
+    streams.allowFor(() -> congestion().waitMicros());
     this.context =
         new Context(
             host,
@@ -127,12 +130,12 @@ public final class FeedRouting implements Feeds.Opener {
   }
 
   public void receiveBackpressure(int from, WireReader message) {
-    boolean overloaded = message.bool();
+    long waitMicros = StreamCredit.readWait(message);
     PartitionSet partitions = PartitionSet.read(message, host.layout().partitions());
     if (partitions.size() == 0) {
-      backpressure.receive(from, overloaded);
+      backpressure.receive(from, waitMicros);
     } else {
-      context.votes().receive(from, partitions, overloaded);
+      context.votes().receive(from, partitions, waitMicros);
     }
   }
 
@@ -152,9 +155,12 @@ public final class FeedRouting implements Feeds.Opener {
     }
   }
 
-  /** Whether some owners of this node's events can't keep up, so that it should take in less. */
-  public boolean ownersOverloaded() {
-    return backpressure.isWanted();
+  /** How long this node's events wait, at their owners or in the node itself. */
+  public Congestion congestion() {
+    return new Congestion("Some keys' owners can't keep up", backpressure.waitMicros())
+        .orWorse(
+            new Congestion(
+                "This node's processor or link can't keep up", streams.inboundWaitMicros()));
   }
 
   /** The relays share half of the caches. The journal has the other half. */

@@ -97,11 +97,19 @@ final class LaneFeeds {
       laneFeed.pump();
       laneFeed.beat(pumpedAtMicros - BEAT_PERIOD_MICROS);
     }
-    backpressure.pass(lane.id(), laneFeeds.stream().anyMatch(LaneFeed::isOverloaded));
+    passBackpressure();
     if (!laneFeeds.isEmpty()) {
       readIndex.askAgainIfDue();
       alarm.ringBy(pumpedAtMicros + 2 * Timing.HEARTBEAT_MICROS + restMicros);
     }
+  }
+
+  void passBackpressure() {
+    long longest = 0;
+    for (LaneFeed laneFeed : laneFeeds) {
+      longest = Math.max(longest, laneFeed.waitMicros());
+    }
+    backpressure.pass(lane.id(), longest);
   }
 
   /** Whether commits have stopped. A cut-off leader must not pass for a healthy one. */

@@ -5,36 +5,55 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.LongSupplier;
 
 /**
- * Tells overload from a stall or a catch-up: the owner has a queue of work that it has been fed,
- * and is not gaining on the clock.
+ * Measures how long work waits at an owner, from when it is fed until it is done. A frontier that
+ * stands still is no wait, since nothing was fed.
  *
- * <p>New events come before a backlog. After a stall, an owner has as long again to work off what
- * the stall has left, before producers are slowed for its sake.
+ * <p>New events come before a backlog. So a catch-up that gains on the clock reports no wait, and
+ * after a stall an owner has as long again to work off what the stall has left.
  */
 final class OverloadDetector {
 
   /** An owner that works through time this fast will soon be rid of its queue. */
   private static final double GAINING = 1.15;
 
+  /** Only a catch-up gains this much. A queue that back-pressure keeps short can't. */
+  private static final long CATCH_UP_GAIN_MICROS = Timing.REFRESH_MICROS;
+
   /** A catch-up goes in fits and starts, so ground that was gained excuses a pause this long. */
-  private static final long MAX_GAIN_MICROS = 2 * Timing.SILENCE_MICROS;
+  private static final long MAX_PAUSE_MICROS = 2 * Timing.SILENCE_MICROS;
 
   private static final long MAX_EXCUSE_MICROS = 120 * Micros.SECOND;
+
+  /**
+   * An owner that has had little to do has not shown its speed. So the wait that is foreseen for
+   * the newest work is at most so many times what the oldest has waited.
+   */
+  private static final double MAX_FORESIGHT = 2.5;
+
+  /** All that had been fed at some time. */
+  private record Fed(long atMicros, long frontierMicros, long bytes) {}
 
   private final Host host;
   private final LongSupplier workedBefore;
   private final LongSupplier backlogBytes;
+  private final Deque<Fed> unfinished = new ArrayDeque<>();
+  private long fedMicros = Micros.BEGINNING;
+  private long fedBytes;
   private long checkedAtMicros;
   private long doneMicros = Micros.BEGINNING;
+  private long doneBytes;
+  private double usualBytesPerMicro;
   private long gainMicros;
   private long lastFedMicros = Micros.BEGINNING;
   private long stalledMicros;
+  private long fullMicros;
   private long excusedUntilMicros = Micros.BEGINNING;
-  private boolean wasQueued;
-  private boolean overloaded;
+  private long waitMicros;
 
   OverloadDetector(Host host, LongSupplier workedBefore, LongSupplier backlogBytes) {
     this.host = host;
@@ -43,32 +62,70 @@ final class OverloadDetector {
     checkedAtMicros = host.loop().nowMicros();
   }
 
-  boolean isOverloaded(long fedMicros) {
+  /** The owner has been given so many more bytes of events, and then that frontier. */
+  void fed(long bytes, long frontierMicros) {
     long now = host.loop().nowMicros();
-    if (now - checkedAtMicros >= 2 * Timing.HEARTBEAT_MICROS) {
+    boolean isNews = bytes > 0 || frontierMicros > fedMicros;
+    fedBytes += bytes;
+    fedMicros = frontierMicros;
+    // The notes thin out as the wait grows, so an owner that is stuck keeps few.
+    if (isNews
+        && (unfinished.isEmpty()
+            || now - unfinished.getLast().atMicros()
+                > Timing.BATCH_MICROS / 4 + (now - unfinished.getFirst().atMicros()) / 32)) {
+      unfinished.add(new Fed(now, fedMicros, fedBytes));
+    }
+  }
+
+  /** It may be called at any rate. */
+  long waitMicros() {
+    long now = host.loop().nowMicros();
+    long elapsed = now - checkedAtMicros;
+    if (elapsed >= 2 * Timing.BATCH_MICROS) {
       long newDone = workedBefore.getAsLong();
-      boolean isBehind =
-          fedMicros - newDone > host.layout().settings().paced(Timing.ROUND_TRIP_MICROS);
-      // While a lane is stuck the frontier stands still, and a queue shows only in bytes.
-      boolean queued = isBehind || backlogBytes.getAsLong() > Feeds.queueLimitBytes(host) / 4 * 3;
-      followStall(fedMicros, queued, now);
-      long gained = newDone - doneMicros - (long) (GAINING * (now - checkedAtMicros));
-      gainMicros =
-          Math.max(0, Math.min(MAX_GAIN_MICROS, (queued ? gainMicros : gainMicros / 2) + gained));
-      boolean wasOverloaded = overloaded;
-      overloaded = queued && wasQueued && gainMicros == 0 && now >= excusedUntilMicros;
-      host.counters().add(Counter.OWNER_OVERLOADS, overloaded && !wasOverloaded ? 1 : 0);
-      wasQueued = queued;
+      long measured = measure(newDone, now, elapsed);
+      boolean queued = measured > Timing.QUEUE_MICROS;
+      followStall(queued, now, elapsed);
+      long kept = queued ? gainMicros : Math.max(0, gainMicros - 4 * elapsed);
+      long gained = newDone - doneMicros - (long) (GAINING * elapsed);
+      gainMicros = Math.max(0, Math.min(CATCH_UP_GAIN_MICROS + MAX_PAUSE_MICROS, kept + gained));
+      boolean excused = gainMicros > CATCH_UP_GAIN_MICROS || now < excusedUntilMicros;
+      if (queued && !excused && waitMicros <= Timing.QUEUE_MICROS) {
+        host.counters().add(Counter.OWNER_OVERLOADS, 1);
+      }
+      waitMicros = excused ? 0 : measured;
       checkedAtMicros = now;
       doneMicros = newDone;
     }
-    return overloaded;
+    return waitMicros;
+  }
+
+  private long measure(long workedMicros, long nowMicros, long elapsedMicros) {
+    long backlog = backlogBytes.getAsLong();
+    double bytesPerMicro = (double) Math.max(0, fedBytes - backlog - doneBytes) / elapsedMicros;
+    doneBytes = fedBytes - backlog;
+    usualBytesPerMicro +=
+        (bytesPerMicro - usualBytesPerMicro)
+            * elapsedMicros
+            / (elapsedMicros + Timing.RETRY_MICROS);
+    while (!unfinished.isEmpty()
+        && unfinished.getFirst().frontierMicros() <= workedMicros
+        && unfinished.getFirst().bytes() <= doneBytes) {
+      unfinished.removeFirst();
+    }
+    long oldest = unfinished.isEmpty() ? 0 : nowMicros - unfinished.getFirst().atMicros();
+    double foreseen = backlog / Math.max(1e-9, Math.max(bytesPerMicro, usualBytesPerMicro));
+    // A full queue gets no more credit, and so grows on in the relays, unseen.
+    fullMicros = backlog > Feeds.queueLimitBytes(host) / 4 * 3 ? fullMicros + elapsedMicros : 0;
+    return Math.max(
+        Math.max(oldest, Math.min(fullMicros, 2 * Timing.QUEUE_MICROS)),
+        (long) Math.min(foreseen, MAX_FORESIGHT * oldest));
   }
 
   /** A frontier that stands still because this owner has a queue is no stall. */
-  private void followStall(long fedMicros, boolean queued, long nowMicros) {
+  private void followStall(boolean queued, long nowMicros, long elapsedMicros) {
     if (fedMicros == lastFedMicros) {
-      stalledMicros += queued || fedMicros == Micros.BEGINNING ? 0 : nowMicros - checkedAtMicros;
+      stalledMicros += queued || fedMicros == Micros.BEGINNING ? 0 : elapsedMicros;
       return;
     }
     // An idle cluster's frontier moves only once in a window.

@@ -5,88 +5,115 @@ import io.tidemark.cluster.PartitionSet;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
+import io.tidemark.route.BackpressureSignal.Report;
 import io.tidemark.time.Micros;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * The first step of back-pressure. One slow owner must not slow the producers, since the others
- * give its finals. So an overloaded owner tells the partition's other owners, and asks its relays
- * for back-pressure only once most of them have said the same. No relay could count them, as each
- * hub has its own.
+ * give its finals. So an owner whose work waits tells the partition's other owners, and passes on
+ * to its relays only the wait that most of them have. No relay could count them, as each hub has
+ * its own.
  */
 final class OverloadVotes {
+
+  /** Shorter waits are usual in calm, and are worth no message. */
+  private static final long TOLD_FROM_MICROS = Timing.QUEUE_MICROS / 2;
+
+  /** For so long after a wait that was too long, the homes are told of shorter ones too. */
+  private static final long STEERING_MICROS = Timing.EXPIRY_MICROS;
+
   private record Voter(int node, PartitionSet partitions) {}
 
   private final Host host;
   private final FailureDetector failureDetector;
-  private final Map<Voter, Long> heardAt = new HashMap<>();
+  private final Map<Voter, Report> heard = new HashMap<>();
 
   OverloadVotes(Host host, FailureDetector failureDetector) {
     this.host = host;
     this.failureDetector = failureDetector;
   }
 
-  void receive(int from, PartitionSet partitions, boolean overloaded) {
-    heardAt.put(
-        new Voter(from, partitions), overloaded ? host.loop().nowMicros() : Micros.BEGINNING);
+  void receive(int from, PartitionSet partitions, long waitMicros) {
+    heard.put(new Voter(from, partitions), new Report(waitMicros, host.loop().nowMicros()));
     forgetLapsed();
   }
 
   private void forgetLapsed() {
-    heardAt.values().removeIf(at -> host.loop().nowMicros() - at >= BackpressureSignal.LIFE_MICROS);
+    heard.values().removeIf(report -> report.waitAt(host.loop().nowMicros()) == 0);
+  }
+
+  /** The longest wait that most of a partition's owners have, this node among them. */
+  private long agreedMicros(int partition, long ownMicros) {
+    Map<Integer, Long> waits = new HashMap<>(Map.of(host.self(), ownMicros));
+    heard.forEach(
+        (voter, report) -> {
+          if (voter.partitions.contains(partition)) {
+            waits.merge(voter.node, report.waitMicros(), Math::max);
+          }
+        });
+    return waits.values().stream()
+        .filter(micros -> micros <= ownMicros && mostWait(partition, waits, micros))
+        .reduce(0L, Math::max);
   }
 
   /**
-   * Whether most of a partition's owners are overloaded, if this node is. Nodes in their slow start
-   * are expected to be, so most of the other nodes that compute the partition must be too.
+   * Nodes in their slow start are expected to be slow, so most of the other nodes that compute the
+   * partition must wait that long too.
    */
-  private boolean needsBackpressure(int partition) {
+  private boolean mostWait(int partition, Map<Integer, Long> waits, long micros) {
     Layout layout = host.layout();
-    Set<Integer> overloaded = new HashSet<>(Set.of(host.self()));
-    heardAt.keySet().stream()
-        .filter(voter -> voter.partitions.contains(partition))
-        .forEach(voter -> overloaded.add(voter.node));
-    if (overloaded.size() <= layout.cluster().replicas() / 2) {
+    var slow = waits.keySet().stream().filter(n -> waits.getOrDefault(n, 0L) >= micros).toList();
+    if (slow.size() <= layout.cluster().replicas() / 2) {
       return false;
     }
-    long warmAndOverloaded =
-        overloaded.stream().filter(node -> !failureDetector.isStarting(node)).count();
+    long warmAndSlow = slow.stream().filter(node -> !failureDetector.isStarting(node)).count();
     long warmAndWell =
         IntStream.of(layout.owners(partition, failureDetector))
-            .filter(node -> !failureDetector.isStarting(node) && !overloaded.contains(node))
+            .filter(node -> !failureDetector.isStarting(node) && !slow.contains(node))
             .count();
-    return warmAndWell == 0 || warmAndOverloaded > warmAndWell;
+    return warmAndWell == 0 || warmAndSlow > warmAndWell;
   }
 
   /** This node's vote on some partitions that share their feeds. */
   final class Vote {
     private final PartitionSet partitions;
-    private boolean told;
-    private long toldAtMicros;
-    private boolean carried;
+    private Report told = Report.NONE;
+    private Report passedOn = Report.NONE;
+    private long countedAtMicros = Micros.BEGINNING;
+    private long steersUntilMicros = Micros.BEGINNING;
 
     Vote(PartitionSet partitions) {
       this.partitions = partitions;
     }
 
-    /** Returns whether these feeds should ask for back-pressure. It may be called at any rate. */
-    boolean cast(boolean overloaded) {
+    /**
+     * Takes this node's wait, and returns the one for its feeds' credit. Each change of that costs
+     * a message on every feed upstream. It may be called at any rate.
+     */
+    long cast(long waitMicros) {
       long now = host.loop().nowMicros();
-      if (overloaded != told || (overloaded && now - toldAtMicros >= Timing.HEARTBEAT_MICROS)) {
-        told = overloaded;
-        toldAtMicros = now;
-        tell(overloaded);
-        forgetLapsed();
-        carried = overloaded && partitions.stream().anyMatch(OverloadVotes.this::needsBackpressure);
+      long own = waitMicros < TOLD_FROM_MICROS ? 0 : waitMicros;
+      if (told.isOutdatedBy(own, now) || told.needsRepeating(now)) {
+        told = new Report(own, now);
+        tell(own);
       }
-      return carried;
+      if (now - countedAtMicros >= Timing.BATCH_MICROS && (own > 0 || passedOn.waitMicros() > 0)) {
+        countedAtMicros = now;
+        forgetLapsed();
+        long agreed = partitions.stream().mapToLong(one -> agreedMicros(one, own)).max().orElse(0);
+        if (agreed > Timing.QUEUE_MICROS) {
+          steersUntilMicros = now + STEERING_MICROS;
+        }
+        long wanted = now < steersUntilMicros ? agreed : 0;
+        passedOn = passedOn.isOutdatedBy(wanted, now) ? new Report(wanted, now) : passedOn;
+      }
+      return passedOn.waitMicros();
     }
 
-    private void tell(boolean overloaded) {
+    private void tell(long waitMicros) {
       Layout layout = host.layout();
       partitions.stream()
           .flatMap(
@@ -98,7 +125,7 @@ final class OverloadVotes {
           .distinct()
           .forEach(
               node ->
-                  host.network().send(node, BackpressureSignal.message(partitions, overloaded)));
+                  host.network().send(node, BackpressureSignal.message(partitions, waitMicros)));
     }
   }
 }

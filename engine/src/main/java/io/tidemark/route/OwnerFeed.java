@@ -248,12 +248,15 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
         bytes,
         sender.credit().limitMicros(),
         Micros.BEGINNING,
-        relay.isOverloaded(),
+        relay.waitMicros(),
         relay.raisedBarrier());
   }
 
   @Override
   public void credited() {
+    if (sender.credit().waitMicros() != relay.waitMicros()) {
+      relay.waitChanged();
+    }
     barriers.ask(sender.credit().barrier());
     if (source instanceof OwnMerge own) {
       own.merge().grant();

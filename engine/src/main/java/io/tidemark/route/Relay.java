@@ -47,7 +47,7 @@ final class Relay implements RowMerge.Sink {
   private @Nullable Layout followed;
   private boolean isUsual;
   private long timedEndMicros;
-  private boolean overloaded;
+  private long waitMicros;
   private long raisedBarrier;
 
   Relay(
@@ -113,6 +113,7 @@ final class Relay implements RowMerge.Sink {
     if (batch.madeAtMicros() - talliedAtMicros >= 2 * Timing.HEARTBEAT_MICROS) {
       talliedAtMicros = batch.madeAtMicros();
       tally();
+      waitMicros = Math.min(waitMicros, longestWaitMicros());
     }
   }
 
@@ -135,13 +136,11 @@ final class Relay implements RowMerge.Sink {
     }
   }
 
-  /** Sums up what the owners say: how far they have stored, and whether they need back-pressure. */
+  /** Sums up how far the owners have stored. */
   private void tally() {
     Map<Integer, Long> stored = new HashMap<>();
-    overloaded = false;
     for (OwnerFeed feed : feeds) {
       StreamCredit credit = feed.sender().credit();
-      overloaded |= credit.overloaded();
       feed.request().partitions().stream()
           .forEach(partition -> stored.merge(partition, credit.storedBeforeMicros(), Math::max));
     }
@@ -174,6 +173,8 @@ final class Relay implements RowMerge.Sink {
     feeds.remove(feed);
     if (readsForNobody()) {
       close();
+    } else {
+      waitChanged();
     }
   }
 
@@ -193,8 +194,22 @@ final class Relay implements RowMerge.Sink {
     return raisedBarrier;
   }
 
-  boolean isOverloaded() {
-    return overloaded;
+  /** The longest that work waits at one of its owners. */
+  long waitMicros() {
+    return waitMicros;
+  }
+
+  /** An owner's wait has changed. A rise goes on to the lanes at once, and a fall with the tick. */
+  void waitChanged() {
+    long before = waitMicros;
+    waitMicros = longestWaitMicros();
+    if (waitMicros > before) {
+      shared.grant();
+    }
+  }
+
+  private long longestWaitMicros() {
+    return feeds.stream().mapToLong(feed -> feed.sender().waitMicros()).max().orElse(0);
   }
 
   /** The shared merge never waits for an owner. What it brings pushes old batches out. */
@@ -215,6 +230,6 @@ final class Relay implements RowMerge.Sink {
 
   @Override
   public StreamCredit credit(long bytes) {
-    return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, overloaded, raisedBarrier);
+    return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, waitMicros, raisedBarrier);
   }
 }

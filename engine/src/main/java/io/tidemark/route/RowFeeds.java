@@ -1,5 +1,6 @@
 package io.tidemark.route;
 
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
@@ -235,11 +236,12 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   @Override
   public StreamCredit credit(long bytes) {
     long leadMicros = Math.max(host.layout().settings().paced(MIN_LEAD_MICROS), sink.leadMicros());
+    long waitMicros = overloadDetector.waitMicros() + context.streams().inboundWaitMicros();
     return new StreamCredit(
         bytes,
         neededFromMicros() + leadMicros,
         sink.storedBeforeMicros(),
-        vote.cast(overloadDetector.isOverloaded(frontier.micros()) && sink.maySlowIngest()),
+        vote.cast(waitMicros > 0 && sink.maySlowIngest() ? waitMicros : 0),
         context.raisedBarrier().getAsLong());
   }
 
@@ -371,11 +373,14 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
       }
 
       Consumer<Proposal> onProposal = changes::add;
+      long fedBytes = 0;
       while (events.next(onProposal)) {
         if (partitions.contains(events.partition())) {
           context.activity().sawEvents();
           share.fed(events.length());
-          sink.events(events.partition(), events.events());
+          SavedBatch batch = events.events();
+          fedBytes += batch.sizeBytes();
+          sink.events(events.partition(), batch);
         }
       }
       nextBatch = mark.position() > 0 ? mark.position() : nextBatch;
@@ -394,6 +399,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         closePredecessor();
       }
       advance();
+      overloadDetector.fed(fedBytes, RowFeeds.this.frontier.micros());
       sink.frontier(RowFeeds.this.frontier);
     }
 

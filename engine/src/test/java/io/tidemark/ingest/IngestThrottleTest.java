@@ -14,14 +14,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A throttle in front of a queue that is worked off at a fixed rate, and complains 400 ms late. */
+/** A throttle in front of a queue that is worked off at a fixed rate, and reports 400 ms late. */
 class IngestThrottleTest {
   private static final int CAPACITY_PER_MILLI = 10_000;
 
   private final World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
-  private boolean congested;
+  private long waitMicros;
   private final IngestThrottle throttle =
-      new IngestThrottle(world.loop(), 6, Tuning.USUAL, () -> congested ? "A queue" : null);
+      new IngestThrottle(
+          world.loop(), 6, Tuning.USUAL, () -> new Congestion("A queue", waitMicros));
   private int capacity = CAPACITY_PER_MILLI;
   private long queued;
   private long longestQueueMillis;
@@ -34,8 +35,8 @@ class IngestThrottleTest {
     offer(0.5, 10 * SECOND);
     offer(load, 20 * SECOND);
     offer(load, 60 * SECOND);
-    assertThat(worked).isGreaterThan((long) (0.9 * CAPACITY_PER_MILLI * 60_000));
-    assertThat(longestQueueMillis).isLessThan(1_000);
+    assertThat(worked).isGreaterThan((long) (0.97 * CAPACITY_PER_MILLI * 60_000));
+    assertThat(longestQueueMillis).isLessThan(400);
   }
 
   @Test
@@ -51,7 +52,7 @@ class IngestThrottleTest {
 
   @Test
   void aTrickleIsTakenHoweverBusyTheClusterIs() {
-    congested = true;
+    waitMicros = SECOND;
     for (int second = 0; second < 20; second++) {
       assertThat(throttle.admits(50_000)).isTrue();
       assertThat(throttle.admits(50_000)).isTrue();
@@ -73,9 +74,9 @@ class IngestThrottleTest {
   void aLimitStartsWithoutDebtWhateverTheLoopsClockReads() {
     Loop before = new ShiftedLoop(world.loop(), -2 * World.EPOCH_MICROS);
     IngestThrottle shifted =
-        new IngestThrottle(before, 6, Tuning.USUAL, () -> congested ? "A queue" : null);
+        new IngestThrottle(before, 6, Tuning.USUAL, () -> new Congestion("A queue", waitMicros));
     shifted.admits(10_000_000);
-    congested = true;
+    waitMicros = SECOND;
     world.runFor(200 * MILLI);
 
     assertThat(shifted.admits(1)).isTrue();
@@ -112,8 +113,8 @@ class IngestThrottleTest {
       queued -= done;
       worked += done;
       longestQueueMillis = Math.max(longestQueueMillis, queued / capacity);
-      boolean isLong = queued / capacity > 300;
-      world.loop().schedule(400 * MILLI, () -> congested = isLong);
+      long measured = queued / capacity * MILLI;
+      world.loop().schedule(400 * MILLI, () -> waitMicros = measured);
       world.runFor(MILLI);
     }
   }

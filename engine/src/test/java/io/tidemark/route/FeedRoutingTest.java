@@ -199,15 +199,15 @@ class FeedRoutingTest {
     int[] owners = fixture.world.layout().owners(0);
     fixture.sinks[owners[0]].stuckAt = fixture.world.nowMicros();
     fixture.world.runFor(3 * SECOND);
-    assertThat(fixture.routingOf).noneMatch(FeedRouting::ownersOverloaded);
+    assertThat(fixture.routingOf).noneMatch(RouteFixture::isSlowed);
 
     fixture.sinks[owners[1]].stuckAt = fixture.world.nowMicros();
     fixture.world.runFor(3 * SECOND);
-    assertThat(fixture.routingOf).allMatch(FeedRouting::ownersOverloaded);
+    assertThat(fixture.routingOf).allMatch(RouteFixture::isSlowed);
 
     fixture.sinks[owners[1]].stuckAt = NEVER;
     fixture.world.runFor(SECOND);
-    assertThat(fixture.routingOf).noneMatch(FeedRouting::ownersOverloaded);
+    assertThat(fixture.routingOf).noneMatch(RouteFixture::isSlowed);
   }
 
   @Test
@@ -218,11 +218,11 @@ class FeedRoutingTest {
       fixture.sinks[owner].standsIn = true;
     }
     fixture.world.runFor(3 * SECOND);
-    assertThat(fixture.routingOf).noneMatch(FeedRouting::ownersOverloaded);
+    assertThat(fixture.routingOf).noneMatch(RouteFixture::isSlowed);
 
     Arrays.stream(fixture.sinks).forEach(sink -> sink.standsIn = false);
     fixture.world.runFor(SECOND);
-    assertThat(fixture.routingOf).allMatch(FeedRouting::ownersOverloaded);
+    assertThat(fixture.routingOf).allMatch(RouteFixture::isSlowed);
   }
 
   @Test
@@ -236,11 +236,11 @@ class FeedRoutingTest {
     fixture.sinks[owners[0]].stuckAt = fixture.world.nowMicros();
     fixture.sinks[owners[1]].stuckAt = fixture.world.nowMicros();
     fixture.world.runFor(5 * SECOND);
-    assertThat(fixture.routingOf).noneMatch(FeedRouting::ownersOverloaded);
+    assertThat(fixture.routingOf).noneMatch(RouteFixture::isSlowed);
 
     fixture.sinks[owners[2]].stuckAt = fixture.world.nowMicros();
     fixture.world.runFor(2 * SECOND);
-    assertThat(fixture.routingOf).anyMatch(FeedRouting::ownersOverloaded);
+    assertThat(fixture.routingOf).anyMatch(RouteFixture::isSlowed);
   }
 
   @Test

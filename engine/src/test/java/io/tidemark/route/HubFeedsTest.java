@@ -93,15 +93,15 @@ class HubFeedsTest {
       fixture.sinks[node].stuckAt = fixture.world.nowMicros();
     }
     fixture.world.runFor(3 * SECOND);
-    assertThat(fixture.routingOf).noneMatch(FeedRouting::ownersOverloaded);
+    assertThat(fixture.routingOf).noneMatch(RouteFixture::isSlowed);
 
     fixture.sinks[first[1]].stuckAt = fixture.world.nowMicros();
     fixture.world.runFor(3 * SECOND);
-    assertThat(fixture.routingOf).allMatch(FeedRouting::ownersOverloaded);
+    assertThat(fixture.routingOf).allMatch(RouteFixture::isSlowed);
 
     fixture.sinks[first[1]].stuckAt = NEVER;
     fixture.world.runFor(SECOND);
-    assertThat(fixture.routingOf).noneMatch(FeedRouting::ownersOverloaded);
+    assertThat(fixture.routingOf).noneMatch(RouteFixture::isSlowed);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Timing;
 import io.tidemark.testkit.world.World;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,10 +27,10 @@ class OverloadDetectorTest {
   }
 
   @Test
-  void anOwnerThatFallsBehindIsOverloadedUntilItGainsAgain() {
+  void anOwnerThatFallsBehindIsOverloadedUntilItsQueueIsShort() {
     assertThat(isEverOverloaded(1, 0.5, 2 * SECOND)).isTrue();
     assertThat(isEverOverloaded(1, 1, 2 * SECOND)).isTrue();
-    isEverOverloaded(1, 1.5, SECOND / 2);
+    assertThat(isEverOverloaded(1, 1.5, 2 * SECOND)).isTrue();
     assertThat(isEverOverloaded(1, 1.5, 5 * SECOND)).isFalse();
   }
 
@@ -65,7 +66,8 @@ class OverloadDetectorTest {
       world.runFor(STEP);
       fed += (long) (feeding * STEP);
       worked = Math.min(fed, worked + (long) (working * STEP));
-      overloaded |= overloadDetector.isOverloaded(fed);
+      overloadDetector.fed(0, fed);
+      overloaded |= overloadDetector.waitMicros() > Timing.QUEUE_MICROS;
     }
     return overloaded;
   }

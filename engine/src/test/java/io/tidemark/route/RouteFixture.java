@@ -71,8 +71,7 @@ final class RouteFixture {
               new FeedRouting(
                   host, clock, lanes, progress, gossip.failureDetector(), activity, changes);
           routingOf[host.self()] = routing;
-          ingests[host.self()] =
-              new Ingest(host, clock, lanes, activity, routing::ownersOverloaded);
+          ingests[host.self()] = new Ingest(host, clock, lanes, activity, routing::congestion);
           open(host.self(), Micros.BEGINNING);
           return (from, message) -> {
             WireReader in = new WireReader(message);
@@ -99,6 +98,10 @@ final class RouteFixture {
             PartitionSet.of(IntStream.of(world.layout().partitionsOf(node))),
             FeedPosition.at(from),
             sink);
+  }
+
+  static boolean isSlowed(FeedRouting routing) {
+    return routing.congestion().waitMicros() > 0;
   }
 
   /** Replaces a node's sink with an empty one, which is owed all events from that time on. */

@@ -84,7 +84,7 @@ final class PeerMessages implements FuzzTarget {
     world.runFor(800 * Micros.MILLI);
     world.machine(1).start();
     // So light a load strains no owner, and so no holder would plead by itself.
-    forge(cluster, MessageTopic.BACKPRESSURE.message().bool(true).varint(0));
+    forge(cluster, MessageTopic.BACKPRESSURE.message().varint(300).varint(0));
     // No node has left a lane either, so one is made to ask where lane 0's terms end.
     forge(cluster, MessageTopic.LANE_TAIL.message().raw(new byte[2]));
     // And no producer has placed a hold.

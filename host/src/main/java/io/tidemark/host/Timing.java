@@ -19,6 +19,9 @@ public final class Timing {
   /** How often deadlines are checked. */
   public static final long TICK_MICROS = HEARTBEAT_MICROS / 2;
 
+  /** Work may wait this long before producers are slowed. Under overload it is the aim. */
+  public static final long QUEUE_MICROS = 2 * HEARTBEAT_MICROS;
+
   /** A healthy node in any region answers within this time. */
   public static final long ROUND_TRIP_MICROS = 300 * Micros.MILLI;
 

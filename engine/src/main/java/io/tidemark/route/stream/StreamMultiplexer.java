@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -55,6 +56,9 @@ public final class StreamMultiplexer {
   private final Long2ObjectMap<Served> served = new Long2ObjectOpenHashMap<>();
   private final Set<StreamConsumer> consumers = new LinkedHashSet<>();
   private final RegionFailureDetector regions;
+  private final InboundWait inbound = new InboundWait();
+  private LongSupplier congestion = () -> 0;
+  private long overloadMicros;
   private long reviewedAtMicros;
   private long heardAtMicros;
   private boolean skipped;
@@ -130,7 +134,17 @@ public final class StreamMultiplexer {
    */
   long ownDelayMicros() {
     long micros = failureDetector.ownDelayMicros();
-    return micros > StreamConsumer.TIMEOUT_MICROS ? micros : 0;
+    return Math.max(
+        micros > StreamConsumer.TIMEOUT_MICROS ? micros : 0,
+        overloadMicros > Timing.QUEUE_MICROS / 2 ? overloadMicros : 0);
+  }
+
+  /**
+   * Streams may be later by the wait that this gives. Under overload all are late, and stand-ins
+   * would double the load.
+   */
+  public void allowFor(LongSupplier congestion) {
+    this.congestion = congestion;
   }
 
   void noteArrival(long waitMicros) {
@@ -139,6 +153,15 @@ public final class StreamMultiplexer {
 
   public RegionFailureDetector regions() {
     return regions;
+  }
+
+  /** As {@link InboundWait}. */
+  public long inboundWaitMicros() {
+    return inbound.micros();
+  }
+
+  InboundWait inbound() {
+    return inbound;
   }
 
   /** Takes the hint that a node has probably died, so that other servers are asked at once. */
@@ -170,6 +193,8 @@ public final class StreamMultiplexer {
     long now = host.loop().nowMicros();
     // If this node was the one that stood still, what waits in its sockets gets a turn first.
     skipped = !skipped && now - reviewedAtMicros > 2 * Timing.TICK_MICROS;
+    inbound.tick(now, now - reviewedAtMicros - Timing.TICK_MICROS);
+    overloadMicros = Math.min(Timing.REFRESH_MICROS, congestion.getAsLong());
     reviewedAtMicros = now;
     for (StreamConsumer consumer : consumers) {
       if (!skipped) {

@@ -43,6 +43,7 @@ final class StreamReceiver {
   private final int server;
   private final long stream;
   private final boolean isRetry;
+  private final long openedAtMicros;
 
   private final SilenceLimit silenceLimit = new SilenceLimit(Timing.HEARTBEAT_MICROS);
 
@@ -81,11 +82,12 @@ final class StreamReceiver {
     this.server = server;
     this.isRetry = isRetry;
     stream = host.random().nextLong();
-    long openedAt = host.loop().nowMicros();
-    creditedAtMicros = openedAt;
+    openedAtMicros = host.loop().nowMicros();
+    creditedAtMicros = openedAtMicros;
     heardAtMicros =
         freshAtMicros =
-            soundAtMicros = openedAt + host.layout().cluster().roundTripMicros(host.self(), server);
+            soundAtMicros =
+                openedAtMicros + host.layout().cluster().roundTripMicros(host.self(), server);
     grantedWindowBytes = windowBytes();
     credit = consumer.flow.credit(grantedWindowBytes);
     WireWriter out = StreamMultiplexer.message(StreamMultiplexer.FOLLOW, stream);
@@ -184,6 +186,9 @@ final class StreamReceiver {
       consumer.streams.noteArrival(now - sentAtMicros - quickestMicros);
     }
     heardAtMicros = now;
+    if (server != host.self() && now - openedAtMicros > Timing.REFRESH_MICROS) {
+      consumer.streams.inbound().arrived(now - sentAtMicros - quickestMicros);
+    }
     boolean isBacklog = hasEvents && !newer.current();
     backlogAtMicros = isBacklog ? now : backlogAtMicros;
     // A backlog queues on the way, which is no fault of the sender.
@@ -208,7 +213,7 @@ final class StreamReceiver {
         || (next.limitMicros() > credit.limitMicros()
             && mark.frontier().micros()
                 > credit.limitMicros() - host.layout().settings().paced(NEAR_LIMIT_MICROS))
-        || next.overloaded() != credit.overloaded()
+        || next.waitMicros() != credit.waitMicros()
         || next.barrier() != credit.barrier()) {
       MessageTopic topic =
           next.barrier() != credit.barrier() ? MessageTopic.BARRIER : MessageTopic.ROUTE;

@@ -116,6 +116,14 @@ public final class StreamSender {
     return credit;
   }
 
+  /** As {@link StreamCredit#waitMicros}. A consumer that has fallen silent slows nobody. */
+  public long waitMicros() {
+    return credit.waitMicros() == 0
+            || host.loop().nowMicros() - creditedAtMicros > Timing.SILENCE_MICROS
+        ? 0
+        : credit.waitMicros();
+  }
+
   public int consumerNode() {
     return consumerNode;
   }

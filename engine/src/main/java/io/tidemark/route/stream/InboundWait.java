@@ -1,0 +1,52 @@
+package io.tidemark.route.stream;
+
+import io.tidemark.host.Timing;
+import io.tidemark.time.Micros;
+
+/**
+ * How long messages queue on their way into this node: in its link, its kernel, or for its loop. As
+ * in CoDel, it is the least wait of some ticks in a row. So jitter, a slow peer or a pause does not
+ * count, and a queue that never empties does.
+ */
+final class InboundWait {
+  private static final int TICKS = 3;
+
+  /**
+   * This queue delays every hop and every heartbeat, so it must be kept shorter than an owner's. So
+   * much of it counts twice.
+   */
+  private static final long SURCHARGE_MICROS = Timing.QUEUE_MICROS / 2;
+
+  /** The newest first. */
+  private final long[] waitsMicros = new long[TICKS];
+
+  private long leastArrivalMicros = Micros.NEVER;
+  private long longSinceMicros = Micros.NEVER;
+  private long routeMicros;
+  private long micros;
+
+  /** Another node's message has taken so much longer than the quickest of its stream. */
+  void arrived(long waitMicros) {
+    leastArrivalMicros = Math.min(leastArrivalMicros, waitMicros);
+  }
+
+  void tick(long nowMicros, long lateMicros) {
+    System.arraycopy(waitsMicros, 0, waitsMicros, 1, TICKS - 1);
+    waitsMicros[0] =
+        Math.max(lateMicros, leastArrivalMicros == Micros.NEVER ? 0 : leastArrivalMicros);
+    leastArrivalMicros = Micros.NEVER;
+    // A queue that grows is believed sooner.
+    long standing = Math.min(waitsMicros[0], Math.min(2 * waitsMicros[1], 4 * waitsMicros[2]));
+    // Back-pressure would have shortened a queue by now, so all routes have grown longer.
+    boolean isRoute = longSinceMicros < nowMicros - Timing.GIVE_UP_MICROS;
+    routeMicros = isRoute ? standing : Math.min(routeMicros, standing);
+    long queued = standing - routeMicros;
+    micros = queued + Math.min(queued, SURCHARGE_MICROS);
+    longSinceMicros =
+        micros > Timing.QUEUE_MICROS ? Math.min(longSinceMicros, nowMicros) : Micros.NEVER;
+  }
+
+  long micros() {
+    return micros;
+  }
+}

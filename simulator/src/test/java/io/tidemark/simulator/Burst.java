@@ -1,0 +1,127 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.host.Counter;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.query.Interest;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.client.SimulatedSubscriber;
+import io.tidemark.testkit.world.CostModel;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * A cluster that pays for its work, and producers that offer it a chosen rate and never resend.
+ * Rates are in real events a second, for the whole cluster.
+ */
+final class Burst {
+  private static final int EVENT_WEIGHT = 2_000;
+
+  /** What some seconds came to. The lags are those of each window's totals, at the last region. */
+  record Outcome(
+      long savedPerSecond, long refused, long failovers, long takeovers, List<Long> lagsMillis) {}
+
+  final World world;
+  private final SimulatedCluster nodes;
+  private final List<String> keys;
+  private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
+  private double rate;
+  private double owed;
+  private long sent;
+  private long saved;
+  private long refused;
+
+  /** With {@code onePartition}, all events go to the same three owners. */
+  Burst(long seed, int size, boolean onePartition) {
+    world = new World(seed, Cluster.standard(size, Settings.of(Map.of("horizon", "4s"))));
+    CostModel costs = new CostModel(EVENT_WEIGHT);
+    world.charge(costs);
+    nodes = new SimulatedCluster(world);
+    for (SimulatedMachine machine : world.machines()) {
+      machine.setClock(0, 5 * MILLI, 0);
+      machine.setTuning(
+          limit ->
+              limit == SizeLimit.MIN_INTAKE_BYTES_PER_SECOND
+                  ? costs.tuning().get(limit)
+                  : Math.max(limit.least(), costs.tuning().get(limit)));
+    }
+    keys =
+        IntStream.range(0, 20_000)
+            .mapToObj(merchant -> "m" + merchant)
+            .filter(key -> !onePartition || world.layout().partitionOf(key) == 0)
+            .limit(500)
+            .toList();
+    world.setWarmingUp(true);
+    nodes.boot(Scenario.AMPLE);
+    new RecoveryCheck(nodes).awaitReady();
+    world.runFor(3 * SECOND - world.nowMicros() % SECOND);
+    for (int region = 0; region < 6; region++) {
+      var interest = new Interest(Stage.TOTALS_FINAL, new KeyFilter(region, 6, List.of()), false);
+      subscribers.add(
+          new SimulatedSubscriber(nodes, interest, world.nowMicros(), nodes.reads(region, true)));
+    }
+    world.loop().every(MILLI, this::send);
+  }
+
+  /** Moves the rate evenly to a new one within a second, and holds it for the other seconds. */
+  Outcome offer(double newRate, int seconds) {
+    long start = world.nowMicros();
+    long failovers = count(Counter.FEED_FAILOVERS);
+    long takeovers = count(Counter.LANE_TAKEOVERS);
+    saved = refused = 0;
+    double step = (newRate - rate) / 100;
+    for (int i = 0; i < 100; i++) {
+      rate += step;
+      world.runFor(10 * MILLI);
+    }
+    world.runFor((seconds - 1) * SECOND);
+    return new Outcome(
+        saved * EVENT_WEIGHT / seconds,
+        refused * EVENT_WEIGHT,
+        count(Counter.FEED_FAILOVERS) - failovers,
+        count(Counter.LANE_TAKEOVERS) - takeovers,
+        LongStream.range(-1, seconds - 1).mapToObj(i -> lagMillis(start + i * SECOND)).toList());
+  }
+
+  void checkResults() {
+    offer(0, 3);
+    subscribers.forEach(SimulatedSubscriber::close);
+    nodes.checkResults();
+  }
+
+  private long count(Counter counter) {
+    return nodes.count(all -> all.get(counter));
+  }
+
+  private long lagMillis(long endMicros) {
+    return subscribers.stream().mapToLong(one -> one.lagMicros(endMicros)).max().orElseThrow()
+        / MILLI;
+  }
+
+  private void send() {
+    for (owed += rate / EVENT_WEIGHT / 1_000; owed >= 1; owed--) {
+      String id = Long.toString(sent++, Character.MAX_RADIX) + CostModel.FILLER;
+      Event event = Event.authorization(id, keys.get(world.random().nextInt(keys.size())), 1);
+      nodes.submit(
+          (int) (sent % nodes.size()),
+          List.of(event.withSent(world.nowMicros())),
+          receipts -> {
+            saved += receipts.get(0) instanceof Receipt.Saved ? 1 : 0;
+            refused += receipts.get(0) instanceof Receipt.Refused ? 1 : 0;
+          });
+    }
+  }
+}
