@@ -25,6 +25,11 @@ final class IngestThrottle {
   /** What "lately" means. */
   private static final long MEMORY_MICROS = 2 * Timing.REFRESH_MICROS;
 
+  private static final long CALM_MEMORY_MICROS = MEMORY_MICROS / Integer.getInteger("m",3);
+
+  /** A deep cut or a pause says little about capacity. It counts as this share of the usual rate. */
+  private static final double LEAST_LEARNT = 0.7;
+
   /**
    * The limit aims to bring the wait to its target in this time. It would swing if that were not
    * well above the time in which an event reaches its owners, and news of them comes back.
@@ -53,6 +58,7 @@ final class IngestThrottle {
   private long admittedBytes;
   private long steeredAtMicros;
   private long queuedAtMicros = Micros.BEGINNING;
+  private long congestedAtMicros = Micros.BEGINNING;
   private long refusedAtMicros = Micros.BEGINNING;
   private long loggedAtMicros = Micros.BEGINNING;
 
@@ -106,12 +112,12 @@ final class IngestThrottle {
     if (elapsed < Timing.BATCH_MICROS) {
       return;
     }
-    usual += (admittedBytes - usual * elapsed) / (elapsed + MEMORY_MICROS);
-    admittedBytes = 0;
+    learn(elapsed, now - queuedAtMicros);
     steeredAtMicros = now;
 
     long waitMicros = congestion.get().waitMicros();
     queuedAtMicros = waitMicros >= Timing.QUEUE_MICROS / 2 ? now : queuedAtMicros;
+    congestedAtMicros = waitMicros > Timing.QUEUE_MICROS ? now : congestedAtMicros;
     long calmMicros = now - queuedAtMicros;
     if (limit == UNLIMITED) {
       if (waitMicros > Timing.QUEUE_MICROS && usual > floor) {
@@ -119,11 +125,23 @@ final class IngestThrottle {
         allowance = mostAllowance();
         allowedAtMicros = now;
       }
-    } else if (calmMicros > MEMORY_MICROS && now - refusedAtMicros > Timing.REFRESH_MICROS) {
+    } else if (now - Math.max(congestedAtMicros, refusedAtMicros) > MEMORY_MICROS) {
       limit = UNLIMITED;
     } else {
       limit = limitFor(waitMicros, calmMicros);
     }
+  }
+
+  private void learn(long elapsedMicros, long calmMicros) {
+    double bytes = admittedBytes;
+    long memoryMicros = MEMORY_MICROS;
+    if (limit != UNLIMITED) {
+      bytes = Math.max(bytes, LEAST_LEARNT * usual * Math.min(elapsedMicros, MEMORY_MICROS));
+      // News of a queue would have come by now, so the cluster bears what was taken.
+      memoryMicros = calmMicros > Timing.ROUND_TRIP_MICROS ? CALM_MEMORY_MICROS : MEMORY_MICROS;
+    }
+    usual += (bytes - usual * elapsedMicros) / (elapsedMicros + memoryMicros);
+    admittedBytes = 0;
   }
 
   private double limitFor(long waitMicros, long calmMicros) {

@@ -70,7 +70,7 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     barriers = new Barriers(relay::raiseBarrier);
     barriers.ask(sender.credit().barrier());
     boolean resumes =
-        !relay.hasAllFrom(request.fromMicros())
+        !relay.hasAllFrom(request.fromMicros(), request.partitions())
             && backlog.start() <= request.after()
             && request.after() <= backlog.end();
     source = resumes ? new Cursor(request.after()) : new Undecided(host.loop().nowMicros());
@@ -89,7 +89,7 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     if (source instanceof OwnMerge own
         && !isAtLimit(batch.newest())
         && sender.hasCredit()
-        && relay.hasAllFrom(neededFromMicros())) {
+        && relay.hasAllFrom(neededFromMicros(), request.partitions())) {
       own.merge().close();
       source = new Undecided(host.loop().nowMicros());
     }
@@ -129,9 +129,9 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
       source = new Undecided(now);
     }
     if (source instanceof Undecided undecided) {
-      if (relay.hasAllFrom(neededFromMicros())) {
+      if (relay.hasAllFrom(neededFromMicros(), request.partitions())) {
         source = new Cursor(backlog.seek(neededFromMicros()));
-      } else if ((relay.lacksSomeFrom(neededFromMicros()) && !mayTakeSnapshot(undecided))
+      } else if ((relay.lacksSomeFrom(neededFromMicros(), request.partitions()) && !mayTakeSnapshot(undecided))
           || (relay.hasSeenEvents() && now - undecided.sinceMicros() > MAX_WAIT_MICROS)) {
         openOwnMerge();
       }

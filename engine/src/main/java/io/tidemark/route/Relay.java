@@ -2,6 +2,7 @@ package io.tidemark.route;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Milestone;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * nothing durable and exists only while it is followed, so any node can stand in for it.
  */
 final class Relay implements RowMerge.Sink {
-  /** A new relay reads back this far at most, for owners whose last relay has just failed. */
+  /** A new relay usually reads back this far at most, for owners whose last relay has just failed. */
   private static final long LOOK_BACK_MICROS = Timing.FAILOVER_MICROS;
 
   /** Those owners' frontiers differ by about this much. */
@@ -68,13 +69,25 @@ final class Relay implements RowMerge.Sink {
             mostBacklogBytes,
             host.random().nextLong());
     long passed = context.clock().passedMicros();
-    sinceMicros =
-        passed == Micros.BEGINNING
-            ? Micros.NEVER
-            : Math.max(
-                firstFromMicros - host.layout().settings().paced(SPREAD_MICROS),
-                passed - host.layout().settings().paced(LOOK_BACK_MICROS));
+    followLayout();
+    sinceMicros = passed == Micros.BEGINNING ? Micros.NEVER : startFor(firstFromMicros, passed);
     shared = merge(partitions, sinceMicros, this);
+  }
+
+  /**
+   * A stand-in is asked by all readers of a late row, which are about equally far behind. So it
+   * reads back as far as a backlog reaches. A merge for each of them would overwhelm its node, and
+   * then the next stand-in's. See journal/overload.md.
+   */
+  private long startFor(long firstFromMicros, long passedMicros) {
+    Settings settings = host.layout().settings();
+    long wanted = firstFromMicros - settings.paced(SPREAD_MICROS);
+    long usual = passedMicros - settings.paced(LOOK_BACK_MICROS);
+    if (isUsual || wanted >= usual || wanted < passedMicros - Feeds.BACKLOG_MICROS) {
+      return Math.max(wanted, usual);
+    }
+    // The longer a row has been late, the further its readers have drifted apart.
+    return wanted - (passedMicros - wanted) / 4;
   }
 
   OwnerFeed serve(StreamRequest request, StreamSender sender) {
@@ -87,14 +100,14 @@ final class Relay implements RowMerge.Sink {
     return feed;
   }
 
-  /** Whether every event at or after a time is in the backlog, or is still to be added to it. */
-  boolean hasAllFrom(long fromMicros) {
-    return !lacksSomeFrom(fromMicros) && (fromMicros >= sinceMicros || shared.isPositioned());
+  /** Whether every wanted event at or after a time is in the backlog, or is still to be added to it. */
+  boolean hasAllFrom(long fromMicros, PartitionSet wanted) {
+    return !lacksSomeFrom(fromMicros, wanted) && (fromMicros >= sinceMicros || shared.isPositioned());
   }
 
   /** Whether the backlog is known to lack such an event. At first, neither may be known. */
-  boolean lacksSomeFrom(long fromMicros) {
-    long missingReach = Math.max(shared.skippedReachMicros(), backlog.droppedReachMicros());
+  boolean lacksSomeFrom(long fromMicros, PartitionSet wanted) {
+    long missingReach = Math.max(shared.skippedReachMicros(), backlog.droppedReachMicros(wanted));
     return missingReach >= fromMicros && missingReach != Micros.BEGINNING;
   }
 

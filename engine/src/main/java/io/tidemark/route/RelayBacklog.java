@@ -2,6 +2,7 @@ package io.tidemark.route;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.lane.Frontier;
 import io.tidemark.time.Micros;
@@ -27,6 +28,7 @@ final class RelayBacklog {
   private long end;
   private long bytes;
   private long droppedReachMicros = Micros.BEGINNING;
+  private long droppedProposalsMicros = Micros.BEGINNING;
 
   RelayBacklog(MemoryBudget.Account account, LongSupplier mostBytes, long random) {
     this.account = account;
@@ -48,6 +50,9 @@ final class RelayBacklog {
       FeedBatch oldest = batches.pollFirstEntry().getValue();
       bytes -= oldest.bytes();
       droppedReachMicros = oldest.reachMicros();
+      if (oldest.proposals().sizeBytes() > 0) {
+        droppedProposalsMicros = droppedReachMicros;
+      }
     }
     account.set(bytes);
   }
@@ -75,9 +80,12 @@ final class RelayBacklog {
     return batches.isEmpty() ? Frontier.UNKNOWN : get(end - 1).mark().frontier();
   }
 
-  /** The highest {@code earliest} in the batches that are no longer kept. */
-  long droppedReachMicros() {
-    return droppedReachMicros;
+  /**
+   * The highest {@code earliest} in the batches that are no longer kept, and that a reader of these
+   * partitions may need. One without partitions needs only proposals.
+   */
+  long droppedReachMicros(PartitionSet wanted) {
+    return wanted.size() == 0 ? droppedProposalsMicros : droppedReachMicros;
   }
 
   /** The first batch that may have events at or after a time; or else the newest, for its mark. */

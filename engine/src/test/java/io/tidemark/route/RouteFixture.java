@@ -101,7 +101,7 @@ final class RouteFixture {
   }
 
   static boolean isSlowed(FeedRouting routing) {
-    return routing.congestion().waitMicros() > 0;
+    return routing.congestion().waitMicros() > 0 && routing.congestion().cause().contains("owners");
   }
 
   /** Replaces a node's sink with an empty one, which is owed all events from that time on. */
