@@ -22,6 +22,7 @@ class InFlightLimiterTest {
   private final ManualLoop loop = new ManualLoop();
   private final InFlightLimiter limiter = new InFlightLimiter(new int[] {0}, loop);
   private final List<Refusal> givenUp = new ArrayList<>();
+  private Receipt.Refused refusal = DOWN;
   private long savesEvery;
   private long savedAt;
   private int tries;
@@ -34,6 +35,20 @@ class InFlightLimiterTest {
     tries = 0;
     offerEachMilli(SECOND);
     assertThat(tries).isBetween(10, 100);
+  }
+
+  @Test
+  void aNodeThatStaysOverloadedIsSeldomAskedUntilItSavesAgain() {
+    refusal = new Receipt.Refused(Refusal.OVERLOADED, "Full.");
+    savesEvery = Long.MAX_VALUE;
+    offerEachMilli(5 * SECOND);
+    tries = 0;
+    offerEachMilli(5 * SECOND);
+    assertThat(tries).isBetween(5, 15);
+
+    savesEvery = 0;
+    loop.runFor(SECOND);
+    assertThat(saved).isEqualTo(10_000);
   }
 
   @Test
@@ -93,7 +108,7 @@ class InFlightLimiterTest {
         saved++;
         limiter.saved(0, BYTES);
       } else {
-        limiter.failed(0, sentAt, DOWN);
+        limiter.failed(0, sentAt, refusal);
         loop.schedule(100 * MILLI, () -> limiter.join(this));
       }
       limiter.ended(0, BYTES);

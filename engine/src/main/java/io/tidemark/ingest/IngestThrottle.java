@@ -25,9 +25,9 @@ final class IngestThrottle {
   /** What "lately" means. */
   private static final long MEMORY_MICROS = 2 * Timing.REFRESH_MICROS;
 
-  private static final long CALM_MEMORY_MICROS = MEMORY_MICROS / Integer.getInteger("m",3);
+  private static final long CALM_MEMORY_MICROS = MEMORY_MICROS / 3;
 
-  /** A deep cut or a pause says little about capacity. It counts as this share of the usual rate. */
+  /** A deep cut says little about capacity, so it counts as this share of the usual rate. */
   private static final double LEAST_LEARNT = 0.7;
 
   /**
@@ -136,7 +136,7 @@ final class IngestThrottle {
     double bytes = admittedBytes;
     long memoryMicros = MEMORY_MICROS;
     if (limit != UNLIMITED) {
-      bytes = Math.max(bytes, LEAST_LEARNT * usual * Math.min(elapsedMicros, MEMORY_MICROS));
+      bytes += Math.max(0, LEAST_LEARNT * usual - limit) * elapsedMicros;
       // News of a queue would have come by now, so the cluster bears what was taken.
       memoryMicros = calmMicros > Timing.ROUND_TRIP_MICROS ? CALM_MEMORY_MICROS : MEMORY_MICROS;
     }

@@ -131,7 +131,8 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     if (source instanceof Undecided undecided) {
       if (relay.hasAllFrom(neededFromMicros(), request.partitions())) {
         source = new Cursor(backlog.seek(neededFromMicros()));
-      } else if ((relay.lacksSomeFrom(neededFromMicros(), request.partitions()) && !mayTakeSnapshot(undecided))
+      } else if ((relay.lacksSomeFrom(neededFromMicros(), request.partitions())
+              && !mayTakeSnapshot(undecided))
           || (relay.hasSeenEvents() && now - undecided.sinceMicros() > MAX_WAIT_MICROS)) {
         openOwnMerge();
       }

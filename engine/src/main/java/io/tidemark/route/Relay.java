@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * nothing durable and exists only while it is followed, so any node can stand in for it.
  */
 final class Relay implements RowMerge.Sink {
-  /** A new relay usually reads back this far at most, for owners whose last relay has just failed. */
+  /**
+   * A new relay usually reads back this far at most, for owners whose last relay has just failed.
+   */
   private static final long LOOK_BACK_MICROS = Timing.FAILOVER_MICROS;
 
   /** Those owners' frontiers differ by about this much. */
@@ -100,9 +102,12 @@ final class Relay implements RowMerge.Sink {
     return feed;
   }
 
-  /** Whether every wanted event at or after a time is in the backlog, or is still to be added to it. */
+  /**
+   * Whether every wanted event at or after a time is in the backlog, or is still to be added to it.
+   */
   boolean hasAllFrom(long fromMicros, PartitionSet wanted) {
-    return !lacksSomeFrom(fromMicros, wanted) && (fromMicros >= sinceMicros || shared.isPositioned());
+    return !lacksSomeFrom(fromMicros, wanted)
+        && (fromMicros >= sinceMicros || shared.isPositioned());
   }
 
   /** Whether the backlog is known to lack such an event. At first, neither may be known. */

@@ -84,7 +84,7 @@ class ExtremeSettingsTest {
     return least;
   }
 
-  /** Work that lags the feed by more than a round trip is taken for overload. */
+  /** Work that lags the feed for long is taken for overload. */
   @Test
   void waitingOutALongWithinIsNoBacklog() {
     Settings settings = Settings.of(Map.of("within", "20s", "partitions", "1"));

@@ -35,7 +35,7 @@ public enum Counter {
   FEED_FAILOVERS("Times that a feed was late, and a stand-in was asked."),
   FEED_REREADS("Times that this relay read its lanes again for one owner, beside its backlog."),
   FEED_CREDIT_WAITS("Times that a feed used up its reader's credit, and had to wait for more."),
-  OWNER_OVERLOADS("Times that this owner fell behind its feeds, and asked for fewer events."),
+  OWNER_OVERLOADS("Times that work began to wait too long at this owner."),
   EVENTS_THROTTLED("Copies that were refused as overloaded to keep this node's intake to a limit."),
   COPY_THROTTLE_WAITS("Times that a request for old history had to wait for copy_mb_per_s."),
   MESSAGES_SENT("Messages to other nodes."),

@@ -1,0 +1,66 @@
+package io.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.time.Micros;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Twelve nodes, with a load on all partitions or on one. */
+@Tag("slow")
+class OverloadTest {
+  /** With either load, queues grow from about this rate on. */
+  private static final long CAPACITY = 1_200_000;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void threeTimesTheCapacityLeavesTheClusterBusyAndItsFinalsQuick(boolean onePartition) {
+    Burst burst = new Burst(1, 12, onePartition);
+    burst.offer(CAPACITY / 6.0, 3);
+
+    Burst.Outcome flood = burst.offer(3 * CAPACITY, 10);
+    assertThat(flood.savedPerSecond()).isGreaterThan(CAPACITY * 9 / 10);
+    assertThat(flood.lagsMillis()).allMatch(lag -> lag < 1_000);
+    assertThat(flood.failovers()).isLessThan(50);
+
+    burst.offer(CAPACITY / 2.0, 3);
+    Burst.Outcome after = burst.offer(CAPACITY / 2.0, 3);
+    assertThat(after.refused()).isZero();
+    assertThat(after.lagsMillis()).allMatch(lag -> lag < 250);
+    burst.checkResults();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSuddenRiseThatTheClusterCanBearIsNotRefused(boolean onePartition) {
+    Burst burst = new Burst(1, 12, onePartition);
+    burst.offer(CAPACITY / 50.0, 3);
+
+    assertThat(burst.offer(0.8 * CAPACITY, 5).refused()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void briefPausesRefuseNothing(int pausedNodes) {
+    Burst burst = new Burst(1, 12, false);
+    burst.offer(CAPACITY / 4.0, 3);
+    for (var machine : burst.world.machines().subList(0, pausedNodes)) {
+      burst
+          .world
+          .loop()
+          .every(
+              (190 + 7L * machine.node()) * Micros.MILLI,
+              () -> {
+                machine.pause();
+                burst
+                    .world
+                    .loop()
+                    .schedule(
+                        burst.world.random().nextLong(20, 81) * Micros.MILLI, machine::resume);
+              });
+    }
+
+    assertThat(burst.offer(CAPACITY / 4.0, 10).refused()).isZero();
+  }
+}
