@@ -27,7 +27,7 @@ final class IngestThrottle {
 
   private static final long CALM_MEMORY_MICROS = MEMORY_MICROS / 3;
 
-  /** A deep cut says little about capacity, so it counts as this share of the usual rate. */
+  /** A deep cut or a lull says little of capacity, so it counts as this share of the usual rate. */
   private static final double LEAST_LEARNT = 0.7;
 
   /**
@@ -136,7 +136,7 @@ final class IngestThrottle {
     double bytes = admittedBytes;
     long memoryMicros = MEMORY_MICROS;
     if (limit != UNLIMITED) {
-      bytes += Math.max(0, LEAST_LEARNT * usual - limit) * elapsedMicros;
+      bytes = Math.max(bytes, LEAST_LEARNT * usual * Math.min(elapsedMicros, MEMORY_MICROS));
       // News of a queue would have come by now, so the cluster bears what was taken.
       memoryMicros = calmMicros > Timing.ROUND_TRIP_MICROS ? CALM_MEMORY_MICROS : MEMORY_MICROS;
     }

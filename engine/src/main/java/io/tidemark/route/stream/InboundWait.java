@@ -11,6 +11,9 @@ import io.tidemark.time.Micros;
 final class InboundWait {
   private static final int TICKS = 3;
 
+  /** Not every tick brings a message, so the last ones count for so many. */
+  private static final int VALID_TICKS = 6;
+
   /**
    * This queue delays every hop and every heartbeat, so it must be kept shorter than an owner's. So
    * much of it counts twice.
@@ -20,21 +23,23 @@ final class InboundWait {
   /** The newest first. */
   private final long[] waitsMicros = new long[TICKS];
 
-  private long leastArrivalMicros = Micros.NEVER;
+  private long leastArrivalMicros;
+  private long ticksSinceArrival;
   private long longSinceMicros = Micros.NEVER;
   private long routeMicros;
   private long micros;
 
   /** Another node's message has taken so much longer than the quickest of its stream. */
   void arrived(long waitMicros) {
-    leastArrivalMicros = Math.min(leastArrivalMicros, waitMicros);
+    leastArrivalMicros =
+        ticksSinceArrival > 0 ? waitMicros : Math.min(leastArrivalMicros, waitMicros);
+    ticksSinceArrival = 0;
   }
 
   void tick(long nowMicros, long lateMicros) {
     System.arraycopy(waitsMicros, 0, waitsMicros, 1, TICKS - 1);
-    waitsMicros[0] =
-        Math.max(lateMicros, leastArrivalMicros == Micros.NEVER ? 0 : leastArrivalMicros);
-    leastArrivalMicros = Micros.NEVER;
+    waitsMicros[0] = Math.max(lateMicros, ticksSinceArrival < VALID_TICKS ? leastArrivalMicros : 0);
+    ticksSinceArrival++;
     // A queue that grows is believed sooner.
     long standing = Math.min(waitsMicros[0], Math.min(2 * waitsMicros[1], 4 * waitsMicros[2]));
     // Back-pressure would have shortened a queue by now, so all routes have grown longer.
