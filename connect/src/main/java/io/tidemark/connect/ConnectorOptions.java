@@ -47,6 +47,7 @@ final class ConnectorOptions extends AbstractConfig {
   static final String TOPIC = "topic";
   static final String PROGRESS_TOPIC = "tidemark.progress.topic";
   static final String FROM = "tidemark.from";
+  static final String VIEW = "tidemark.view";
   static final String FINAL = "tidemark.final";
 
   private static final int DEFAULT_HOLD_MS = 5_000;
@@ -86,13 +87,23 @@ final class ConnectorOptions extends AbstractConfig {
 
   static final ConfigDef SOURCE =
       common()
-          .define(TOPIC, ConfigDef.Type.STRING, Importance.HIGH, "The topic that gets the finals.")
+          .define(
+              TOPIC,
+              ConfigDef.Type.STRING,
+              Importance.HIGH,
+              "The topic that gets the finals, or the alerts.")
+          .define(
+              VIEW,
+              ConfigDef.Type.STRING,
+              "",
+              Importance.HIGH,
+              "A view, whose alerts are written in place of the finals.")
           .define(
               PROGRESS_TOPIC,
               ConfigDef.Type.STRING,
               null,
               Importance.MEDIUM,
-              "If the cluster has 'keep': the topic whose records store the offset while no final comes. By default, that of the finals with '-progress' added. Empty writes none.")
+              "For alerts, or if the cluster has 'keep': the topic whose records store the offset while no final comes. By default, that of the finals with '-progress' added. Empty writes none.")
           .define(
               FROM,
               ConfigDef.Type.LONG,
@@ -110,6 +121,11 @@ final class ConnectorOptions extends AbstractConfig {
 
   ConnectorOptions(ConfigDef definition, Map<String, String> values) {
     super(definition, values, false);
+  }
+
+  /** Empty for none. */
+  String progressTopic() {
+    return requireNonNullElse(getString(PROGRESS_TOPIC), getString(TOPIC) + "-progress");
   }
 
   static FilingTime time(AbstractConfig sink) {

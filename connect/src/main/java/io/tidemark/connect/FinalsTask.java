@@ -1,7 +1,6 @@
 package io.tidemark.connect;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.Settings;
@@ -69,8 +68,7 @@ public final class FinalsTask extends SourceTask {
   public void start(Map<String, String> values) {
     options = new ConnectorOptions(ConnectorOptions.SOURCE, values);
     topic = options.getString(ConnectorOptions.TOPIC);
-    progressTopic =
-        requireNonNullElse(options.getString(ConnectorOptions.PROGRESS_TOPIC), topic + "-progress");
+    progressTopic = options.progressTopic();
     stage =
         options.getString(ConnectorOptions.FINAL).equals("totals")
             ? Stage.TOTALS_FINAL
@@ -153,17 +151,23 @@ public final class FinalsTask extends SourceTask {
    */
   private @Nullable List<SourceRecord> progress() {
     Settings settings = client.layout().settings();
-    long dueMicros = Math.min(MAX_QUIET_MICROS, settings.keepMicros() / PROGRESS_RECORDS_PER_KEEP);
     long window = windows.takenBeforeMicros();
     if (settings.keepMicros() == 0
         || progressTopic.isEmpty()
-        || window - lastWindow <= settings.windowMicros() + dueMicros) {
+        || window - lastWindow <= settings.windowMicros() + quietMicros(settings)) {
       return null;
     }
     lastWindow = window;
     lastKey = "";
     progressWatch.handedOver(progressTopic);
     return List.of(record(progressTopic, topic, ResultRecords.toProgress(window)));
+  }
+
+  /** How far a source's offset may fall behind for want of a record. */
+  static long quietMicros(Settings settings) {
+    return settings.keepMicros() == 0
+        ? MAX_QUIET_MICROS
+        : Math.min(MAX_QUIET_MICROS, settings.keepMicros() / PROGRESS_RECORDS_PER_KEEP);
   }
 
   /** A paused task is not polled again. */

@@ -35,7 +35,7 @@ final class ProgressWatch {
         () -> {
           if (!awaited.isDone()) {
             complain.accept(
-                "No finals are written, since Kafka does not take a record for the topic '%s'. If that topic is missing, create it, or name another in %s."
+                "Nothing is written, since Kafka does not take a record for the topic '%s'. If that topic is missing, create it, or name another in %s."
                     .formatted(topic, ConnectorOptions.PROGRESS_TOPIC));
             checkLater(awaited, topic);
           }

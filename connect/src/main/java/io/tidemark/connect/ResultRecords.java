@@ -105,7 +105,7 @@ final class ResultRecords {
         .put("digest", HexFormat.of().toHexDigits(pairs.digest()));
   }
 
-  private static SchemaBuilder numbers(String name, String... fields) {
+  static SchemaBuilder numbers(String name, String... fields) {
     SchemaBuilder struct = SchemaBuilder.struct().name("io.tidemark." + name);
     Arrays.stream(fields).forEach(field -> struct.field(field, Schema.INT64_SCHEMA));
     return struct;

@@ -7,7 +7,7 @@ import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
 
-/** Writes Tidemark's finals to a topic, in order of window and then key. */
+/** Writes Tidemark's finals, or a view's alerts, to a topic, in order of window and then key. */
 public final class TidemarkSourceConnector extends SourceConnector {
   private Map<String, String> values = Map.of();
 
@@ -30,7 +30,8 @@ public final class TidemarkSourceConnector extends SourceConnector {
 
   @Override
   public Class<? extends Task> taskClass() {
-    return FinalsTask.class;
+    String view = values.get(ConnectorOptions.VIEW);
+    return view == null || view.isBlank() ? FinalsTask.class : AlertsTask.class;
   }
 
   @Override

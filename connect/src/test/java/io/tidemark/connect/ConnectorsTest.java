@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.cli.Main;
+import io.tidemark.cli.members.MembersClient;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -41,6 +47,7 @@ class ConnectorsTest {
   private final Map<String, Long> finalCents = new TreeMap<>();
   private final List<String> finals = new ArrayList<>();
   private final Map<String, String> deadLetters = new TreeMap<>();
+  private final List<String> alerts = new ArrayList<>();
   private int sent;
 
   @Test
@@ -57,6 +64,8 @@ class ConnectorsTest {
       kafka.createTopic("events", 2);
       kafka.createTopic("finals", 1);
       kafka.createTopic("dead", 1);
+      kafka.createTopic("alerts", 1);
+      kafka.createTopic("alerts-progress", 1);
       kafka.startWorker();
       addConnectors(cluster.awaitReady());
       try (var out = openProducer();
@@ -64,6 +73,9 @@ class ConnectorsTest {
         producer = out;
         consumer = in;
         runThroughACrash();
+        List<String> expected = alertsOf(cluster);
+        await("every alert", () -> alerts.size() >= expected.size());
+        assertThat(alerts).hasSizeGreaterThan(10).startsWith(expected.toArray(String[]::new));
       }
     }
 
@@ -74,6 +86,33 @@ class ConnectorsTest {
     assertThat(deadLetters.get("too-large")).startsWith("malformed:");
     assertThat(deadLetters.get("too-wide")).startsWith("too-uncertain:");
     assertThat(deadLetters.get("too-old")).startsWith("past-horizon:");
+  }
+
+  /** All so far, as the command gives them. */
+  private static List<String> alertsOf(LocalCluster cluster) throws IOException {
+    var out = new StringWriter();
+    Main.commandLine()
+        .setOut(new PrintWriter(out))
+        .execute(
+            "views",
+            "alerts",
+            "busy",
+            "--from=0",
+            "--to=" + now(),
+            "--json",
+            "--dir=" + cluster.dir());
+    List<String> all = new ArrayList<>();
+    for (String line : out.toString().lines().toList()) {
+      all.add(summaryOf(line));
+    }
+    return all;
+  }
+
+  private static String summaryOf(String alert) throws IOException {
+    JsonNode json = new ObjectMapper().readTree(alert);
+    return Stream.of("view", "key", "window_start", "window_end", "status", "grade", "values")
+        .map(name -> json.required(name).toString())
+        .collect(Collectors.joining(" "));
   }
 
   private void runThroughACrash() throws Exception {
@@ -137,6 +176,17 @@ class ConnectorsTest {
             "exactly.once.support",
             "required");
     await("the worker", () -> kafka.tryToAdd("in", sink) && kafka.tryToAdd("out", source));
+    String view =
+        """
+        CREATE VIEW busy AS SELECT id, COUNT(*) AS n
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
+        WHERE key = 'm1' GROUP BY id, window_start, window_end HAVING n > 0
+        """;
+    new MembersClient(cluster.addresses(), null, null)
+        .runSql(view.getBytes(StandardCharsets.UTF_8), "busy", new PrintWriter(new StringWriter()));
+    var ofView = new TreeMap<>(source);
+    ofView.putAll(Map.of("topic", "alerts", "tidemark.view", "busy"));
+    await("the source of alerts", () -> kafka.tryToAdd("alerts", ofView));
     kafka.awaitTask("in", "RUNNING");
   }
 
@@ -158,6 +208,10 @@ class ConnectorsTest {
   }
 
   private void take(ConsumerRecord<String, String> record) throws IOException {
+    if (record.topic().equals("alerts")) {
+      alerts.add(summaryOf(record.value()));
+      return;
+    }
     if (record.topic().equals("dead")) {
       byte[] why = record.headers().lastHeader("__connect.errors.exception.message").value();
       deadLetters.put(record.key(), new String(why, StandardCharsets.UTF_8));
@@ -187,7 +241,8 @@ class ConnectorsTest {
                 "earliest"),
             new StringDeserializer(),
             new StringDeserializer());
-    opened.assign(List.of(new TopicPartition("finals", 0), new TopicPartition("dead", 0)));
+    opened.assign(
+        Stream.of("finals", "dead", "alerts").map(topic -> new TopicPartition(topic, 0)).toList());
     return opened;
   }
 

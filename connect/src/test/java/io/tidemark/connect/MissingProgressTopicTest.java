@@ -29,7 +29,7 @@ class MissingProgressTopicTest {
               "tidemark.nodes", cluster.address(0));
       kafka.add("out", source);
 
-      while (!kafka.workerLog().contains("No finals are written")) {
+      while (!kafka.workerLog().contains("Nothing is written")) {
         Thread.sleep(200);
       }
       assertThat(kafka.workerLog()).contains("'finals-progress'", "tidemark.progress.topic");

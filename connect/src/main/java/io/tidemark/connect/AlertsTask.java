@@ -1,0 +1,135 @@
+package io.tidemark.connect;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.query.AlertPosition;
+import io.tidemark.query.Answer;
+import io.tidemark.result.ViewOutline;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.source.SourceTask;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The source's task for a view's alerts. Its offset is an {@link AlertPosition}. */
+public final class AlertsTask extends SourceTask {
+  private static final Logger LOG = LoggerFactory.getLogger(AlertsTask.class);
+
+  private final ProgressWatch progressWatch =
+      new ProgressWatch(CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS), LOG::error);
+  private ConnectorOptions options;
+  private @Nullable TidemarkClient client;
+  private @Nullable AlertReader alerts;
+
+  /** It has no offset and no given start, so it may begin with the oldest alerts that there are. */
+  private boolean isNew;
+
+  private long marginMicros = Micros.SECOND;
+
+  @Override
+  public void start(Map<String, String> values) {
+    options = new ConnectorOptions(ConnectorOptions.SOURCE, values);
+    client = options.tryToConnect();
+  }
+
+  @Override
+  public @Nullable List<SourceRecord> poll() throws InterruptedException {
+    progressWatch.done();
+    if (alerts == null || alerts.end() != null) {
+      Thread.sleep(ConnectorOptions.CONNECT_AGAIN_MS);
+      tryToSubscribe();
+      return null;
+    }
+    List<SourceRecord> records = alerts.next();
+    isNew &= records.isEmpty();
+    if (records.stream().anyMatch(this::isProgress)) {
+      progressWatch.handedOver(options.progressTopic());
+    }
+    return records.isEmpty() ? null : records;
+  }
+
+  private void tryToSubscribe() {
+    client = client != null ? client : options.tryToConnect();
+    if (client == null) {
+      return;
+    }
+    String name = options.getString(ConnectorOptions.VIEW);
+    try {
+      ViewOutline view =
+          client
+              .fetchSchema()
+              .join()
+              .view(name)
+              .orElseThrow(
+                  () ->
+                      new ConnectException(
+                          "There is no view '%s'. Make it, and restart this task."
+                              .formatted(name)));
+      boolean isSame = alerts != null && alerts.view().id() == view.id();
+      AlertPosition from = isSame ? afterEnd(view, requireNonNull(alerts).end()) : startOf(view);
+      alerts = AlertReader.subscribe(client, view, from, options);
+    } catch (CompletionException e) {
+      LOG.warn("The task waits for its cluster. {}", e.getMessage());
+    }
+  }
+
+  private AlertPosition startOf(ViewOutline view) {
+    Map<String, Object> offset =
+        context.offsetStorageReader().offset(AlertReader.sourcePartition(view));
+    long from = options.getLong(ConnectorOptions.FROM);
+    isNew = offset == null && from == 0;
+    return offset == null
+        ? AlertPosition.before(from)
+        : AlertPosition.parse((String) requireNonNull(offset.get(AlertReader.POSITION)));
+  }
+
+  /** {@code keep} moves on while a window is computed again, so each try aims further ahead. */
+  private AlertPosition afterEnd(ViewOutline view, @Nullable Answer end) {
+    if (!(end instanceof Answer.Removed removed)) {
+      throw new ConnectException(
+          end instanceof Answer.Invalid invalid ? invalid.detail() : String.valueOf(end));
+    } else if (!isNew) {
+      throw new ConnectException(
+          "The next alerts need events that the cluster no longer keeps. To skip the gap, reset this connector's offsets and leave out %s."
+              .formatted(ConnectorOptions.FROM));
+    }
+    long from = removed.oldestWindow() + view.sizeMicros() + view.stepMicros() + marginMicros;
+    marginMicros *= 2;
+    LOG.warn("The view is older than what is kept. Its alerts are written from {} on.", from);
+    return AlertPosition.before(from);
+  }
+
+  /** A paused task is not polled again. */
+  @Override
+  public void commitRecord(SourceRecord record, @Nullable RecordMetadata metadata) {
+    if (isProgress(record)) {
+      progressWatch.done();
+    }
+  }
+
+  private boolean isProgress(SourceRecord record) {
+    return options.progressTopic().equals(record.topic());
+  }
+
+  @Override
+  public void stop() {
+    progressWatch.done();
+    if (client != null) {
+      client.close();
+    }
+  }
+
+  @Override
+  public String version() {
+    return ConnectorOptions.VERSION;
+  }
+}
