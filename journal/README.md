@@ -129,5 +129,6 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [settings-at-both-ends.md](settings-at-both-ends.md) | Does every setting work at both ends of its range? |
 | [event-time-behind-kafka.md](event-time-behind-kafka.md) | By which time does the Kafka sink file a record, and which outages does it outlast? |
 | [statements-as-changes.md](statements-as-changes.md) | How do all nodes come to have the same fields and views, and how does an event carry a field? |
+| [reading-alerts.md](reading-alerts.md) | How do alerts reach Java, the page and Kafka? |
 | [checking-alerts.md](checking-alerts.md) | How does `bench` time alerts, and check them without holding every event? |
 | [kafka-under-faults.md](kafka-under-faults.md) | Does the Kafka sink count each record once, while workers and nodes fail? |

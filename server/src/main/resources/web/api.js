@@ -31,6 +31,18 @@ export async function getListing(path) {
   return { results, status: response.headers.get("Tidemark-Pairs-Status") };
 }
 
+// All of a stream of server-sent events that has an end. EventSource could not send the token.
+export async function getEvents(path) {
+  const events = (await (await call(path)).text()).split("\n\n").map((block) => {
+    const field = (name) => block.split("\n").find((line) => line.startsWith(`${name}: `))?.slice(name.length + 2);
+    return { type: field("event") ?? "message", data: JSON.parse(field("data") ?? "null") };
+  });
+  if (!events.some(({ type }) => type === "end")) {
+    throw new Error(events.find(({ type }) => type === "problem")?.data.detail ?? "The answer broke off.");
+  }
+  return events.filter(({ data }) => data);
+}
+
 export function post(path, body) {
   return call(path, { method: "POST", body: JSON.stringify(body) });
 }

@@ -7,6 +7,7 @@ import { showMembers } from "./members.js";
 import { setTimes, showBusiest } from "./merchants.js";
 import { showNoStatus, showStatus } from "./progress.js";
 import { showRates } from "./rates.js";
+import { refreshAlerts, refreshPlot, refreshViews } from "./views.js";
 
 let status = null;
 let nodes = null;
@@ -54,5 +55,8 @@ byId("token-form").addEventListener("submit", (event) => {
 });
 
 await repeat(400, refreshStatus, showTrouble);
+repeat(2000, async () => status && refreshViews(), (error) => say("views-note", error.message));
+repeat(500, () => refreshAlerts(status?.frontier), (error) => say("alerts-note", error.message));
+repeat(500, refreshPlot, (error) => say("plot-note", error.message));
 await repeat(1000, refreshCluster, (error) => say("clocks-note", error.message));
 await repeat(1000, refreshBusiest, (error) => say("busiest-note", error.message));

@@ -1,6 +1,7 @@
 package io.tidemark.cli.demo;
 
 import io.tidemark.cli.use.TextFormats;
+import io.tidemark.client.AlertStream;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ResultStream;
 import io.tidemark.client.TidemarkClient;
@@ -35,6 +36,7 @@ final class Demo {
 
   /** Returns whether the audit matches. {@code seconds} is 0 for as long as the user likes. */
   boolean run(int rate, int seconds) throws IOException, InterruptedException {
+    CardTesting.makeView(local, out);
     var finalsSum = new FinalsSum();
     DemoLoad load;
     DemoLoad.ReceiptTotals receiptTotals;
@@ -46,9 +48,10 @@ final class Demo {
       introduce(rate, settings.windowOf(now) + 2 * settings.windowMicros());
       client.subscribe(Interest.ALL_FINALS, start, finalsSum);
       load = new DemoLoad(client, rate);
-      try (ResultStream view = watch(client, start)) {
+      try (ResultStream rows = watch(client, start);
+          AlertStream alerts = CardTesting.watch(client, keyboard::show)) {
         load.start();
-        keyboard.listen(seconds, line -> out.println(">>> " + faults.obey(line)), out::println);
+        keyboard.listen(seconds, line -> out.println(">>> " + obey(line, load)), out::println);
       }
       out.println("\nStopping the load, and waiting for the last finals.");
       faults.heal();
@@ -63,6 +66,10 @@ final class Demo {
     return Reconciliation.announce(receiptTotals, load::hasMade, finalsSum, last, local, out);
   }
 
+  private String obey(String line, DemoLoad load) {
+    return line.matches("a|attack") ? CardTesting.attack(load) : faults.obey(line);
+  }
+
   /**
    * A screen that nobody reads must not hold up the client's thread, so lines go by the keyboard's.
    */
@@ -70,7 +77,7 @@ final class Demo {
     return client.subscribe(
         new Interest(Stage.FINAL, KeyFilter.only(List.of(DemoLoad.BUSIEST)), true),
         start,
-        new LiveView(keyboard::show, local.cluster(), DemoFaults.MENU));
+        new MerchantRows(keyboard::show, local.cluster(), DemoFaults.MENU));
   }
 
   private void introduce(int rate, long window) {
@@ -84,7 +91,7 @@ final class Demo {
         Send an event:  curl %3$s/v1/events -d '[{"id":"s'$(date +%%s)'","key":"my-shop","kind":"signal","sent":'$(date +%%s000000)'}]'
         Look around:    ./tidemark status --dir %s
 
-        To break something, type its letter and Enter:
+        To start a fraud, or to break something, type its letter and Enter:
         %s
 
         These are the one-second totals and likely pairs of the busiest merchant, %5$s.

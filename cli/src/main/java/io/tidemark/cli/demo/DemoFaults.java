@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /** The faults that the demo's user can type. */
 final class DemoFaults {
   static final String MENU =
-      "k kill a node   j jump a clock   c cut off a region   h heal   q quit";
+      "a attack with stolen cards   k kill a node   j jump a clock   c cut off a region   h heal   q quit";
 
   private static final long HOUR_MS = 3_600_000;
 

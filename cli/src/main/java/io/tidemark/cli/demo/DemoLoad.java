@@ -1,6 +1,7 @@
 package io.tidemark.cli.demo;
 
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.event.AddedField;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Kind;
@@ -8,8 +9,11 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -28,10 +32,16 @@ final class DemoLoad {
                   + " green-pharmacy river-books metro-cinema daily-bakery summit-sports elm-florist")
               .split(" "));
   private static final int MERCHANTS = 200;
+  private static final int CARDS = 1_000_000;
   private static final int TICKS_PER_SECOND = 50;
 
   private final TidemarkClient client;
+  private final AddedField card;
   private final int eventsPerSecond;
+
+  /** The merchant of each stolen card that is still to be tried. */
+  private final Queue<String> attacked = new ConcurrentLinkedQueue<>();
+
   private final SplittableRandom random = new SplittableRandom();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
@@ -45,6 +55,7 @@ final class DemoLoad {
 
   DemoLoad(TidemarkClient client, int eventsPerSecond) {
     this.client = client;
+    this.card = client.field("card");
     this.eventsPerSecond = eventsPerSecond;
   }
 
@@ -54,6 +65,11 @@ final class DemoLoad {
 
   void start() {
     timer.scheduleAtFixedRate(this::tick, 0, 1000 / TICKS_PER_SECOND, TimeUnit.MILLISECONDS);
+  }
+
+  /** Adds a small payment with a new card to each of the next ticks. */
+  void tryCards(String merchant, int cards) {
+    attacked.addAll(Collections.nCopies(cards, merchant));
   }
 
   /** Returns once every event has its receipt. */
@@ -75,8 +91,16 @@ final class DemoLoad {
     EventWriter run = new EventWriter(4096);
     while (made < ticks * eventsPerSecond / TICKS_PER_SECOND) {
       events.add(next().withSent(now));
-      run.add(events.get(events.size() - 1));
     }
+    String victim = attacked.poll();
+    if (victim != null) {
+      String stolen = "stolen-" + ticks;
+      events.add(
+          Event.authorization(idPrefix + stolen, victim, random.nextLong(1, 100))
+              .with(card, stolen)
+              .withSent(now));
+    }
+    events.forEach(run::add);
     int node = random.nextInt(client.layout().cluster().size());
     synchronized (this) {
       if (!events.isEmpty()
@@ -93,6 +117,7 @@ final class DemoLoad {
     made++;
     return random.nextBoolean()
         ? Event.authorization(idPrefix + made, key, random.nextLong(100, 20_000))
+            .with(card, "c" + random.nextInt(CARDS))
         : Event.signal(idPrefix + made, key);
   }
 

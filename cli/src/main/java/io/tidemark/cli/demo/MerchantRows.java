@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * One merchant's results, as they turn from provisional to final. It prints whole lines and never
  * moves the cursor, so it reads the same in a terminal, a pipe or a log.
  */
-final class LiveView implements Subscription.Listener {
+final class MerchantRows implements Subscription.Listener {
   private static final String ROW = "%-13s %-11s %6s %11s %7s %7s  %s";
   private static final int ROWS_PER_HEADING = 20;
 
@@ -23,7 +23,7 @@ final class LiveView implements Subscription.Listener {
   private long lastProvisionalMicros = Micros.BEGINNING;
   private int rows;
 
-  LiveView(Consumer<String> screen, Cluster cluster, String reminder) {
+  MerchantRows(Consumer<String> screen, Cluster cluster, String reminder) {
     this.screen = screen;
     this.cluster = cluster;
     this.reminder = reminder;

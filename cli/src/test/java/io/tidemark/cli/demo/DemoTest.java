@@ -59,6 +59,8 @@ class DemoTest {
 
     type("kill");
     readUntil("Killed london-0");
+    type("a");
+    assertThat(readUntil("ALERT, certain")).contains("pixel-games");
     readUntil("provisional");
     readUntil("FINAL");
     demo.toHandle().destroy();

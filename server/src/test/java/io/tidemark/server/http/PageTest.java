@@ -138,6 +138,46 @@ class PageTest {
   }
 
   @Test
+  @Tag("slow")
+  void showsAnAlertWhoseKeyIsMarkupAndPlotsItsBounds(@TempDir Path dir) {
+    try (var cluster = start(dir, Map.of())) {
+      var node = new HttpTestClient(cluster.address(0), null);
+      node.post(
+          "/v1/sql",
+          """
+          CREATE VIEW twice AS SELECT key, amount, COUNT(*) AS n
+          FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
+          WHERE id <> '<img src=z>' GROUP BY key, amount, window_start, window_end HAVING n >= 2
+          """);
+      browser.get(node.url);
+      awaitText("#alerts-note", "No grade has changed");
+      long start = SavedEventsFixture.holdFreshWindow(node, "twice");
+      ArrayNode events = HttpTestClient.JSON.createArrayNode();
+      SavedEventsFixture.add(events, SavedEventsFixture.MARKUP, "a1", start, 1, 2).put("amount", 7);
+      SavedEventsFixture.add(events, SavedEventsFixture.MARKUP, "a2", start, 700, 1100)
+          .put("amount", 7);
+      SavedEventsFixture.save(node, events);
+      node.call("DELETE", "/v1/holds/twice", "");
+
+      awaitText("#alerts", "certain");
+      assertThat(text("#alerts")).contains(SavedEventsFixture.MARKUP + ", 7", "likely");
+      assertThat(count("#alerts tr")).isEqualTo(2);
+      awaitText("#plot-result", "n 2 final certain");
+      SharedClusters.await(() -> count("#plot rect.likely") == 1);
+      assertThat(
+              (String) browser.executeScript("return document.getElementById('plot').textContent"))
+          .contains("2 (1 to 2), likely, final");
+      assertThat(count("#plot .band")).isOne();
+      assertThat(count("main img")).isZero();
+
+      browser.findElement(By.cssSelector("#plot-key [placeholder=amount]")).sendKeys("x\n");
+      awaitText("#plot-note", "give a whole number");
+      node.post("/v1/sql", "DROP VIEW twice");
+      SharedClusters.await(() -> text("#views-part").isEmpty());
+    }
+  }
+
+  @Test
   void buttonsBreakAndHealAnotherNodesClock() {
     browser.get(SharedClusters.plain().address(0));
     awaitText("#fault-buttons", "Heal everything");

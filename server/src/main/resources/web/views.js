@@ -1,0 +1,142 @@
+// The views, the chosen one's alerts, and one of its keys over time.
+import { get, getEvents } from "./api.js";
+import { byId, duration, html, say, timeOfDay } from "./dom.js";
+import { drawPlot, withBounds } from "./plot.js";
+import { isoTime } from "./times.js";
+
+// Owners compute windows again once they are 15 minutes old, and an open page must not cause that.
+const RECENT_MICROS = 10 * 60e6;
+const MOST_WINDOWS = 90;
+const READS_AT_ONCE = 3;
+const MOST_ALERTS = 6;
+
+let listed = "";
+
+// Each is replaced when the user chooses anew, which tells a late answer that it is not wanted.
+let feed = null;
+let plot = null;
+
+export async function refreshViews() {
+  const views = await get("/v1/views");
+  byId("views-part").hidden = views.length === 0;
+  if (JSON.stringify(views) !== listed) {
+    listed = JSON.stringify(views);
+    byId("views").replaceChildren(...views.map((view) => button(view.name, () => chooseView(view))));
+    chooseView(views.find((view) => view.name === feed?.view.name) ?? views[0]);
+  }
+  if (feed) describe(feed.view);
+}
+
+function button(text, onClick) {
+  const made = html("button", { type: "button" }, text);
+  made.addEventListener("click", onClick);
+  return made;
+}
+
+function describe({ name, size, step, since, sql }) {
+  for (const one of byId("views").children) one.setAttribute("aria-pressed", one.textContent === name);
+  say("views-note", `Windows of ${duration(size)}, every ${duration(step)}, since ${isoTime(since)}.`);
+  if (byId("view-sql").textContent !== sql) say("view-sql", sql);
+}
+
+function chooseView(view) {
+  if (JSON.stringify(view) === JSON.stringify(feed?.view)) return;
+  feed = view && { view, alerts: [], from: 0, next: 0, incomplete: false };
+  plot = null;
+  if (!view) return;
+  describe(view);
+  byId("plot-key").replaceChildren(
+    ...view.key.map((column) => html("input", { "aria-label": column, placeholder: column, size: 14 })),
+  );
+  byId("plot-value").replaceChildren(...view.values.map((name) => html("option", {}, name)));
+  ["alerts", "alerts-note", "plot", "plot-result"].forEach((id) => say(id, ""));
+  say("plot-note", "Choose an alert, or type a key.");
+}
+
+export async function refreshAlerts(frontier) {
+  const asked = feed;
+  if (!asked || !frontier) return;
+  const { name, step } = asked.view;
+  const to = frontier - (frontier % step) + 1;
+  const from = Math.max(asked.next, frontier - Math.min(RECENT_MICROS, MOST_WINDOWS * step));
+  const events = from < to ? await getEvents(`/v1/views/${name}/alerts?from=${from}&to=${to}`) : [];
+  if (asked !== feed) return;
+  // A hidden tab asks nothing, and the list must have no gap.
+  const skips = Math.ceil(asked.next / step) * step < from;
+  if (skips) Object.assign(feed, { alerts: [], from });
+  const alerts = events.filter(({ type }) => type === "message").map(({ data }) => data);
+  feed.next = Math.max(from, to);
+  feed.incomplete ||= alerts.length < events.length;
+  feed.alerts = [...alerts.reverse(), ...feed.alerts].slice(0, MOST_ALERTS);
+  if (skips || alerts.length > 0) byId("alerts").replaceChildren(...feed.alerts.map(rowOf));
+  const usual = feed.alerts.length > 0 ? "" : `No grade has changed since ${timeOfDay(feed.from)} UTC.`;
+  say("alerts-note", feed.incomplete ? "Alerts may be missing or wrong: a loss of events was accepted." : usual);
+  if (!plot && alerts.length > 0 && typedKey().join("") === "") chooseKey(alerts[0].key);
+}
+
+const nameOf = (key) => key.map((value) => (value === "" ? '""' : value)).join(", ");
+const tag = (word) => html("span", { class: `tag ${word}` }, word);
+const typedKey = () => [...byId("plot-key").children].map((input) => input.value);
+
+function rowOf({ key, window_end, grade }) {
+  const cells = [button(nameOf(key), () => chooseKey(key)), timeOfDay(window_end), tag(grade)];
+  return html("tr", {}, ...cells.map((cell) => html("td", {}, cell)));
+}
+
+function chooseKey(key) {
+  plot = { view: feed.view, key: key.map(String), results: new Map(), oldest: feed.view.since + 1 };
+  key.forEach((value, place) => (byId("plot-key").children[place].value = value));
+  ["plot", "plot-result", "plot-note"].forEach((id) => say(id, ""));
+}
+
+export async function refreshPlot() {
+  const asked = plot;
+  if (!asked) return;
+  const { view, key, results } = asked;
+  if (key.some((value) => value === "." || value === "..")) {
+    throw new Error("A browser can't ask for that key. Use: tidemark views get");
+  }
+  const path = `/v1/views/${view.name}/keys/${key.map(encodeURIComponent).join("/")}`;
+  const newest = await get(path);
+  const oldest = Math.max(asked.oldest, newest.window_end + view.step - RECENT_MICROS);
+  const earlier = Array.from({ length: MOST_WINDOWS - 1 }, (_, back) => newest.window_end - (back + 1) * view.step)
+    .filter((end) => end >= oldest);
+  for (const end of results.keys()) if (!earlier.includes(end)) results.delete(end);
+  if (newest.status !== "provisional") results.set(newest.window_end, newest);
+  const missing = earlier.filter((end) => !results.has(end));
+  // An owner that has just started lacks the earlier windows, so the plot begins after the first that fails.
+  const read = (end) =>
+    get(`${path}?window_end=${end}&wait=1s`)
+      .catch(() => null)
+      .then((result) => {
+        if (result && result.status !== "provisional") results.set(end, result);
+        else asked.oldest = Math.max(asked.oldest, end + 1);
+      });
+  while (asked === plot) {
+    const gap = earlier.find((end) => !results.has(end)) ?? 0;
+    showPlot([newest, ...earlier.filter((end) => end > gap).map((end) => results.get(end))].reverse());
+    if (missing.length === 0 || missing[0] < asked.oldest) return;
+    await Promise.all(missing.splice(0, READS_AT_ONCE).map(read));
+  }
+}
+
+function showPlot(results) {
+  const { key, window_end, status, grade, values, partial } = results.at(-1);
+  const numbers = Object.entries(values).map(([name, bounds]) => `${name} ${withBounds(bounds)}`);
+  byId("plot-result").replaceChildren(
+    html("b", {}, nameOf(key)),
+    ` up to ${timeOfDay(window_end)} UTC: ${numbers.join("; ")} `,
+    tag(status),
+    " ",
+    grade === "none" ? "" : tag(grade),
+  );
+  byId("plot").replaceChildren(drawPlot(results, byId("plot-value").value, plot.view.step));
+  const usual = partial ? "The window starts before the view did." : "With perfect clocks, the line would lie in the band.";
+  const incomplete = results.some((result) => result.status === "incomplete");
+  say("plot-note", incomplete ? "Some of these windows are incomplete: a loss of events was accepted." : usual);
+}
+
+byId("plot-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  chooseKey(typedKey());
+});
