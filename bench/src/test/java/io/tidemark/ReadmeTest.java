@@ -17,11 +17,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the README's commands through the launcher. The first of them may have to build it. */
+/**
+ * Runs the commands of the README and the cookbook through the launcher. The first of them may have
+ * to build it.
+ */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("slow")
 class ReadmeTest {
   private static final Path ROOT = Path.of("..");
+  private static final String COOKBOOK = "docs/cookbook.md";
   private static final int README_PORT = 7400;
 
   @TempDir private Path dir;
@@ -62,25 +66,45 @@ class ReadmeTest {
 
   @Test
   void theCurlSessionPrintsWhatIsShown() throws Exception {
-    int shift = Ports.findFree(12) - README_PORT;
-    String session =
-        Pattern.compile("\\b740\\d\\b")
-            .matcher(blocks("sh").get(1))
-            .replaceAll(port -> String.valueOf(Integer.parseInt(port.group()) + shift))
-            .replace("/tmp/six", dir.toString());
+    String screen = run(blocks("sh").get(1));
 
-    start(session);
-    String screen = new String(shell.getInputStream().readAllBytes(), UTF_8);
-
-    assertThat(shell.waitFor()).as(screen).isZero();
     assertThat(withoutWhatVaries(screen)).contains(withoutWhatVaries(blocks("json").get(0)));
     assertThat(screen).contains("match to the cent", "Stopped.");
   }
 
-  /** The window, the owner that answers and all that follows from the stamp differ between runs. */
+  @Test
+  void eachRecipeOfTheCookbookPrintsWhatIsShown() throws Exception {
+    String screen = run(String.join("", blocks(COOKBOOK, "sh")));
+
+    List<String> shown =
+        blocks(COOKBOOK, "text").stream().map(ReadmeTest::withoutWhatVaries).toList();
+    assertThat(shown).hasSize(5);
+    assertThat(withoutWhatVaries(screen)).as(screen).containsSubsequence(shown);
+  }
+
+  /** Runs it with free ports and a folder of its own, and returns what it printed. */
+  private String run(String session) throws Exception {
+    int shift = Ports.findFree(12) - README_PORT;
+    start(
+        Pattern.compile("\\b740\\d\\b")
+            .matcher(session)
+            .replaceAll(port -> String.valueOf(Integer.parseInt(port.group()) + shift))
+            .replaceAll("/tmp/(six|shop)", dir.toString()));
+    String screen = new String(shell.getInputStream().readAllBytes(), UTF_8);
+    assertThat(shell.waitFor()).as(screen).isZero();
+    return screen;
+  }
+
+  /**
+   * The window, the owner that answers and all that follows from the stamp differ between runs. Of
+   * a first alert, only the upper bounds are always the same.
+   */
   private static String withoutWhatVaries(String text) {
     return text.replaceAll("\\s", "")
-        .replaceAll("\"(window|computed_by|sum_low|certain|digest)\":[^,}]*", "$1");
+        .replaceAll("\"(window\\w*|computed_by|sum_low|certain|digest|value|low)\":[^,}]*", "$1")
+        .replaceAll("\\d{4}-[\\d:T-]+\\.000Z", "")
+        .replaceAll("(possible|likely)(final|\",\"values)", "certain$2")
+        .replaceAll("=\\d+\\(\\d+to(\\d+)\\)", "=$1");
   }
 
   private void start(String script) throws IOException {
@@ -92,8 +116,12 @@ class ReadmeTest {
   }
 
   private static List<String> blocks(String language) throws IOException {
+    return blocks("README.md", language);
+  }
+
+  private static List<String> blocks(String page, String language) throws IOException {
     return Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL)
-        .matcher(Files.readString(ROOT.resolve("README.md")))
+        .matcher(Files.readString(ROOT.resolve(page)))
         .results()
         .map(block -> block.group(1))
         .toList();

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -85,13 +86,16 @@ final class ViewSample {
   }
 
   private void giveUpBusiest() {
-    var busiestFirst = new ArrayList<>(Map.copyOf(byKey).entrySet());
-    busiestFirst.sort(Comparator.comparingInt(one -> -one.getValue().size()));
-    for (var keys = busiestFirst.iterator(); rows > mostRows * 0.9; ) {
-      var busiest = keys.next();
-      tooBusy.add(busiest.getKey());
-      byKey.remove(busiest.getKey());
-      rows -= busiest.getValue().size();
+    Iterator<List<Object>> busiestFirst =
+        byKey.entrySet().stream()
+            .sorted(Comparator.comparingInt(one -> -one.getValue().size()))
+            .map(Map.Entry::getKey)
+            .toList()
+            .iterator();
+    while (rows > mostRows * 0.9) {
+      List<Object> key = busiestFirst.next();
+      tooBusy.add(key);
+      rows -= requireNonNull(byKey.remove(key)).size();
     }
   }
 
