@@ -27,7 +27,10 @@ It shares the SQL parser and the evaluation of `WHERE` with the owners. Those ar
 
 A standing cluster may have the view already, with an earlier run's events in it. Then only windows that lie wholly within this run are worked out.
 
-## First run
+## First runs
 
 `rules.json --nodes 6 --per-process 6 --rate 30000 --seconds 70`, on four cores that also ran a compiler: 650 alerts, of which 480 were checked, among 27,418 sampled keys. None was wrong.
 The whole check took 5.6 s. The median window's pairs took 200 ms, and its alerts 226 ms.
+
+A second run had half that rate, `--wan`, windows cut to 8 and 20 s so that events leave them, and a kill, a pause and a cut of 6 s each. Of 740 alerts, 694 were checked, and none was wrong.
+The slowest window's pairs took 1,294 ms, and the slowest alerts 1,424 ms, on a busy machine.
