@@ -86,5 +86,7 @@ node went from 23 connections to 198, each with a TLS handshake. Now a link must
 - A loss on both the connection and its spare costs a round trip. Losses here are independent, and bursts would hit both more often.
 - With the kernel's defaults and 1,500 bytes a packet, eight spares carry 115 KB. That is a lane of about 20,000 events a second. Beyond it, turn slow start after idle off.
 - A link copies at most 1 MB a second, and nothing while more than that is under way. With windows of 250 ms or less, a final always waits, so all within that limit is copied.
+- Nor does it copy while its round trip is over 100 ms above the shortest. Behind a queue of a second every byte is unacknowledged at some window's end, so copies would double
+  the traffic of an overloaded network. That follows from the rule, and was not measured.
 - Pairs that wait beyond those steps, for wide stamps, are not guarded. Nor are receipts and provisional results.
 - The simulator has one packet to a message, copies on near links too, and no congestion window.

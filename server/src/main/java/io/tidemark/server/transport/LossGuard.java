@@ -22,6 +22,9 @@ final class LossGuard {
   /** Up to this measured round trip, TCP's own repair is quick enough. */
   private static final long NEAR_MICROS = 10 * Micros.MILLI;
 
+  /** A link whose packets wait for longer is overloaded, and copies would only add to that. */
+  private static final long MAX_QUEUE_MICROS = 100 * Micros.MILLI;
+
   private final PeerNetwork network;
   private final PeerConnection connection;
   private final TailProbe probe;
@@ -57,6 +60,8 @@ final class LossGuard {
     TcpState state = connection.tcpState();
     if (state.roundTripMicros() <= NEAR_MICROS) {
       probe.watch();
+      return;
+    } else if (state.queueMicros() > MAX_QUEUE_MICROS) {
       return;
     }
     if (spares == null) {

@@ -10,14 +10,19 @@ import java.nio.ByteOrder;
  * What Linux knows of a connection's sending side, from {@code TCP_INFO}.
  *
  * @param roundTripMicros the shortest that was measured lately
+ * @param queueMicros how much longer than that a round trip takes at present
  * @param unacknowledgedBytes on their way, or still waiting in the socket
  * @param roomBytes how much more would leave at once, without waiting for an acknowledgement
  * @param retransmissions packets that were sent again, since the connection began
  */
 record TcpState(
-    long roundTripMicros, long unacknowledgedBytes, long roomBytes, long retransmissions) {
+    long roundTripMicros,
+    long queueMicros,
+    long unacknowledgedBytes,
+    long roomBytes,
+    long retransmissions) {
   /** For a closed connection, and on systems that don't tell. Nothing is then sent twice. */
-  static final TcpState UNKNOWN = new TcpState(0, 0, 0, 0);
+  static final TcpState UNKNOWN = new TcpState(0, 0, 0, 0, 0);
 
   private static final RawUnixChannelOption TCP_INFO =
       new RawUnixChannelOption("tcp_info", /* level= */ 6, /* optname= */ 11, /* length= */ 232);
@@ -25,6 +30,7 @@ record TcpState(
   // Offsets in struct tcp_info. An older kernel leaves the fields that it lacks at zero.
   private static final int SND_MSS = 16;
   private static final int UNACKED = 24;
+  private static final int RTT = 68;
   private static final int SND_CWND = 80;
   private static final int TOTAL_RETRANS = 100;
   private static final int NOTSENT_BYTES = 144;
@@ -63,8 +69,10 @@ record TcpState(
     if (info.getInt(SND_WND) > 0) {
       roomBytes = Math.min(roomBytes, info.getInt(SND_WND) - flyingBytes);
     }
+    long roundTripMicros = Math.max(0, info.getInt(MIN_RTT));
     return new TcpState(
-        Math.max(0, info.getInt(MIN_RTT)),
+        roundTripMicros,
+        Math.max(0, info.getInt(RTT) - roundTripMicros),
         flyingBytes + waitingBytes,
         Math.max(0, roomBytes - waitingBytes),
         Integer.toUnsignedLong(info.getInt(TOTAL_RETRANS)));

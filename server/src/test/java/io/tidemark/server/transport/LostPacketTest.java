@@ -91,8 +91,11 @@ class LostPacketTest {
 
     a.send(1, "x".repeat(10_000));
     b.next();
-    state = new TcpState(FAR_MICROS, 2L * Spares.MAX_COPIED_BYTES, ROOM_BYTES, 0);
+    state = new TcpState(FAR_MICROS, 0, 2L * Spares.MAX_COPIED_BYTES, ROOM_BYTES, 0);
     expedite("behind a backlog");
+    b.next();
+    state = new TcpState(FAR_MICROS, FAR_MICROS, 50_000, ROOM_BYTES, 0);
+    expedite("behind a queue in the network");
     b.next();
 
     assertThat(a.counters.get(Counter.SPARE_BYTES_SENT)).isEqualTo(before);
@@ -113,7 +116,7 @@ class LostPacketTest {
 
   @Test
   void aNearPeerGetsAProbeWhichItsEngineNeverSees() throws Exception {
-    state = new TcpState(Micros.MILLI, 100, ROOM_BYTES, 3);
+    state = new TcpState(Micros.MILLI, 0, 100, ROOM_BYTES, 3);
     expedite("the window's end");
     until(() -> a.counters.get(Counter.TAIL_PROBES) == 1);
     a.send(1, "later");
@@ -132,6 +135,7 @@ class LostPacketTest {
     Channel stalled = channelOf(b, 0);
     until(() -> TcpState.of(sending).unacknowledgedBytes() == 0);
     assertThat(TcpState.of(sending).roomBytes()).isPositive();
+    assertThat(TcpState.of(sending).queueMicros()).isLessThan(100 * Micros.MILLI);
 
     on(b, () -> stalled.config().setAutoRead(false));
     a.send(1, "x".repeat(20_000_000));
@@ -140,7 +144,7 @@ class LostPacketTest {
   }
 
   private void openSpare() throws InterruptedException {
-    state = new TcpState(FAR_MICROS, 50_000, ROOM_BYTES, 0);
+    state = new TcpState(FAR_MICROS, 0, 50_000, ROOM_BYTES, 0);
     long before = a.counters.get(Counter.SPARE_BYTES_SENT);
     until(
         () -> {
