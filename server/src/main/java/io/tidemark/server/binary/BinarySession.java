@@ -163,14 +163,23 @@ final class BinarySession extends ByteToMessageDecoder {
           queueForRead(greeted.caller());
         }
       } else {
-        unserved.add(serve);
-        scheduler.submit(greeted.caller(), () -> serveNext(unserved));
+        queue(greeted.caller(), serve);
+      }
+      if (type == Frame.CANCEL) {
+        // It must not pass its call, which may wait in either queue.
+        client.begin(whole.array());
+        queue(greeted.caller(), () -> greeted.cancelFollow(call, whole));
       }
     } else if (type == Frame.HELLO) {
       greet(whole);
     } else {
       throw new MalformedException("The first frame must be HELLO, not " + type + ".");
     }
+  }
+
+  private void queue(Caller caller, Runnable call) {
+    unserved.add(call);
+    scheduler.submit(caller, () -> serveNext(unserved));
   }
 
   /** A subscriber that gets no quick answer to this gives up on the node. */

@@ -77,7 +77,7 @@ final class ClientChannel {
   /** If there is no room even for a reply that must be given, the connection is closed. */
   void send(Frame type, long call, WireWriter body) {
     try {
-      sendIfRoom(type, call, body.size(), () -> body, Runnable::run);
+      sendIfRoom(type, call, body.size(), () -> body, Runnable::run, false);
     } catch (LimitException full) {
       channel.close();
     }
@@ -85,11 +85,16 @@ final class ClientChannel {
 
   /**
    * Throws a {@link LimitException}, before the body is made, if it has no room to wait in. A large
-   * body is made and sent by {@code later}.
+   * body is made and sent by {@code later}, and so is one that {@code mustWait}.
    */
   void sendIfRoom(
-      Frame type, long call, int expectedBytes, Supplier<WireWriter> body, Executor later) {
-    if (expectedBytes <= FREE_REPLY_BYTES && channel.isWritable()) {
+      Frame type,
+      long call,
+      int expectedBytes,
+      Supplier<WireWriter> body,
+      Executor later,
+      boolean mustWait) {
+    if (!mustWait && expectedBytes <= FREE_REPLY_BYTES && channel.isWritable()) {
       write(type, call, body.get());
       return;
     }

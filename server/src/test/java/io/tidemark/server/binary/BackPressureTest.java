@@ -19,9 +19,12 @@ import io.tidemark.node.GracefulShutdown;
 import io.tidemark.node.NodeService;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
+import io.tidemark.query.Follow;
+import io.tidemark.query.Push;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.query.QuerySender;
+import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.server.limits.ClientCapacity;
@@ -39,6 +42,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +57,8 @@ class BackPressureTest {
   private final List<Consumer<Receipts>> submitted = new ArrayList<>();
   private final List<Consumer<Answer>> asked = new ArrayList<>();
   private final Map<Long, Runnable> timersByDelay = new HashMap<>();
+  private final List<Consumer<Push>> followed = new ArrayList<>();
+  private Executor tasks = Runnable::run;
   private long lastCall;
 
   @BeforeEach
@@ -127,6 +133,48 @@ class BackPressureTest {
     assertThat(asked).isEmpty();
   }
 
+  @Test
+  void aCancelDoesNotPassItsFollow() {
+    whileBusy(
+        () -> {
+          for (int i = 0; i < 5; i++) {
+            follow();
+          }
+          lastCall--;
+          send(Frame.CANCEL, new WireWriter());
+        });
+
+    assertThat(followed).hasSize(4);
+  }
+
+  @Test
+  void aSmallPushDoesNotPassALargeOne() {
+    follow();
+    var block = new ResultBlock(0, 0, Stage.FINAL, true, new byte[10_000]);
+    List<Push> pushes =
+        List.of(
+            new Push(Push.Kind.MORE_FOLLOW, 0, new Answer.Blocks(0, List.of(block), 1)),
+            new Push(Push.Kind.LAST, 1, new Answer.Blocks(0, List.of(), 2)));
+
+    whileBusy(() -> pushes.forEach(followed.get(0)));
+
+    assertThat(Push.read(nextFrame(Frame.PUSH)).position()).isZero();
+  }
+
+  private void follow() {
+    var query = new Query.Finals(0, 0, Stage.FINAL, KeyFilter.ALL);
+    send(Frame.FOLLOW, new Follow(0, query, true).writeTo(new WireWriter()));
+  }
+
+  /** The loop's tasks wait meanwhile. */
+  private void whileBusy(Runnable work) {
+    List<Runnable> waiting = new ArrayList<>();
+    tasks = waiting::add;
+    work.run();
+    tasks = Runnable::run;
+    waiting.forEach(Runnable::run);
+  }
+
   /** Returns its body. */
   private WireReader nextFrame(Frame type) {
     channel.runPendingTasks();
@@ -158,9 +206,18 @@ class BackPressureTest {
   @SuppressWarnings("unchecked")
   private NodeContext node() {
     QuerySender querySender =
-        (node, query, wait, reply) -> {
-          asked.add(reply);
-          return () -> asked.remove(reply);
+        new QuerySender() {
+          @Override
+          public Cancellable ask(int node, Query query, long wait, Consumer<Answer> reply) {
+            asked.add(reply);
+            return () -> asked.remove(reply);
+          }
+
+          @Override
+          public Cancellable follow(int node, Follow follow, Consumer<Push> pushes) {
+            followed.add(pushes);
+            return () -> followed.remove(pushes);
+          }
         };
     Loop loop =
         fake(
@@ -168,7 +225,7 @@ class BackPressureTest {
             Map.of(
                 "execute",
                 args -> {
-                  ((Runnable) args[0]).run();
+                  tasks.execute((Runnable) args[0]);
                   return null;
                 },
                 "nowMicros",
