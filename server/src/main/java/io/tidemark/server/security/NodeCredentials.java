@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The tokens and certificates that a node goes by, kept in step with their files. A file that can't
- * be used changes nothing, and no file turns security on or off in a running node.
+ * be used changes nothing, and is tried again, since the trouble may pass. No file turns security
+ * on or off in a running node.
  */
 public final class NodeCredentials {
   private static final Logger LOG = LoggerFactory.getLogger(NodeCredentials.class);
@@ -36,6 +38,9 @@ public final class NodeCredentials {
   // Empty at first, since the cluster file may have changed since the node read it.
   private List<Map<String, Object>> tokenFiles = List.of();
   private List<Map<String, Object>> certificateFiles;
+
+  /** The last reason for keeping the tokens, and the certificates. Each is logged once. */
+  private final Map<String, String> troubles = new HashMap<>();
 
   /** {@code disconnect} closes the connections whose tokens its argument picks. */
   public NodeCredentials(
@@ -79,7 +84,6 @@ public final class NodeCredentials {
     if (seen.equals(tokenFiles)) {
       return present;
     }
-    tokenFiles = seen;
     try {
       SecurityConfig read = ClusterFile.read(clusterFile).security();
       if (read == null) {
@@ -94,9 +98,11 @@ public final class NodeCredentials {
             node,
             read.tokens().stream().map(SecurityConfig.Token::name).toList());
       }
+      tokenFiles = seen;
+      troubles.remove("tokens");
       return read;
     } catch (SetupException e) {
-      LOG.warn("{}: It keeps the tokens that it had. {}", node, e.getMessage());
+      warnOnce("tokens", e);
       return present;
     }
   }
@@ -104,13 +110,21 @@ public final class NodeCredentials {
   private void refreshCertificates(SecurityConfig present) {
     List<Map<String, Object>> seen = certificateVersions(present, node);
     if (!seen.equals(certificateFiles)) {
-      certificateFiles = seen;
       try {
         tls.replaceWith(Tls.of(present, node), node);
+        certificateFiles = seen;
+        troubles.remove("certificates");
         LOG.info("{}: It has new certificates, good until {}.", node, tls.expiry().orElseThrow());
       } catch (SetupException | SSLException e) {
-        LOG.warn("{}: It keeps the certificates that it had. {}", node, e.getMessage());
+        warnOnce("certificates", e);
       }
+    }
+  }
+
+  private void warnOnce(String kept, Exception why) {
+    String reason = String.valueOf(why.getMessage());
+    if (!reason.equals(troubles.put(kept, reason))) {
+      LOG.warn("{}: It keeps the {} that it had. {}", node, kept, reason);
     }
   }
 

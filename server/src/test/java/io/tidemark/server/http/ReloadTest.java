@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
@@ -64,6 +66,22 @@ class ReloadTest {
     }
     awaitLog("Denied GET /v1/status to 127.0.0.1:");
     assertThat(cluster.log(0)).content().doesNotContain(old, "a new secret");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aTokenThatIsRevokedWhileTheNodeCanOpenNoFileEndsOnceItCan() throws Exception {
+    String old = new Credentials(cluster.dir()).token(Permission.READ);
+    Path file = cluster.dir().resolve("cluster.toml");
+    String pid = "--pid=" + cluster.pid(0);
+    assertThat(ProgramRun.run("", "prlimit", pid, "--nofile=3:").exit()).isZero();
+    Files.writeString(file, Files.readString(file).replace(sha256(old), sha256("a new secret")));
+    awaitLog("keeps the tokens");
+
+    assertThat(ProgramRun.run("", "prlimit", pid, "--nofile=1024:").exit()).isZero();
+
+    awaitLog("now takes the tokens");
+    assertThat(statusWith(old)).isEqualTo(401);
   }
 
   @Test
