@@ -347,6 +347,7 @@ class JavaClientTest {
       var authorization = client.send(Event.authorization("a", "held", 5).withStamp(stamp));
       var signal = client.send(Event.signal("s", "held").withStamp(stamp));
       assertThat(List.of(authorization.get(), signal.get())).containsOnly(new Receipt.Saved(stamp));
+      client.send(Event.authorization("b", "lonely", 7).withStamp(stamp)).get();
       assertThat(client.liftHold(client.homeNode(), "late").get()).isTrue();
 
       var waited = client.pairs("held", window, Grade.POSSIBLE, null, 10, WAIT);
@@ -354,6 +355,15 @@ class JavaClientTest {
       assertThat(waited.get().isFinal()).isTrue();
       assertThat(client.pairs("held", window, Grade.POSSIBLE, null, 10).get().pairs())
           .containsExactly(new Pair("a", "s", Grade.CERTAIN));
+      assertThat(
+              client.pairsWithEvents("held", window, Grade.CERTAIN, null, 10, WAIT).get().pairs())
+          .map(pair -> pair.authorizationEvent().id() + pair.signalEvent().id())
+          .containsExactly("as");
+      assertThat(client.unpaired("held", window, Grade.POSSIBLE, null, 10, WAIT).get().pairs())
+          .isEmpty();
+      assertThat(client.unpaired("lonely", window, Grade.CERTAIN, null, 10, WAIT).get().pairs())
+          .singleElement()
+          .matches(pair -> pair.signal() == null && pair.authorizationEvent().amount() == 7);
     }
   }
 

@@ -38,7 +38,7 @@ public final class PairsCommand implements Callable<Integer> {
       paramLabel = "GRADE",
       description =
           "Lists the authorizations that have no signal instead: certain, likely or possible.")
-  private String unpaired = "";
+  private @Nullable String unpaired;
 
   @Option(names = "--events", description = "With --json, gives each pair's events too.")
   private boolean events;
@@ -48,14 +48,16 @@ public final class PairsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if ("".equals(authorization)) {
+    if ("".equals(authorization) || "".equals(unpaired)) {
       // A node takes an empty parameter for none, and would list all.
-      throw options.misspelt("--authorization can't be empty. To list all pairs, leave it out.");
+      throw options.misspelt(
+          "--%s can't be empty. To list all pairs, leave it out."
+              .formatted("".equals(unpaired) ? "unpaired" : "authorization"));
     }
     String filter =
         "unpaired=%s&events=%s&grade=%s&authorization=%s&"
             .formatted(
-                NodeHttp.encode(unpaired),
+                unpaired == null ? "" : NodeHttp.encode(unpaired),
                 events,
                 NodeHttp.encode(grade),
                 authorization == null ? "" : NodeHttp.encode(authorization));

@@ -354,6 +354,16 @@ class CommandsTest {
   }
 
   @Test
+  void pairsListsUnpairedAuthorizationsAndEvents() {
+    assertThat(run("pairs", window, "a/b", "--unpaired=certain").out())
+        .hasLineCount(2)
+        .containsPattern("a2 +- +certain");
+    assertThat(run("pairs", window, "a/b", "--grade=certain", "--events", "--json").out())
+        .contains("authorization_event", "signal_event");
+    assertThat(run("pairs", window, "a/b", "--unpaired=").err()).contains("can't be empty");
+  }
+
+  @Test
   void tailFollowsFromAGivenTime() {
     Run tail = run("tail", "100%", "--from=" + SavedEventsFixture.window(), "--count=2", "--json");
 
