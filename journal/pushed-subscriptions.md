@@ -31,7 +31,7 @@ Both machines were busy with other work. On the second, the 32 virtual cores wai
 | 1,000 streams | 183 | 272, 442, 302 | 191, 252, 194 |
 | 5,000 streams | 274; none missed | | |
 
-So 1,000 separate clients miss the aim of 10 ms. Each has 24 pushes a window and its pings, and they shared the cores with the nodes. Why some of those runs collapsed is not known.
+So 1,000 separate clients miss the aim of 10 ms. Each has 24 pushes a window and its pings, and they shared the cores with the nodes. The runs that collapsed look like [a crowd that could not catch up](bugs/late-subscribers-never-catch-up.md).
 With shared answers alone, 1,000 streams added 50 to 100 ms on four cores, and printing was the largest part. Texts are now kept for all streams (`EventTexts`). That was not timed by itself.
 
 `everyday.json` on 12 nodes at 60,000 events/s sends 88 bytes an event between regions. That now includes the subscribers' results, which went uncounted on clients' connections before.
@@ -49,6 +49,9 @@ With shared answers alone, 1,000 streams added 50 to 100 ms on four cores, and p
 
 One window is still later than it was. A dead node in a hub makes the local owner late, and may also be the other owner's mirror. The reader then needs a far round trip.
 Simulated clients are not told of a broken connection, as real ones are after a kill, so these are the figures for a silent failure. Only a direct stream for each reader would avoid that round trip.
+
+Real machines pause for longer than those 20 ms. In the simulator, a mirror that stood still half of the time, for 20 to 80 ms at once, delayed none of 100 windows by over 8 ms,
+and the owners sent 204 answers in place of 200. A reader that goes round a mirror keeps following it, so a false alarm costs one ask.
 
 ## Wrong guesses
 

@@ -150,6 +150,31 @@ class MirroredSubscriptionsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
+  void aMirrorThatKeepsPausingDelaysNoWindowAndCostsTheOwnersLittle(int which) {
+    start(1);
+    List<Subscriber> all =
+        IntStream.of(others[0], others[1], mirrors[2], mirrors[3])
+            .mapToObj(node -> new Subscriber(node, someKeys()))
+            .toList();
+    world.runFor(5 * SECOND);
+    owners.forEach(owner -> owner.windowsSent.clear());
+
+    while (world.nowMicros() < EPOCH_MICROS + 105_500 * MILLI) {
+      world.machine(mirrors[which]).pause();
+      world.runFor(world.random().nextLong(20 * MILLI, 80 * MILLI));
+      world.machine(mirrors[which]).resume();
+      world.runFor(world.random().nextLong(20 * MILLI, 80 * MILLI));
+    }
+
+    for (Subscriber one : all) {
+      long usual = Collections.min(one.delays);
+      assertThat(one.delays.subList(5, 105)).allMatch(delay -> delay < usual + 15 * MILLI);
+    }
+    assertThat(owners.stream().mapToInt(one -> one.windowsSent.size()).sum()).isLessThan(230);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
   void aHubThatStaysLateDelaysNoWindow(int rank) {
     start(1);
     Subscriber subscriber = new Subscriber(others[0], keys);

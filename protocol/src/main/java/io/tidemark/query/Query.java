@@ -128,6 +128,11 @@ public sealed interface Query {
       return token >>> RUN_SHIFT == other.position() >>> RUN_SHIFT;
     }
 
+    /** Whether the other token is a later one of the same run. The count wraps round. */
+    boolean isBefore(Chained other) {
+      return isComparableTo(other) && (int) (token - other.position()) < 0;
+    }
+
     /** A copy of all totals must soon know that it is still current. */
     @Override
     public long quietMicros() {

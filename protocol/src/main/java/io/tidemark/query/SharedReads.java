@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A reader says its position in each ask, and is not remembered. Those at one position form a
  * <i>group</i>, which asks once for the union of their keys. An answer is kept for a moment, for
  * readers that come a little later. One that comes later still gets a group of its own, so a slow
- * reader holds up nobody. Groups merge when one comes close to another.
+ * reader holds up nobody. Groups merge when one comes close to another. Where a mirror has a crowd
+ * of groups, the next asks for all keys, so that its answer serves whoever is still to come.
  *
  * <pre>
  *             a moment             an answer            a second
@@ -65,6 +66,14 @@ public final class SharedReads {
 
   /** For each group that a place has already, the next one there gathers readers for this long. */
   private static final long GATHER_MICROS = 2 * Micros.MILLI;
+
+  /** More groups than this are a crowd, if they are within so many windows of a place. */
+  private static final int CROWD_GROUPS = 3;
+
+  private static final int CROWD_WINDOWS = 30;
+
+  /** After a window of megabytes, crowds ask for their own keys for this long. */
+  private static final long TOO_LARGE_MICROS = 60 * Micros.SECOND;
 
   private enum State {
     GATHERING,
@@ -117,6 +126,7 @@ public final class SharedReads {
 
   private final Deque<Kept> oldestFirst = new ArrayDeque<>();
   private long keptBytes;
+  private long tooLargeAtMicros = Micros.BEGINNING;
 
   /** {@code mayKeep} is told what the kept answers take whenever that changes. */
   public SharedReads(
@@ -170,9 +180,9 @@ public final class SharedReads {
     int asking = 0;
     for (Group group : groups.downFrom(topic, query.place())) {
       // The changes since an earlier token include those since a later one.
-      if (query instanceof Query.Finals
-          ? group.query.place() != query.place()
-          : !group.query.isComparableTo(query)) {
+      if (query instanceof Query.Changes changes
+          ? !changes.isComparableTo(group.query) || changes.isBefore(group.query)
+          : group.query.place() != query.place()) {
         break;
       } else if (group.state != State.ASKING) {
         open = open == null ? group : open;
@@ -323,10 +333,23 @@ public final class SharedReads {
           : other.query.isComparableTo(query);
     }
 
+    /** A client's own link may be slow, and it has few subscriptions. */
+    private boolean isInCrowd() {
+      if (topic.owner() == ANY_OWNER
+          || topic.isChanges()
+          || loop.nowMicros() < tooLargeAtMicros + TOO_LARGE_MICROS + 2 * windowMicros) {
+        return false;
+      }
+      long nearMicros = CROWD_WINDOWS * windowMicros;
+      List<Group> near = groups.downFrom(topic, query.place() + nearMicros);
+      return near.size() > CROWD_GROUPS
+          && near.get(CROWD_GROUPS).query.place() >= query.place() - nearMicros;
+    }
+
     private void ask(boolean choosesKeys) {
       token = demand.token == null ? token : demand.token;
       if (choosesKeys) {
-        KeyFilter keys = demand.keys.toFilter();
+        KeyFilter keys = isListed && isInCrowd() ? KeyFilter.ALL : demand.keys.toFilter();
         demand.clear();
         readers.forEach(reader -> demand.add(reader.ask.query().keys(), reader.ask.token()));
         if (!keys.covers(query.keys()) || !query.keys().covers(keys)) {
@@ -362,6 +385,9 @@ public final class SharedReads {
         demand.bytes += stretch.memoryBytes();
       }
       isLive = stretch.next().place() - asked.place() <= windowMicros;
+      if (isLive && stretch.memoryBytes() > REVIEW_BYTES) {
+        tooLargeAtMicros = loop.nowMicros();
+      }
       boolean wasListed = isListed;
       unlist();
       query = stretch.next();
@@ -385,6 +411,7 @@ public final class SharedReads {
         serve(reader);
       } else if ((failure instanceof Answer.Large || failure instanceof Answer.Invalid)
           && !reader.ask.query().keys().covers(query.keys())) {
+        tooLargeAtMicros = loop.nowMicros();
         new Group(topic, reader.ask, 0).add(reader);
       } else {
         reader.replyInTurn(() -> failure);

@@ -51,7 +51,7 @@ final class Stretch {
   boolean endsBefore(Query.Chained query) {
     return query instanceof Query.Finals
         ? next.place() <= query.place()
-        : next.isComparableTo(query) && next.place() < query.place();
+        : ((Query.Changes) next).isBefore(query);
   }
 
   Answer cutFor(Query.Chained query) {
