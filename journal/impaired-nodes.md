@@ -92,6 +92,8 @@ So we saw no cascade. Nor did the simulator give a verdict on twelve nodes with 
 
 ## What is left
 
+[A later change](sluggish-nodes.md) added a much lower threshold for large regions, and replaced the rule for a huge key.
+
 - A slow link impairs nobody. Nor does a process whose loop is on time while its other threads starve, or a disk that is slow only for history.
 - A disk that is slow only under load looks well once it is idle. It comes back, relapses, and stays out for longer each time.
 - If over a third of the nodes are in trouble, none is replaced, even where that would help.
