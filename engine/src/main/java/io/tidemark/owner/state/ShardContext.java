@@ -19,6 +19,9 @@ import java.util.Map;
  */
 public final class ShardContext {
 
+  /** A read of the cold store mostly waits, and a long one must not hold up all others. */
+  private static final int COLD_READS_AT_ONCE = 4;
+
   public final Host host;
   public final Settings settings;
   public final int partition;
@@ -42,10 +45,11 @@ public final class ShardContext {
     this.loop = loop;
 
     for (ShardJobs.Line line : ShardJobs.Line.values()) {
-      if (line != ShardJobs.Line.LONG_QUERY) {
-        workers.put(
-            line,
-            host.worker("owner-" + line.name().toLowerCase(Locale.ROOT) + "-" + partition, loop));
+      String name = "owner-" + line.name().toLowerCase(Locale.ROOT) + "-" + partition;
+      if (line == ShardJobs.Line.COLD) {
+        workers.put(line, new ParallelWorkers(COLD_READS_AT_ONCE, () -> host.worker(name, loop)));
+      } else if (line != ShardJobs.Line.LONG_QUERY) {
+        workers.put(line, host.worker(name, loop));
       }
     }
   }

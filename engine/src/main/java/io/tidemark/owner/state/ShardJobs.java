@@ -33,7 +33,7 @@ public final class ShardJobs {
     LONG_QUERY,
     /** Goes through long stretches of the archive, for an id. */
     SEARCH,
-    /** Answers the queries that read the cold store. No other line waits for that. */
+    /** Reads the cold store, for several jobs at once. No other line waits for that. */
     COLD,
     /** Reads the events for a snapshot, or for its digest. */
     SNAPSHOT,
