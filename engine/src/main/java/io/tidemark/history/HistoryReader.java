@@ -183,8 +183,14 @@ public final class HistoryReader implements Closeable {
    */
   public void verify(long position) throws IOException {
     if (isRemote(position)) {
+      // The position may be one of the empty ones that the block covers beside its record.
+      long record =
+          block(position).records().stream()
+              .mapToLong(HistoryRecord::position)
+              .findFirst()
+              .orElse(position);
       for (int index = 0, count = header(position).attachmentsBefore(); index < count; index++) {
-        remote.orElseThrow().attachment(position, index);
+        remote.orElseThrow().attachment(record, index);
       }
       return;
     }

@@ -1,5 +1,7 @@
 package io.tidemark.history;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
@@ -156,16 +158,22 @@ public final class HistoryService {
     }
 
     private void run(Job job, long begunAtMicros) {
-      worker.attempt(
-          job.work,
-          bytes -> {
-            throttle.charge(bytes.length, begunAtMicros);
-            throttle.whenAllowed(this::next);
-            job.asker.answer(bytes);
+      worker.<Runnable>submit(
+          () -> {
+            try {
+              byte[] bytes = requireNonNull(job.work.run());
+              return () -> {
+                throttle.charge(bytes.length, begunAtMicros);
+                job.asker.answer(bytes);
+              };
+            } catch (IOException | RuntimeException e) {
+              // The job has written nothing, and a client's request must never halt a node.
+              return () -> job.asker.refuse(String.valueOf(e.getMessage()));
+            }
           },
-          failure -> {
+          reply -> {
+            reply.run();
             throttle.whenAllowed(this::next);
-            job.asker.refuse(String.valueOf(failure.getMessage()));
           });
     }
   }

@@ -171,7 +171,9 @@ final class CheckpointCheck {
       this.entries = entries;
       chain = new LaneChain(entries, checkpoint.frontierMicros(), this);
       ends = checkpoint.ends().stream().filter(end -> end.lane() == number).toList();
-      joinedLater = source.layout().countedFrom(number) >= checkpoint.frontierMicros();
+      // The list of members is the source's word too.
+      joinedLater =
+          ends.isEmpty() && source.layout().countedFrom(number) >= checkpoint.frontierMicros();
       long lookBackMicros = WindowSpan.lookBackMicros(source.layout().settings());
       handOverAt =
           nextSliceMicros.isEmpty()

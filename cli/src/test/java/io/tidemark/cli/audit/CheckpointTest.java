@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.history.Boundary;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -14,6 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +75,42 @@ class CheckpointTest {
     assertThat(removed.toText()).contains("\nremoved ").doesNotContain("closed");
     assertThat(findings(cluster, removed, removed.frontierMicros() - 20 * SECOND)).isEmpty();
     assertThat(findings(cluster, before, fromMicros)).isNotEmpty();
+  }
+
+  @Test
+  void aRemovedMembersLaneCannotBePassedOffAsThatOfALaterMember() throws IOException {
+    var settings = Map.of("horizon", "1s", "partitions", "1");
+    var join = new MemberChange.Join(List.of(new MemberChange.Joiner("added", 1, Map.of())));
+    BusyCluster forged = new BusyCluster(3, settings);
+    forged.world.runFor(5 * SECOND);
+    Checkpoint ofFounders = forged.checkpoint(folder);
+    forged.propose(0, join);
+    forged.await(() -> forged.world.machines().size() == 4);
+    forged.world.machine(3).start();
+    forged.world.runFor(15 * SECOND);
+    assertThat(findings(forged, ofFounders, World.EPOCH_MICROS)).isEmpty();
+
+    assertThat(findings(forged, withClosedLane(ofFounders, 3), World.EPOCH_MICROS))
+        .anyMatch(one -> one.detail().contains("lane added"));
+  }
+
+  /** That of the same history, had another member come and gone with some events. */
+  private Checkpoint withClosedLane(Checkpoint made, int closed) throws IOException {
+    AuditSource source = DataFolders.find(List.of(folder));
+    SortedMap<Integer, Boundary> marks = new TreeMap<>();
+    for (int lane = 0; lane < closed; lane++) {
+      LaneEntries entries = source.openLane(lane, new AuditFindings());
+      var chain = new LaneChain(entries, made.frontierMicros(), (last, next) -> {});
+      chain.readTo(Micros.NEVER);
+      marks.put(lane, chain.mark().orElseThrow());
+    }
+    return Checkpoint.of(
+        made.clusterId(),
+        source.layout().settings(),
+        made.frontierMicros(),
+        marks,
+        List.of(new Checkpoint.ChainEnd(closed, marks.get(0), Micros.NEVER)),
+        Micros.BEGINNING);
   }
 
   @Test
