@@ -257,12 +257,15 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-fails-on-new-owner-under-hold](bugs/audit-fails-on-new-owner-under-hold.md): Under a hold, the audit still called a newly added node damaged
 - [audit-files-signal-for-each-window](bugs/audit-files-signal-for-each-window.md): With a long `within` or `max_uncertainty`, the audit filled memory and disk
 - [audit-forgets-damage-when-logs-vanish](bugs/audit-forgets-damage-when-logs-vanish.md): The audit forgot damaged finals if the logs beside them vanished
+- [audit-of-a-running-cluster-never-ends](bugs/audit-of-a-running-cluster-never-ends.md): `audit --url` could report false damage, or never end, after an accepted loss
 - [audit-of-flood-exhausts-heap](bugs/audit-of-flood-exhausts-heap.md): The audit of a flooded window ran out of memory
 - [audit-passes-after-lane-is-lost](bugs/audit-passes-after-lane-is-lost.md): The audit called the logs whole after a lane had lost all of its entries
 - [audit-skips-finals-found-later](bugs/audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
 - [audit-walks-idle-time](bugs/audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
 - [backup-of-earlier-cluster-is-accepted](bugs/backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` was accepted
+- [checkpoint-passes-without-a-closed-lane](bugs/checkpoint-passes-without-a-closed-lane.md): A checkpoint passed a history that lacked all of a removed member's events
 - [closing-client-halts-a-restart](bugs/closing-client-halts-a-restart.md): A client that hung up during an accepted loss halted its node
+- [cold-reads-wait-for-each-other](bugs/cold-reads-wait-for-each-other.md): Reads of cold windows waited up to 24 s for each other
 - [cut-off-node-never-gossips-again](bugs/cut-off-node-never-gossips-again.md): A node that was cut off during a restore stayed away for good
 - [damage-takes-a-lane-behind-its-record](bugs/damage-takes-a-lane-behind-its-record.md): No record ended a lane that damage had taken back behind an earlier record
 - [demo-ends-without-audit-on-signal](bugs/demo-ends-without-audit-on-signal.md): After Ctrl-C, the demo crashed before its audit
@@ -303,6 +306,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [engine-restart-keeps-memory](bugs/engine-restart-keeps-memory.md): The restart of an engine kept the old one on the heap, and the leases of its open calls
 - [event-list-not-marked-provisional](bugs/event-list-not-marked-provisional.md): A window's list of events did not say whether it was final, and a final one could list a repeat
 - [evicted-frames-stay-queued](bugs/evicted-frames-stay-queued.md): The frames of a connection that had to give way stayed in memory
+- [export-empty-after-a-removed-lane](bugs/export-empty-after-a-removed-lane.md): `export` wrote nothing once `keep` had removed all of a former member's lane
 - [failed-access-stops-node](bugs/failed-access-stops-node.md): One passing error from `access(2)` stopped a node
 - [failure-cost-counts-scrubbing](bugs/failure-cost-counts-scrubbing.md): `FailureCostTest` measured the phase of the scrubbers
 - [feed-stuck-at-two-lost-entries](bugs/feed-stuck-at-two-lost-entries.md): After two losses in a row, some owners never gave finals again
@@ -348,6 +352,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [http-swallows-engine-failure](bugs/http-swallows-engine-failure.md): A failure of the engine in an HTTP call left the node running
 - [http10-partial-window](bugs/http10-partial-window.md): Over HTTP/1.0, a window's listing could end early and look whole
 - [id-prefixes-collide](bugs/id-prefixes-collide.md): Two files with different `--id-prefix` could share ids
+- [import-calls-cut-windows-final](bugs/import-calls-cut-windows-final.md): An import called windows final whose events the export lacked
 - [init-makes-absolute-data-relative](bugs/init-makes-absolute-data-relative.md): `init` made an absolute data folder relative
 - [java-client-drops-signals-amount](bugs/java-client-drops-signals-amount.md): The Java client dropped a signal's amount without a word
 - [java-client-leaves-its-hold](bugs/java-client-leaves-its-hold.md): The Java client took another node's `frontier-passed` for the answer of the node with the hold

@@ -27,7 +27,7 @@ The command first returned once finals flowed. Old windows then gave 503 for som
 | Write archives from the audit's replay | Not built. It would be a second writer of pages and digests, and the audit would check its own work |
 | **Run the owners' shards on a host without a node** | Chosen. Each archive is one gap, filled as after a lost disk |
 
-Records are sorted by time on disk. Up to four lanes get the events, each those of its own partitions, so that threads share nothing.
+[What an export lacks](bugs/import-calls-cut-windows-final.md) becomes incomplete. Records are sorted by time on disk. Up to four lanes get the events, each those of its own partitions, so that threads share nothing.
 The cluster's identity is a hash of the input, so a second run finds the first one's manifests and adds what they lack.
 
 ## Figures

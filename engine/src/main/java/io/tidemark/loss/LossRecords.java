@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 /**
  * Every loss that a cluster has accepted. They never change while an engine runs.
  *
- * @param inherited the losses that were accepted in folders of format 8, as one first record
+ * @param inherited the losses that were accepted in folders of format 8, or that an import came
+ *     with, as one first record
  * @param agreed the later ones, in order
  */
 public record LossRecords(LossRecord inherited, List<LossRecord> agreed) {
@@ -28,6 +29,11 @@ public record LossRecords(LossRecord inherited, List<LossRecord> agreed) {
   /** For an audit: those that are in force in one folder. It blocks, and writes nothing. */
   public static LossRecords savedOn(Disk disk, Settings settings) throws IOException {
     return LossState.savedOn(disk, settings).records();
+  }
+
+  /** Those of a history that was made from an export which lacks events. */
+  public static LossRecords imported(IncompleteWindows incomplete) {
+    return new LossRecords(LossRecord.inherited(Stream.of(), Stream.of(), incomplete), List.of());
   }
 
   public static LossRecords read(WireReader in) {

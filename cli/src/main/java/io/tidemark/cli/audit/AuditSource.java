@@ -14,6 +14,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 
 /** Where an audit finds one cluster's lanes and finals. */
@@ -56,6 +58,20 @@ public abstract sealed class AuditSource permits DataFolders, ColdHistory, Runni
   abstract List<StoredFinals> openFinals(int partition, AuditFindings findings) throws IOException;
 
   abstract LaneEntries openLane(int lane, AuditFindings findings) throws IOException;
+
+  /** By lane. A node may have joined by the time that the other lanes' ends have been read. */
+  final <T> SortedMap<Integer, T> openCountedLanes(ParallelJobs jobs, ParallelJobs.Job<T> opening)
+      throws IOException {
+    SortedMap<Integer, T> opened = new ConcurrentSkipListMap<>();
+    for (int[] left = countedLanes(); left.length > 0; ) {
+      int[] unread = left;
+      jobs.run(
+          unread.length, index -> opened.put(unread[index], opening.run(unread[index])) == null);
+      readChanges();
+      left = IntStream.of(countedLanes()).filter(lane -> !opened.containsKey(lane)).toArray();
+    }
+    return opened;
+  }
 
   /**
    * The lane of a node that is joining, or never finished, has nothing, and nobody waits for it.

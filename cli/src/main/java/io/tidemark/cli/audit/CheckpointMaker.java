@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.stream.IntStream;
 
 /**
  * Makes the {@link Checkpoint} of all that a source has committed. It reads only the lanes' ends.
@@ -35,18 +34,9 @@ final class CheckpointMaker {
   /** Empty if it has met damage. The findings then say what. */
   Optional<Checkpoint> make() throws IOException {
     try (ParallelJobs jobs = new ParallelJobs(() -> {})) {
-      Map<Integer, LaneEntries> lanes = new ConcurrentSkipListMap<>();
-      // A node may have joined by the time that the other lanes' ends have been read.
-      for (int[] left = source.countedLanes(); left.length > 0; ) {
-        int[] unread = left;
-        jobs.run(
-            unread.length,
-            index -> lanes.put(unread[index], source.openLane(unread[index], findings)) == null);
-        source.readChanges();
-        left =
-            IntStream.of(source.countedLanes()).filter(lane -> !lanes.containsKey(lane)).toArray();
-      }
-      var all = List.copyOf(lanes.entrySet());
+      var all =
+          List.copyOf(
+              source.openCountedLanes(jobs, lane -> source.openLane(lane, findings)).entrySet());
       var slowest = Collections.min(all, Comparator.comparingLong(this::frontierOf));
       long frontierMicros = frontierOf(slowest);
       if (frontierMicros == Micros.BEGINNING) {

@@ -66,6 +66,7 @@ public final class HistoryReplay {
   private final Settings settings;
   private final Map<Integer, AuditReplay> partitions = new TreeMap<>();
   private List<LaneScan> lanes = List.of();
+  private IncompleteWindows withoutAllEvents = IncompleteWindows.NONE;
 
   private IntPredicate isReplayed = partition -> true;
   private Consumer<String> progress = line -> {};
@@ -127,12 +128,9 @@ public final class HistoryReplay {
                     partition,
                     new AuditReplay(
                         settings, source::fieldsOf, scratch, ParallelJobs.BUDGET_BYTES)));
-    IncompleteWindows withoutAllEvents =
-        source.incomplete().with(new IncompleteWindows(notInLogs(), Map.of()));
-
     try (ParallelJobs jobs = new ParallelJobs(this::sayProgress)) {
-      int[] counted = source.countedLanes();
-      lanes = jobs.run(counted.length, index -> open(counted[index]));
+      lanes = List.copyOf(source.openCountedLanes(jobs, this::open).values());
+      withoutAllEvents = source.incomplete().with(new IncompleteWindows(notInLogs(), Map.of()));
       for (long fromMicros = span.fromMicros(); fromMicros < span.toMicros(); ) {
         WindowSpan windows = new WindowSpan(fromMicros, readRound(fromMicros, jobs));
         ReplayRound round =
@@ -148,6 +146,25 @@ public final class HistoryReplay {
   /** What the lanes vouch for, as far as they have been read. */
   LaneExtent logs() {
     return lanes.stream().map(LaneScan::extent).reduce(LaneExtent::with).orElseThrow();
+  }
+
+  /** After the run: where the {@code earliest} may lie of a saved copy that it has not read. */
+  Ranges unreadTimes() {
+    WindowSpan read = span.deciding(settings);
+    long removedMicros = logs().removedReachMicros();
+    long fromMicros =
+        Math.max(
+            read.fromMicros(),
+            removedMicros > Micros.BEGINNING ? removedMicros + 1 : Micros.BEGINNING);
+    Ranges times =
+        Ranges.of(Micros.BEGINNING, fromMicros)
+            .with(Math.min(read.toMicros(), logs().committedFrontier()), Micros.NEVER);
+    for (Range windows : withoutAllEvents.anywhere().totals().list()) {
+      // A loss has affected the windows for that long after the times which it lacks.
+      long untilMicros = windows.until() - WindowSpan.lookBackMicros(settings);
+      times = times.with(windows.from(), Math.max(windows.from() + 1, untilMicros));
+    }
+    return times;
   }
 
   private LaneScan open(int lane) throws IOException {

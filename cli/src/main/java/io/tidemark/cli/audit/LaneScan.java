@@ -28,6 +28,10 @@ final class LaneScan {
   private final String name;
   private final long countedFromMicros;
   private final long maxUncertaintyMicros;
+
+  /** It counts once nothing is left to read, since {@code keep} may have left no entry at all. */
+  private final long lastCommittedFrontier;
+
   private final LaneEntries entries;
   private final WindowSpan wanted;
   private final List<HistoryReplay.LaneWatcher> watchers;
@@ -55,6 +59,7 @@ final class LaneScan {
     this.watchers = watchers;
     this.findings = findings;
     name = layout.cluster().name(lane);
+    lastCommittedFrontier = entries.committedFrontier();
     countedFromMicros = layout.countedFrom(lane);
     maxUncertaintyMicros = layout.settings().maxUncertaintyMicros();
     partitions = new AuditReplay[layout.partitions()];
@@ -75,10 +80,12 @@ final class LaneScan {
   }
 
   LaneExtent extent() {
+    long committed =
+        Math.max(committedFrontier, entries.hasNext() ? Micros.BEGINNING : lastCommittedFrontier);
     return new LaneExtent(
         entries.removedReachMicros(),
         Math.max(countedFromMicros, entries.frontier()),
-        Math.max(countedFromMicros, committedFrontier));
+        Math.max(countedFromMicros, committed));
   }
 
   /** Takes one step. Returns false if that was too short for the frontier to reach the target. */

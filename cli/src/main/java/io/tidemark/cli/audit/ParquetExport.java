@@ -1,11 +1,11 @@
 package io.tidemark.cli.audit;
 
-import blue.strategic.parquet.ParquetWriter;
 import io.tidemark.event.AddedField;
 import io.tidemark.event.Event;
 import io.tidemark.event.Field;
 import io.tidemark.event.Kind;
 import io.tidemark.history.Ranges;
+import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.result.Result;
 import io.tidemark.result.Status;
 import io.tidemark.server.runtime.SetupException;
@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Writes a replay's settled windows as two tables, with a file for each round and partition. */
+/** Writes a replay's settled windows as two tables, with files for each round and partition. */
 final class ParquetExport implements HistoryReplay.Listener {
   static final String EVENTS = "events";
   static final String FINALS = "finals";
@@ -63,7 +63,9 @@ final class ParquetExport implements HistoryReplay.Listener {
   @Override
   public void ended(ReplayRound round) {
     long fromMicros = round.windows().fromMicros();
-    untilMicros = Math.min(round.windows().toMicros(), round.settledBeforeMicros());
+    long settledMicros =
+        new InfluenceBounds(source.layout().settings()).roundUp(round.settledBeforeMicros());
+    untilMicros = Math.min(round.windows().toMicros(), settledMicros);
     if (fromMicros < untilMicros) {
       Ranges lacking =
           round
@@ -119,16 +121,16 @@ final class ParquetExport implements HistoryReplay.Listener {
     private final List<Field> fields = source.layout().schema().fields();
     private final ReplayRound round;
     private final int partition;
-    private final ParquetWriter<Counted> events;
-    private final ParquetWriter<Final> finals;
+    private final ParquetTable<Counted>.Output events;
+    private final ParquetTable<Final>.Output finals;
     private long window;
 
     FilePair(ReplayRound round, int partition) throws IOException {
       this.round = round;
       this.partition = partition;
-      String name = "%06d-%04d.parquet".formatted(rounds, partition);
-      events = eventsTable(fields).create(folder.resolve(EVENTS).resolve(name));
-      finals = FINALS_TABLE.create(folder.resolve(FINALS).resolve(name));
+      String name = "%06d-%04d".formatted(rounds, partition);
+      events = eventsTable(fields).open(folder.resolve(EVENTS), name, ParallelJobs.BUDGET_BYTES);
+      finals = FINALS_TABLE.open(folder.resolve(FINALS), name, ParallelJobs.BUDGET_BYTES);
     }
 
     @Override

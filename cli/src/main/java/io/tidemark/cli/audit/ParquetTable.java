@@ -1,6 +1,7 @@
 package io.tidemark.cli.audit;
 
 import blue.strategic.parquet.ParquetWriter;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,17 +39,54 @@ final class ParquetTable<T> {
     return this;
   }
 
-  ParquetWriter<T> create(Path file) throws IOException {
-    return ParquetWriter.writeFile(
-        new MessageType("row", columns),
-        file.toFile(),
-        (row, out) -> {
-          for (int column = 0; column < columns.size(); column++) {
-            Object value = values.get(column).apply(row);
-            if (value != null) {
-              out.write(columns.get(column).getName(), value);
+  /** Writes at least one file, even without rows, so that a query always finds the columns. */
+  Output open(Path folder, String name, long fileBytes) throws IOException {
+    return new Output(folder, name, fileBytes);
+  }
+
+  /** The library holds up to 128 MB of a file in memory, so a smaller limit takes more files. */
+  final class Output implements Closeable {
+    private final Path folder;
+    private final String name;
+    private final long fileBytes;
+    private ParquetWriter<T> file;
+    private int files;
+    private long bytes;
+
+    private Output(Path folder, String name, long fileBytes) throws IOException {
+      this.folder = folder;
+      this.name = name;
+      this.fileBytes = fileBytes;
+      file = nextFile();
+    }
+
+    void write(T row) throws IOException {
+      if (bytes >= fileBytes) {
+        file.close();
+        file = nextFile();
+        bytes = 0;
+      }
+      file.write(row);
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
+
+    private ParquetWriter<T> nextFile() throws IOException {
+      return ParquetWriter.writeFile(
+          new MessageType("row", columns),
+          folder.resolve("%s-%d.parquet".formatted(name, files++)).toFile(),
+          (row, out) -> {
+            for (int column = 0; column < columns.size(); column++) {
+              Object value = values.get(column).apply(row);
+              if (value != null) {
+                out.write(columns.get(column).getName(), value);
+                bytes += Long.BYTES + (value instanceof String text ? 2L * text.length() : 0);
+              }
             }
-          }
-        });
+          });
+    }
   }
 }

@@ -15,7 +15,7 @@ public record WindowSpan(long fromMicros, long toMicros) {
   public static final WindowSpan ALL = new WindowSpan(Micros.BEGINNING, Micros.NEVER);
 
   /** From the options {@code --from} and {@code --to}, either of which may be absent. */
-  static WindowSpan parse(@Nullable String from, @Nullable String to) {
+  public static WindowSpan parse(@Nullable String from, @Nullable String to) {
     var span = new WindowSpan(timeMicros(from, ALL.fromMicros), timeMicros(to, ALL.toMicros));
     if (span.fromMicros >= span.toMicros) {
       throw new SetupException("--from must be before --to.");

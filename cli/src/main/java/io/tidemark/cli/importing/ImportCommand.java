@@ -1,5 +1,8 @@
 package io.tidemark.cli.importing;
 
+import io.tidemark.cli.audit.RecordsCoverage;
+import io.tidemark.cli.audit.WindowSpan;
+import io.tidemark.cli.use.TextFormats;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.ColdUrl;
 import io.tidemark.cluster.Layout;
@@ -10,11 +13,14 @@ import io.tidemark.history.Catalog;
 import io.tidemark.history.ClusterTimes;
 import io.tidemark.history.ColdImport;
 import io.tidemark.history.ColdStore;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.input.InputFile;
 import io.tidemark.loss.LossRecords;
+import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.node.ClusterDescription;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.server.cold.ObjectStores;
@@ -113,6 +119,13 @@ public final class ImportCommand implements Callable<Integer> {
   private @Nullable Path sql;
 
   @Option(
+      names = "--lacking",
+      paramLabel = "FROM..TO",
+      description =
+          "Times of which the export may lack events. Either end may be left out. Their windows become incomplete. FILE.coverage names them for an export of this release.")
+  private List<String> lacking = new ArrayList<>();
+
+  @Option(
       names = "--scratch",
       paramLabel = "FOLDER",
       description = "Needs about as much room as the export. Default: the temporary folder.")
@@ -138,23 +151,46 @@ public final class ImportCommand implements Callable<Integer> {
               ? "--scratch " + scratch + " is not a folder."
               : "Can't read " + records + ".");
     }
+    Ranges named = namedTimes();
+    Optional<RecordsCoverage> coverage = RecordsCoverage.beside(records);
     List<Integer> others = ColdStore.identitiesIn(objects);
     try (var folder = new ScratchFolder(scratch, "tidemark-import");
         InputStream in = input.open()) {
       var sorted = new SortedRecords(definedAt.apply(0), folder.path(), HEAP_BYTES / 4);
-      // The same input gives the same cluster, so a second run goes on with the first one's
-      // objects.
-      UUID name = sorted.read(in, System.currentTimeMillis() * Micros.MILLI);
-      int identity = SavedIdentity.draw(new SplittableRandom(name.getMostSignificantBits()));
+      sorted.read(in, System.currentTimeMillis() * Micros.MILLI);
       long endMicros = endAfter(sorted.span(), founding.settings());
+      Ranges absent =
+          named.with(
+              coverage.map(one -> one.lackingIn(records, sorted.count())).orElse(Ranges.NONE));
+      Windows incomplete =
+          Windows.affectedBy(absent.within(Micros.BEGINNING, endMicros), founding.settings());
+      LossRecords losses = LossRecords.imported(new IncompleteWindows(incomplete, Map.of()));
+      // The same input gives the same cluster, so a second run goes on with the first's objects.
+      UUID name = sorted.nameWith(losses);
+      int identity = SavedIdentity.draw(new SplittableRandom(name.getMostSignificantBits()));
       var store = new ColdStore(objects, new Counters(), 0).enter(identity);
       store.note(new ClusterTimes(sorted.span().earliest(), endMicros));
       var cluster =
           new ClusterDescription(
               file().map(ClusterFile::id).orElse(name.toString()),
               definedAt.apply(endMicros - 1),
-              LossRecords.NONE);
+              losses);
       writeAll(sorted, endMicros, folder.path(), store, cluster);
+      if (coverage.isEmpty() && lacking.isEmpty()) {
+        spec.commandLine()
+            .getOut()
+            .println(
+                "The export does not say what it lacks, so it was taken to have every saved event. See --lacking.");
+      }
+      incomplete
+          .spans()
+          .forEach(
+              span ->
+                  spec.commandLine()
+                      .getOut()
+                      .printf(
+                          "Incomplete, since the export may lack events: %s.%n",
+                          TextFormats.incompleteSpan(span)));
       spec.commandLine()
           .getOut()
           .printf(
@@ -171,6 +207,21 @@ public final class ImportCommand implements Callable<Integer> {
                   : " --identity %08x".formatted(identity));
     }
     return 0;
+  }
+
+  private Ranges namedTimes() {
+    Ranges times = Ranges.NONE;
+    for (String text : lacking) {
+      String[] ends = text.split("\\.\\.", -1);
+      if (ends.length != 2) {
+        throw new ParameterException(
+            spec.commandLine(), "--lacking takes FROM..TO, and not " + text + ".");
+      }
+      var span =
+          WindowSpan.parse(ends[0].isEmpty() ? null : ends[0], ends[1].isEmpty() ? null : ends[1]);
+      times = times.with(span.fromMicros(), span.toMicros());
+    }
+    return times;
   }
 
   private Optional<ClusterFile> file() {

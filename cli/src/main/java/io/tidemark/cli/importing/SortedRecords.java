@@ -10,6 +10,7 @@ import io.tidemark.event.Names;
 import io.tidemark.input.EventReader;
 import io.tidemark.input.InputMapping;
 import io.tidemark.input.InputRow;
+import io.tidemark.loss.LossRecords;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.sort.ExternalSorter;
 import io.tidemark.sort.SortKey;
@@ -60,12 +61,8 @@ final class SortedRecords {
     }
   }
 
-  /**
-   * Fails by {@link SetupException} at the first record that no cluster could have saved.
-   *
-   * @return a name that follows from the records and the layout
-   */
-  UUID read(InputStream in, long nowMicros) throws IOException {
+  /** Fails by {@link SetupException} at the first record that no cluster could have saved. */
+  void read(InputStream in, long nowMicros) throws IOException {
     // An export has the usual names of the two kinds, whatever the cluster called them.
     var reader =
         new EventReader(
@@ -98,7 +95,12 @@ final class SortedRecords {
     if (count() == 0) {
       throw new SetupException(EventReader.NO_EVENTS);
     }
-    return UUID.nameUUIDFromBytes(digest.digest(layout.writeTo(new WireWriter()).toBytes()));
+  }
+
+  /** A name that follows from the records, the layout and those losses. Call it once. */
+  UUID nameWith(LossRecords losses) {
+    return UUID.nameUUIDFromBytes(
+        digest.digest(losses.writeTo(layout.writeTo(new WireWriter())).toBytes()));
   }
 
   long count() {

@@ -90,6 +90,66 @@ class ImportTest {
     }
   }
 
+  /** The copy at 5 s is a repeat, which counts once --from has cut its first copy off. */
+  @Test
+  void windowsThatTheExportMayLackEventsOfAreIncomplete() throws Exception {
+    long start = 1_700_000_000_000_000L;
+    StringBuilder lines = new StringBuilder();
+    for (int second = 0; second < 40; second++) {
+      lines.append(
+          """
+          {"id": "a%d", "key": "m", "kind": "authorization", "amount": 7, "earliest": %d, "latest": %<d}
+          """
+              .formatted(second == 5 ? 3 : second, start + second * 1_000_000L + 500));
+    }
+    Path whole = Files.writeString(root.resolve("whole"), lines);
+    String first = "file:" + root.resolve("first");
+    String lost = (start + 20_000_000) + ".." + (start + 21_000_000);
+    succeed(
+        "import", "--records", whole, "--cold", first, "--set", "horizon=2s", "--lacking", lost);
+    Path cut = root.resolve("cut");
+    succeed("audit", "--cold", first, "--from", start + 10_000_000, "--records", cut);
+
+    succeed("import", "--records", cut, "--cold", url(), "--set", "horizon=2s", "--nodes", 3);
+
+    Path dir = root.resolve("new");
+    try {
+      succeed("restore", "--cold", url(), "--dir", dir);
+      String node = LocalCluster.open(dir).address(0);
+      for (int second = 5; second < 40; second++) {
+        JsonNode totals =
+            calls
+                .get(node + "/v1/windows/" + (start + second * 1_000_000L) + "/keys/m?wait=10s")
+                .path("totals");
+        boolean isIncomplete = second < 10 || (second >= 20 && second < 27);
+        assertThat(totals.path("status").asText())
+            .as("at %d s", second)
+            .isEqualTo(isIncomplete ? "incomplete" : "final");
+        assertThat(totals.path("sum").asLong()).isEqualTo(7);
+      }
+      succeed("audit", "--url", node);
+    } finally {
+      tidemark("down", "--dir", dir);
+    }
+  }
+
+  @Test
+  void anExportOfSomePartitionsOrOneThatWasCutOffIsRefused() throws Exception {
+    String first = "file:" + root.resolve("first");
+    succeed("import", "--records", recordsOf("b356b388"), "--cold", first);
+    Path file = root.resolve("export");
+
+    succeed("audit", "--cold", first, "--part", "0/2", "--records", file);
+    assertThat(tidemark("import", "--records", file, "--cold", url()).err())
+        .contains("only some partitions");
+
+    succeed("audit", "--cold", first, "--records", file);
+    Files.write(file, Files.readAllLines(file).subList(0, 200));
+    assertThat(tidemark("import", "--records", file, "--cold", url()).err())
+        .contains("had 270 records, but it has 200");
+    assertThat(tidemark("audit", "--cold", url()).err()).contains("has no history");
+  }
+
   @Test
   void aSecondRunFinishesAnInterruptedOne() throws Exception {
     succeed("import", "--records", recordsOf("b356b388"), "--cold", url());
