@@ -245,6 +245,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [accept-loss-waits-for-removed-node](bugs/accept-loss-waits-for-removed-node.md): `--gone --accept-loss` waited for a node that had been removed long before
 - [accepted-loss-overlooks-the-cold-store](bugs/accepted-loss-overlooks-the-cold-store.md): After an accepted loss, owners computed windows again that the cold store had whole
 - [add-writes-unloadable-file](bugs/add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
+- [alert-comes-twice](bugs/alert-comes-twice.md): One node gave an alert twice if two keys had the same hash
 - [ask-names-wrong-partition](bugs/ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
 - [audit-aborts-when-a-folder-is-deleted](bugs/audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it
 - [audit-blames-either-side-of-a-tie](bugs/audit-blames-either-side-of-a-tie.md): The audit could blame the sound one of two copies
@@ -266,6 +267,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [checkpoint-passes-without-a-closed-lane](bugs/checkpoint-passes-without-a-closed-lane.md): A checkpoint passed a history that lacked all of a removed member's events
 - [closing-client-halts-a-restart](bugs/closing-client-halts-a-restart.md): A client that hung up during an accepted loss halted its node
 - [cold-reads-wait-for-each-other](bugs/cold-reads-wait-for-each-other.md): Reads of cold windows waited up to 24 s for each other
+- [costly-views-stop-nodes](bugs/costly-views-stop-nodes.md): Costly views exhausted the heap of every node, and could keep half of a disk for good
 - [cut-off-node-never-gossips-again](bugs/cut-off-node-never-gossips-again.md): A node that was cut off during a restore stayed away for good
 - [damage-takes-a-lane-behind-its-record](bugs/damage-takes-a-lane-behind-its-record.md): No record ended a lane that damage had taken back behind an earlier record
 - [demo-ends-without-audit-on-signal](bugs/demo-ends-without-audit-on-signal.md): After Ctrl-C, the demo crashed before its audit
@@ -412,6 +414,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [loss-withholds-windows-before-it](bugs/loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names
 - [lost-disk-brings-back-members](bugs/lost-disk-brings-back-members.md): A disk that was given up brought back a change to the members
 - [lost-event-read-as-zero-in-open-window](bugs/lost-event-read-as-zero-in-open-window.md): After an accepted loss, a key whose event was lost was a final zero if its window was still open
+- [lost-field-gets-another-name](bugs/lost-field-gets-another-name.md): After an accepted loss, a card's number was saved and shown as a country
 - [lost-lane-read-as-final-zeros](bugs/lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
 - [lost-signal-pairs-on-one-owner](bugs/lost-signal-pairs-on-one-owner.md): After `--accept-loss`, a lost signal paired with later events on some owners only
 - [many-key-asks](bugs/many-key-asks.md): One ask that named very many keys held a node's loop for 50 to 120 ms
@@ -457,6 +460,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [preview-of-long-window-exhausts-heap](bugs/preview-of-long-window-exhausts-heap.md): With a long window, a short standstill ran the owners out of memory
 - [preview-waits-for-damaged-page](bugs/preview-waits-for-damaged-page.md): A preview waited for ever for a damaged page of a window that it had given up
 - [provisional-list-lacks-keys](bugs/provisional-list-lacks-keys.md): Provisional lists silently lacked keys when a window's totals did not fit
+- [provisional-view-outside-its-bounds](bugs/provisional-view-outside-its-bounds.md): A view's provisional value lay outside its bounds, and could be graded `certain`
 - [python-example-dies-on-problem](bugs/python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully
 - [python-example-replaces-sent](bugs/python-example-replaces-sent.md): The Python example replaced an event's `sent`, and kept the new one to itself
 - [reads-of-open-window-exhaust-heap](bugs/reads-of-open-window-exhaust-heap.md): Eight reads at once of an open window ran an owner out of memory
@@ -486,6 +490,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restore-waits-for-a-later-node](bugs/restore-waits-for-a-later-node.md): `restore` waited without end if the members had changed since the backup
 - [restored-holder-hears-nobody](bugs/restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
 - [restored-joiner-stays-joining](bugs/restored-joiner-stays-joining.md): A joining node stayed joining after a restore
+- [resumed-stream-skips-new-view](bugs/resumed-stream-skips-new-view.md): A stream of alerts that resumed after `CREATE OR REPLACE` skipped up to a day
 - [retried-batch-damages-the-journal](bugs/retried-batch-damages-the-journal.md): A batch that waited for `mark_dir` was written again, and a crash then left damage
 - [reverted-snapshots-give-wrong-finals](bugs/reverted-snapshots-give-wrong-finals.md): Disks that are reverted to block snapshots can give a wrong final
 - [revoked-token-survives-a-failed-read](bugs/revoked-token-survives-a-failed-read.md): A revoked token stayed valid if the cluster file could not be read just then
@@ -597,6 +602,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [stand-in-copies-old-history-at-once](bugs/stand-in-copies-old-history-at-once.md): A new stand-in copied a lane's old history at once
 - [start-drops-synced-entries](bugs/start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
 - [state-files-never-scrubbed](bugs/state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
+- [statement-in-force-too-soon](bugs/statement-in-force-too-soon.md): A statement was answered while a node beyond a cut would still call its field `malformed`
 - [status-blames-absent-region](bugs/status-blames-absent-region.md): In a rolling restart, status said that a region was away
 - [status-promises-survival-in-a-stall](bugs/status-promises-survival-in-a-stall.md): Status said `survives: two-nodes` while a lane had no majority
 - [stopped-nodes-stay-full](bugs/stopped-nodes-stay-full.md): Full nodes that had been stopped made all others refuse events for good

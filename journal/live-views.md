@@ -79,6 +79,6 @@ A partition makes partials on one thread, so one merchant with a million authori
 ## How it is checked
 
 A third of the simulator's seeds make, change and drop random views under all their faults, and hold each answer of each owner to `ModelView`, which is brute force. One seed with 400 nodes passed.
-Before a disaster the statements stop, since the simulated world has only one list of changes. `ViewStoriesTest` has what seeds are too small for. Provisional values, and those of incomplete windows, are not checked.
+`ViewStoriesTest` has what seeds are too small for. At first, statements stopped before a disaster, and provisional values were not checked. That hid [one bug](bugs/lost-field-gets-another-name.md) and [another](bugs/provisional-view-outside-its-bounds.md).
 
 On four real processes, one was killed under load, and then all were. A subscriber that resumed over HTTP got exactly the 245 alerts that `reference/views.py` finds in the audit's export.

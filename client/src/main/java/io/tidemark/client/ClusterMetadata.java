@@ -6,6 +6,7 @@ import io.tidemark.binary.Welcome;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.event.Field;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
@@ -40,14 +41,18 @@ final class ClusterMetadata {
   private volatile Layout layout;
   private List<String> addresses;
   private long refreshedAtMicros;
-  private int newestAnnounced;
+  private long newestAnnounced;
   private int nextToIntroduce;
+
+  /** What the application may mean by each position. Unlike the layout's, they only ever grow. */
+  private List<Field> fields;
 
   ClusterMetadata(ClientLoop loop, ClientConfig config, Bootstrap seed) {
     this.loop = loop;
     this.config = config;
     this.seed = seed;
     this.layout = seed.directory().layout();
+    this.fields = layout.schema().fields();
     this.addresses = seed.directory().addresses();
     Cluster cluster = layout.cluster();
     this.region =
@@ -143,10 +148,11 @@ final class ClusterMetadata {
             addressOf(node),
             delay,
             welcome -> welcome.node() == node && welcome.cluster() == seed.welcome().cluster());
-    connection.onLayoutVersion(
-        version -> {
-          if (version > Math.max(newestAnnounced, layout.version())) {
-            newestAnnounced = version;
+    connection.declare(fields);
+    connection.onNewLayout(
+        announced -> {
+          if (announced > Math.max(newestAnnounced, recency())) {
+            newestAnnounced = announced;
             describe(connection);
           }
         });
@@ -170,7 +176,7 @@ final class ClusterMetadata {
   }
 
   private void refreshIfOutOfTouch() {
-    if (newestAnnounced > layout.version() || links().noneMatch(NodeLink::isOpen)) {
+    if (newestAnnounced > recency() || links().noneMatch(NodeLink::isOpen)) {
       refresh();
     }
   }
@@ -243,14 +249,29 @@ final class ClusterMetadata {
             });
   }
 
+  private long recency() {
+    return ClusterDirectory.recency(layout.history());
+  }
+
+  private void extendFields(List<Field> newer) {
+    if (newer.size() > fields.size() && newer.subList(0, fields.size()).equals(fields)) {
+      fields = newer;
+      links().forEach(link -> link.declare(newer));
+    }
+  }
+
+  /** After an accepted loss, the cluster may have gone on without changes that are known here. */
   private void adopt(ClusterDirectory directory) {
-    if (directory.history().size() < layout.version()) {
+    long theirs = ClusterDirectory.recency(directory.history());
+    if (theirs < recency() || directory.addresses().size() < addresses.size()) {
       return;
     }
-    Layout newer = layout.upTo(directory.history());
     addresses = directory.addresses();
-    if (newer.version() > layout.version()) {
+    if (theirs > recency()) {
+      Layout newer =
+          layout.fits(directory.history()) ? layout.upTo(directory.history()) : directory.layout();
       addLinks();
+      extendFields(newer.schema().fields());
       layout = newer;
       for (int node : newer.nodes(MemberState.REMOVED)) {
         Stream.of(forSending(node), forReading(node))

@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.binary.Frame;
 import io.tidemark.binary.Welcome;
+import io.tidemark.event.Field;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,7 @@ final class NodeConnection {
   private boolean saidGoodbye;
   private boolean impaired;
   private @Nullable String refusal;
-  private IntConsumer onLayoutVersion = version -> {};
+  private LongConsumer onNewLayout = recency -> {};
 
   /** {@code delayMicros} is the simulated time that traffic takes each way. */
   NodeConnection(
@@ -85,9 +86,19 @@ final class NodeConnection {
     return welcome;
   }
 
-  /** The listener hears the version of the node's layout, whenever that has changed. */
-  void onLayoutVersion(IntConsumer listener) {
-    onLayoutVersion = listener;
+  /** The listener hears the recency of the node's layout, whenever that has changed. */
+  void onNewLayout(LongConsumer listener) {
+    onNewLayout = listener;
+  }
+
+  /** Says what the positions in this client's events mean. */
+  void declare(List<Field> fields) {
+    if (!closed && !fields.isEmpty()) {
+      send(
+          Frame.FIELDS,
+          Frame.CONNECTION,
+          new WireWriter().list(fields, (out, field) -> field.writeTo(out)).toBytes());
+    }
   }
 
   boolean isOpen() {
@@ -227,7 +238,7 @@ final class NodeConnection {
       } else if (type == Frame.IMPAIRED) {
         impaired = frame.bool();
       } else if (type == Frame.MEMBERS) {
-        onLayoutVersion.accept(frame.natural());
+        onNewLayout.accept(frame.varint());
       } else if (id == Frame.CONNECTION) {
         onGreeting(type, frame);
       } else if (pending.containsKey(id) && type == Frame.ERROR) {

@@ -1,7 +1,9 @@
 package io.tidemark.client;
 
+import io.tidemark.event.Field;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,12 @@ final class NodeLink {
       return true;
     }
     return connection().isOpen() ? !connection.saidGoodbye() : !connection.isClosed() && !reopened;
+  }
+
+  void declare(List<Field> fields) {
+    if (connection != null) {
+      connection.declare(fields);
+    }
   }
 
   void close(String why) {

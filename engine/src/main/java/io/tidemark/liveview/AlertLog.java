@@ -29,13 +29,13 @@ final class AlertLog {
 
   private static final int MOST_WINDOWS_AHEAD = 256;
 
-  private final ViewScratch scratch;
+  private final ViewScratch.Share scratch;
   private final NavigableMap<Long, Run> byEnd = new TreeMap<>();
   private long keptFromMicros;
   private long readerAtMicros = Long.MAX_VALUE;
 
   /** It will be given the alerts of all windows from that end on. */
-  AlertLog(ViewScratch scratch, long firstEndMicros) {
+  AlertLog(ViewScratch.Share scratch, long firstEndMicros) {
     this.scratch = scratch;
     keptFromMicros = firstEndMicros;
   }

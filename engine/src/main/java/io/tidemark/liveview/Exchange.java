@@ -83,6 +83,13 @@ final class Exchange {
   }
 
   record Reply(long feed, List<Outcome> outcomes) {
+    long sizeBytes() {
+      return outcomes.stream()
+          .flatMap(one -> Stream.ofNullable(one.partials()))
+          .mapToLong(Partials::sizeBytes)
+          .sum();
+    }
+
     WireWriter toMessage(int share, int capacity) {
       return MessageTopic.VIEWS
           .message(capacity)

@@ -6,12 +6,12 @@ import io.tidemark.result.AlertGrade;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.AlertScreen;
 import io.tidemark.views.ViewTotals;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +33,14 @@ final class Grader {
   private final AlertRule rule;
   private final AlertScreen screen;
   private final WatchedKeys watched = new WatchedKeys();
-  private final List<WatchedKeys.Watched> touched = new ArrayList<>();
+
+  /** Those that a step has entered or left since the last window was graded. */
+  private final Set<WatchedKeys.Watched> touched = new LinkedHashSet<>();
 
   /** The limit under which the screen last had room for all its bits, or was made. */
   private long screenLimitBytes;
 
-  private IntSet suspects = new IntOpenHashSet();
+  private Suspects suspects = new Suspects();
 
   /** What graded the window before the open step's. */
   private AlertRule previousRule;
@@ -74,6 +76,7 @@ final class Grader {
   private AlertScreen screen(AlertRule of, List<Run> held, List<Run> tried) throws IOException {
     AlertScreen made = new AlertScreen(plan.view, of);
     screenLimitBytes = holding.limitBytes();
+    suspects.limitTo(screenLimitBytes / 4);
     if (of.equals(AlertRule.never())) {
       return made;
     }
@@ -117,11 +120,18 @@ final class Grader {
     letOldestLeave();
     lastEntered = count;
     reserve(count);
+    long mostWatchedBytes = watched.heapBytes() + roomBytes();
     return (hash, step, entry, offset, length) -> {
       boolean mayHold = screen.add((int) hash, Entry.partial(entry, offset, length));
       WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset, length);
       if (one != null) {
         one.totals.enter(Entry.partial(entry, offset, length));
+        watched.charge(one);
+        if (watched.heapBytes() > mostWatchedBytes) {
+          watched.remove(one);
+          touched.remove(one);
+          suspects.addTooLarge(one.hash);
+        }
       }
     };
   }
@@ -130,6 +140,7 @@ final class Grader {
     long limitBytes = holding.limitBytes();
     screenLimitBytes = screen.isCoarse() ? Math.min(screenLimitBytes, limitBytes) : limitBytes;
     screen.reserve(hashes, limitBytes / 4 * 3);
+    suspects.limitTo(limitBytes / 4);
     charge();
   }
 
@@ -157,8 +168,7 @@ final class Grader {
     WatchedKeys.Watched one = watched.find(hash, entry, offset, length);
     if (one == null && mayHold) {
       suspects.add(hash);
-    } else if (one != null && !one.isTouched) {
-      one.isTouched = true;
+    } else if (one != null) {
       touched.add(one);
     }
     return one;
@@ -173,16 +183,15 @@ final class Grader {
 
   private void watchSuspects() throws IOException {
     KeyReader reader = reader();
-    for (int hash : takeSuspects()) {
+    for (int hash : suspects.takeFresh()) {
       Loading loading = new Loading(hash, roomBytes());
       if (loading.mostBytes > 0 && loading.readFrom(reader)) {
         for (WatchedKeys.Watched one : loading.keys) {
-          one.isTouched = true;
           touched.add(one);
           watched.add(one);
         }
       } else {
-        suspects.add(hash);
+        suspects.addTooLarge(hash);
       }
     }
     charge();
@@ -191,8 +200,14 @@ final class Grader {
   /** Grades the window that ends with the open step, which must be whole, and opens the next. */
   void closeStep(AlertLog.Window alerts) throws IOException {
     letOldestLeave();
+    // A key that is no longer watched would be graded again with a suspect of the same hash.
+    if (!suspects.isEmpty()) {
+      KeyReader reader = reader();
+      suspects.drain(this::runsThatChangeGrades, hash -> gradeSuspect(hash, reader, alerts));
+    }
+    suspects = new Suspects();
+    suspects.limitTo(holding.limitBytes() / 4);
     for (WatchedKeys.Watched one : touched) {
-      one.isTouched = false;
       if (grade(one, alerts)) {
         watched.charge(one);
       } else {
@@ -200,9 +215,7 @@ final class Grader {
       }
     }
     touched.clear();
-    if (!suspects.isEmpty()) {
-      gradeSuspects(alerts);
-    }
+
     watched.shrinkTo(watched.heapBytes() + roomBytes());
     charge();
     previousRule = rule;
@@ -210,24 +223,29 @@ final class Grader {
     hasOldestLeft = false;
   }
 
-  private void gradeSuspects(AlertLog.Window alerts) throws IOException {
-    KeyReader reader = reader();
+  private List<Run> runsThatChangeGrades() {
+    return rule.equals(previousRule)
+        ? Stream.of(oldestStep(), openStep)
+            .flatMap(step -> store.steps(step, step).stream())
+            .toList()
+        : store.covering(oldestStep(), openStep).orElseThrow();
+  }
+
+  private void gradeSuspect(int hash, KeyReader reader, AlertLog.Window alerts) throws IOException {
     long keyBytes = context.memory.keyBytes();
-    for (int hash : takeSuspects()) {
-      long roomBytes = roomBytes();
-      Loading loading = new Loading(hash, Math.max(keyBytes, roomBytes));
-      boolean fits = loading.readFrom(reader);
-      for (WatchedKeys.Watched one : loading.keys) {
-        if (!fits) {
-          var counted =
-              new WatchedKeys.Watched(
-                  hash, one.key, reader.count(plan, hash, one.key, openStep, keyBytes));
-          counted.grade =
-              reader.count(plan, hash, one.key, openStep - 1, keyBytes).grade(previousRule);
-          grade(counted, alerts);
-        } else if (grade(one, alerts) && one.totals.heapBytes() < roomBytes) {
-          watched.add(one);
-        }
+    long roomBytes = roomBytes();
+    Loading loading = new Loading(hash, Math.max(keyBytes, roomBytes));
+    boolean fits = loading.readFrom(reader);
+    for (WatchedKeys.Watched one : loading.keys) {
+      if (!fits) {
+        var counted =
+            new WatchedKeys.Watched(
+                hash, one.key, reader.count(plan, hash, one.key, openStep, keyBytes));
+        counted.grade =
+            reader.count(plan, hash, one.key, openStep - 1, keyBytes).grade(previousRule);
+        grade(counted, alerts);
+      } else if (grade(one, alerts) && one.totals.heapBytes() < roomBytes) {
+        watched.add(one);
       }
     }
   }
@@ -240,13 +258,6 @@ final class Grader {
       one.grade = grade;
     }
     return grade != AlertGrade.NONE || (screen.isNear(one.hash) && !one.totals.isZero());
-  }
-
-  private int[] takeSuspects() {
-    int[] hashes = suspects.toIntArray();
-    suspects = new IntOpenHashSet();
-    Arrays.sort(hashes);
-    return hashes;
   }
 
   private KeyReader reader() {
@@ -264,7 +275,7 @@ final class Grader {
   }
 
   private long charge() {
-    long bytes = screen.heapBytes() + watched.heapBytes() + (long) Long.BYTES * suspects.size();
+    long bytes = screen.heapBytes() + watched.heapBytes() + suspects.heapBytes();
     holding.set(bytes);
     return bytes;
   }

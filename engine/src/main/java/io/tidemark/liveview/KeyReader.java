@@ -58,7 +58,15 @@ final class KeyReader {
    */
   ViewTotals count(ViewPlan plan, int hash, ViewKey key, long lastStep, long mostBytes)
       throws IOException {
-    long firstStep = lastStep - plan.stepsInWindow() + 1;
+    return count(plan, hash, key, lastStep - plan.stepsInWindow() + 1, lastStep, mostBytes);
+  }
+
+  /**
+   * The same for a window's first steps. A stamp that goes on beyond them counts as a straddler.
+   */
+  ViewTotals count(
+      ViewPlan plan, int hash, ViewKey key, long firstStep, long lastStep, long mostBytes)
+      throws IOException {
     ViewTotals sum = new ViewTotals(plan.aggregates());
     Deque<ViewTotals.Slice> slices = new ArrayDeque<>(List.of(ViewTotals.Slice.ALL));
     long limitBytes = mostBytes + 2L * plan.aggregates() * Field.MAX_TEXT_BYTES;

@@ -112,8 +112,37 @@ final class PartialFeed {
     while (hasAnyUpTo(step)) {
       Map.Entry<Long, List<Partials.Piece>> first = inbox.pollFirstEntry();
       to.computeIfAbsent(first.getKey(), unused -> new ArrayList<>()).addAll(first.getValue());
-      inboxBytes -= first.getValue().stream().mapToLong(piece -> piece.entries().length).sum();
+      inboxBytes -= bytesOf(first.getValue());
     }
+  }
+
+  /** Gives up the pieces of later steps, and will ask for them again. */
+  void forgetAfter(long step) {
+    long endMicros = plan.startOf(step + 1);
+    while (inbox.higherKey(step) != null) {
+      inboxBytes -= bytesOf(inbox.pollLastEntry().getValue());
+    }
+    for (Source source : sources.values()) {
+      if (source.positionMicros > endMicros) {
+        source.positionMicros = endMicros;
+        source.askedAtMicros = Micros.NEVER;
+      }
+    }
+    completeBeforeMicros = Math.min(completeBeforeMicros, endMicros);
+  }
+
+  /** There is no room for it, so it will ask again. */
+  void drop(Exchange.Reply reply) {
+    for (Exchange.Outcome outcome : reply.outcomes()) {
+      Source source = sources.get(outcome.want().partition());
+      if (source != null && source.positionMicros == outcome.want().fromMicros()) {
+        source.askedAtMicros = Micros.NEVER;
+      }
+    }
+  }
+
+  private static long bytesOf(List<Partials.Piece> pieces) {
+    return pieces.stream().mapToLong(piece -> piece.entries().length).sum();
   }
 
   /** The last refusal, in words, unless it has come further since. */

@@ -61,6 +61,9 @@ final class PartialSource {
   private int oldScansRunning;
   private long recentBytes;
 
+  /** In all replies that wait for further partitions. */
+  private long gatheredBytes;
+
   PartialSource(ViewContext context, Owner owner) {
     this.context = context;
     this.host = context.host;
@@ -220,19 +223,24 @@ final class PartialSource {
         outcomes.add(new Exchange.Outcome(outcome.want(), null, LINK_IS_BUSY));
       } else {
         outcomes.add(outcome);
-        bytes += outcome.partials() == null ? 0 : outcome.partials().sizeBytes(ask.share());
+        int more = outcome.partials() == null ? 0 : outcome.partials().sizeBytes(ask.share());
+        bytes += more;
+        gatheredBytes += more;
       }
       leaveOut();
     }
 
     /** One partition needs nothing more of this reply. */
     void leaveOut() {
-      if ((--left == 0 || bytes >= REPLY_BYTES) && !outcomes.isEmpty()) {
+      boolean isLarge =
+          bytes >= REPLY_BYTES || (bytes > 0 && gatheredBytes > 2 * context.memory.jobBytes());
+      if ((--left == 0 || isLarge) && !outcomes.isEmpty()) {
         WireWriter message =
             new Exchange.Reply(ask.feed(), outcomes)
                 .toMessage(ask.share(), bytes + 64 * (1 + outcomes.size()));
         host.network().send(node, new Slices().add(message.array(), 0, message.size()), bytes);
         outcomes.clear();
+        gatheredBytes -= bytes;
         bytes = 0;
       }
     }

@@ -25,7 +25,6 @@ import java.util.stream.LongStream;
  */
 final class StepStore {
   private static final int MOST_MERGED = 64;
-  private static final int SPAN_BYTES = 160;
 
   /** The runs of some steps. */
   private static final class Span {
@@ -48,7 +47,7 @@ final class StepStore {
 
   private record Merge(long firstStep, long untilStep, List<Run> runs, boolean isOfOneStep) {}
 
-  private final ViewScratch scratch;
+  private final ViewScratch.Share scratch;
 
   /** The steps that have not left the window, and have any entries. */
   private final NavigableMap<Long, Span> bySteps = new TreeMap<>();
@@ -65,13 +64,12 @@ final class StepStore {
 
   private long keptFromStep;
   private long closedBeforeStep;
-  private long heapBytes;
 
   /**
    * It will be given all steps from {@code firstStep} on, or all that there are if it is {@code
    * whole}.
    */
-  StepStore(ViewScratch scratch, long stepsInWindow, long firstStep, boolean isWhole) {
+  StepStore(ViewScratch.Share scratch, long stepsInWindow, long firstStep, boolean isWhole) {
     this.scratch = scratch;
     keptFromStep = isWhole ? Long.MIN_VALUE : firstStep;
     closedBeforeStep = firstStep;
@@ -95,7 +93,7 @@ final class StepStore {
     if (!span.runs.isEmpty()) {
       stepsInPieces.add(step);
     }
-    hold(span, span.runs.size(), run);
+    span.runs.add(run);
   }
 
   /** The runs of those steps alone. None may have left the window. */
@@ -123,10 +121,6 @@ final class StepStore {
 
   synchronized boolean keeps(long step) {
     return step >= keptFromStep;
-  }
-
-  synchronized long heapBytes() {
-    return heapBytes;
   }
 
   /**
@@ -206,8 +200,8 @@ final class StepStore {
     } else if (step != null && merge.isOfOneStep()) {
       int place = step.runs.indexOf(merge.runs().get(0));
       step.runs.subList(place, place + merge.runs().size()).clear();
-      merge.runs().forEach(this::retire);
-      hold(step, place, run);
+      merge.runs().forEach(scratch::retire);
+      step.runs.add(place, run);
       step.merged = place + 1;
       if (step.runs.size() == 1) {
         stepsInPieces.remove(step.firstStep);
@@ -217,25 +211,15 @@ final class StepStore {
       replaced.values().forEach(this::release);
       replaced.clear();
       Span span = new Span(merge.firstStep(), merge.untilStep(), 1);
-      hold(span, 0, run);
+      span.runs.add(run);
       forKeys.put(span.firstStep, span);
     }
   }
 
-  private void hold(Span span, int place, Run run) {
-    span.runs.add(place, run);
-    heapBytes += SPAN_BYTES + run.heapBytes();
-  }
-
   private void release(Span span) {
     if (--span.uses == 0) {
-      span.runs.forEach(this::retire);
+      span.runs.forEach(scratch::retire);
     }
-  }
-
-  private void retire(Run run) {
-    heapBytes -= SPAN_BYTES + run.heapBytes();
-    scratch.retire(run);
   }
 
   private static List<Run> runsOf(Collection<Span> spans) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * from what was stored.
  */
 final class Stepper {
+  final ViewScratch.Share scratch;
   final StepStore store;
   final AlertLog alerts;
 
@@ -33,15 +34,16 @@ final class Stepper {
   Stepper(ViewContext context, ViewPlan plan, long fromMicros, long firstEndMicros) {
     this.context = context;
     holding = context.memory.open();
+    scratch = context.scratch.open(plan.outline.id());
     openStep = plan.stepOf(fromMicros);
     firstGradedStep = plan.stepOf(firstEndMicros) - 1;
     store =
         new StepStore(
-            context.scratch,
+            scratch,
             plan.stepsInWindow(),
             openStep,
             fromMicros == plan.neededFromMicros(Micros.BEGINNING));
-    alerts = new AlertLog(context.scratch, firstEndMicros);
+    alerts = new AlertLog(scratch, firstEndMicros);
   }
 
   /** Stores all pending pieces. They must include all before that time. Returns the open step. */
@@ -99,7 +101,7 @@ final class Stepper {
       }
       Run.Entries graded = current == null ? null : current.entering(sorter.count());
       Run run =
-          context.scratch.write(
+          scratch.write(
               writer ->
                   sorter.drain(
                       openStep,

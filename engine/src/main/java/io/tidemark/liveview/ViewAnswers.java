@@ -6,6 +6,7 @@ import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
 import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.membership.LostStatements;
 import io.tidemark.owner.archive.Run;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
@@ -30,16 +31,19 @@ final class ViewAnswers {
   private final ViewContext context;
   private final ViewShards shards;
   private final IncompleteWindows incomplete;
+  private final LostStatements lostStatements;
   private final Function<Long, @Nullable ViewPlan> plans;
 
   ViewAnswers(
       ViewContext context,
       ViewShards shards,
       IncompleteWindows incomplete,
+      LostStatements lostStatements,
       Function<Long, @Nullable ViewPlan> plans) {
     this.context = context;
     this.shards = shards;
     this.incomplete = incomplete;
+    this.lostStatements = lostStatements;
     this.plans = plans;
   }
 
@@ -51,19 +55,26 @@ final class ViewAnswers {
     return pending;
   }
 
-  /** The ends of the windows that a lost event could touch. */
+  /** The ends of the windows that a lost event could touch, or a lost HAVING have graded. */
   private Ranges incompleteEnds(ViewPlan plan, int partition) {
     ViewOutline view = plan.outline;
     Ranges windows =
         (view.followsEvents() ? incomplete.of(partition) : incomplete.anywhere()).totals();
+    Ranges graded =
+        new Ranges(
+            lostStatements.times().list().stream()
+                .map(
+                    range -> new Range(view.endFrom(range.from() + 1), view.endFrom(range.until())))
+                .toList());
     return new Ranges(
-        windows.within(view.sinceMicros(), Micros.NEVER).list().stream()
-            .map(
-                range ->
-                    new Range(
-                        view.endFrom(range.from() + 1),
-                        view.endFrom(range.until() + view.sizeMicros())))
-            .toList());
+            windows.within(view.sinceMicros(), Micros.NEVER).list().stream()
+                .map(
+                    range ->
+                        new Range(
+                            view.endFrom(range.from() + 1),
+                            view.endFrom(range.until() + view.sizeMicros())))
+                .toList())
+        .with(graded);
   }
 
   private final class Pending implements Cancellable {
@@ -94,7 +105,11 @@ final class ViewAnswers {
       if (plan == null) {
         answer(ViewOwner.DROPPED);
       } else if (live == null) {
-        decline("This node does not compute that partition, or is catching up.");
+        decline(
+            shards
+                .room
+                .whyStopped(query.view())
+                .orElse("This node does not compute that partition, or is catching up."));
       } else if (query instanceof Query.KeyOfView one) {
         attemptKey(live, one);
       } else {
@@ -128,7 +143,7 @@ final class ViewAnswers {
           ViewJobs.Line.READ_KEYS,
           shard,
           () ->
-              count(plan, shard.store(), one.key(), end, status)
+              count(plan, shard.store(), one.key(), end, completeBefore, status)
                   .map(
                       result ->
                           new Answer.ViewResults(
@@ -139,16 +154,29 @@ final class ViewAnswers {
     }
 
     private Optional<ViewResult> count(
-        ViewPlan plan, StepStore store, ViewKey key, long endMicros, Status status)
+        ViewPlan plan,
+        StepStore store,
+        ViewKey key,
+        long endMicros,
+        long storedBeforeMicros,
+        Status status)
         throws IOException {
       long step = plan.stepOf(endMicros) - 1;
-      Optional<List<Run>> runs = store.covering(step - plan.stepsInWindow() + 1, step);
+      long firstStep = step - plan.stepsInWindow() + 1;
+      long lastStored = Math.min(step, plan.stepOf(storedBeforeMicros - 1));
+      Optional<List<Run>> runs = store.covering(firstStep, step);
       if (runs.isEmpty()) {
         return Optional.empty();
       }
       ViewTotals totals =
           new KeyReader(runs.get())
-              .count(plan, context.order.of(key), key, step, context.memory.keyBytes());
+              .count(
+                  plan,
+                  context.order.of(key),
+                  key,
+                  firstStep,
+                  lastStored,
+                  context.memory.keyBytes());
       return Optional.of(
           new ViewResult(
               key,

@@ -21,6 +21,7 @@ final class ViewContext {
   final ViewMemory memory;
   final ViewScratch scratch;
   final ViewJobs jobs;
+  final PartialBacklog backlog;
 
   private final LongSupplier frontier;
   private final IntFunction<List<Integer>> computing;
@@ -35,6 +36,7 @@ final class ViewContext {
     memory = new ViewMemory(host.memory(), order);
     scratch = new ViewScratch(host.disk(), host.random().nextLong());
     jobs = new ViewJobs(host, scratch);
+    backlog = new PartialBacklog(memory);
   }
 
   /** Every lane has passed this time, and this node knows every change to the views up to it. */

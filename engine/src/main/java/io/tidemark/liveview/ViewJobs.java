@@ -25,6 +25,7 @@ final class ViewJobs {
     /** Moves on those that are behind, whether they are catching up or are too costly. */
     BEHIND(2),
     MERGE(1),
+    MEASURE(1),
     READ_ALERTS(1),
     READ_KEYS(2);
 
@@ -64,7 +65,9 @@ final class ViewJobs {
     Worker.Job<Runnable> guarded =
         () -> {
           try {
+            Runnable pace = host.beginViewWork(line != Line.BEHIND && line != Line.MERGE);
             T value = scratch.during(job);
+            pace.run();
             return () -> done.accept(value);
           } catch (DamagedException | DiskUnavailableException e) {
             return () -> failed.accept(e);

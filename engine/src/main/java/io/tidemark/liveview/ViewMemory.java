@@ -35,6 +35,11 @@ final class ViewMemory {
     return Math.max(LEAST_JOB_BYTES, Math.min(MOST_JOB_BYTES, workBytes / 64));
   }
 
+  /** What the lists of all runs may take. */
+  long listingBytes() {
+    return Math.max(MOST_JOB_BYTES, budget.ceilingBytes(MemoryBudget.Use.STATE) / 2);
+  }
+
   /** What a job may take for one key's distinct values. */
   long keyBytes() {
     return 4 * jobBytes() - 3 * LEAST_JOB_BYTES;

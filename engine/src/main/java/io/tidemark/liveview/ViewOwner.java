@@ -6,6 +6,7 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
+import io.tidemark.membership.LostStatements;
 import io.tidemark.owner.Owner;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -49,6 +50,7 @@ public final class ViewOwner {
 
   private final Host host;
   private final Owner owner;
+  private final LostStatements lostStatements;
   private final LongSupplier knownBeforeMicros;
   private final LiveViews decoder = new LiveViews();
   private Map<Long, ViewPlan> plans = Map.of();
@@ -56,7 +58,9 @@ public final class ViewOwner {
   private @Nullable Running running;
 
   /** The host's layout has every change from before {@code knownBeforeMicros}. */
-  public ViewOwner(Host host, Owner owner, LongSupplier knownBeforeMicros) {
+  public ViewOwner(
+      Host host, Owner owner, LostStatements lostStatements, LongSupplier knownBeforeMicros) {
+    this.lostStatements = lostStatements;
     this.host = host;
     this.owner = owner;
     this.knownBeforeMicros = knownBeforeMicros;
@@ -96,7 +100,7 @@ public final class ViewOwner {
         context,
         new PartialSource(context, owner),
         shards,
-        new ViewAnswers(context, shards, owner.incomplete(), id -> plans.get(id)),
+        new ViewAnswers(context, shards, owner.incomplete(), lostStatements, id -> plans.get(id)),
         List.of(
             host.loop().every(settings.paced(Timing.HEARTBEAT_MICROS), shards::goOn),
             host.loop().every(settings.paced(Timing.RETRY_MICROS), this::arrange)));
@@ -121,7 +125,8 @@ public final class ViewOwner {
   }
 
   private Answer whyUnknown(Query.OfView query) {
-    return query.view() <= host.layout().schema().viewsMade()
+    return query.view() <= host.layout().schema().lastViewId()
+            || query.view() < knownBeforeMicros.getAsLong()
         ? DROPPED
         : new Answer.Missing(
             "This node has not heard of that view yet.",
@@ -188,6 +193,13 @@ public final class ViewOwner {
         long due =
             knownBeforeMicros.getAsLong() - shard.plan().roundEnd(shard.storedBeforeMicros());
         lags.merge(shard.plan().outline.name(), Math.max(0, due), Math::max);
+      }
+      for (ViewPlan plan : plans.values()) {
+        running
+            .shards()
+            .room
+            .stoppedForMicros(plan.outline.id())
+            .ifPresent(micros -> lags.put(plan.outline.name(), micros));
       }
     }
     return new Load(lags, running == null ? 0 : running.context().scratch.heldBytes());

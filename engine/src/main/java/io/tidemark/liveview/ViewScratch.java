@@ -9,16 +9,21 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link ScratchFile} in which all views of a node keep their runs. Any job may use it. */
+/** The runs of a node's views, in a {@link ScratchFile} for each view. Any job may use it. */
 final class ViewScratch {
-  private record Retired(long afterJob, List<ScratchFile.Piece> pieces) {}
+  private static final int LISTING_BYTES = 160;
+
+  private record Retired(long afterJob, ScratchFile file, List<ScratchFile.Piece> pieces) {}
 
   /** Adds entries in their order. */
   interface Content {
@@ -26,7 +31,8 @@ final class ViewScratch {
   }
 
   private final Disk disk;
-  private final ScratchFile file;
+  private final long incarnation;
+  private final Map<Long, ScratchFile> files = new HashMap<>();
   private final NavigableSet<Long> running = new TreeSet<>();
   private final Deque<Retired> retired = new ArrayDeque<>();
   private final AtomicLong heldBytes = new AtomicLong();
@@ -34,32 +40,79 @@ final class ViewScratch {
 
   ViewScratch(Disk disk, long incarnation) {
     this.disk = disk;
-    file = new ScratchFile(disk, incarnation);
+    this.incarnation = incarnation;
   }
 
-  /** Views never take more of the disk than they leave free, so that events can still be saved. */
-  Run write(Content content) throws IOException {
-    Optional<Run> written =
-        disk.freeBytes() < heldBytes.get()
-            ? Optional.empty()
-            : file.tryTo(
-                writing -> {
-                  Run.Writer writer = new Run.Writer(writing);
-                  content.writeTo(writer);
-                  return writer.finish();
-                });
-    Run run =
-        written.orElseThrow(
-            () ->
-                new DiskUnavailableException(
-                    new IOException("The disk has no room for views, or fails.")));
-    heldBytes.addAndGet(bytesOf(run.pieces()));
-    return run;
+  /** For one shard of that view. */
+  synchronized Share open(long view) {
+    return new Share(
+        files.computeIfAbsent(view, unused -> new ScratchFile(disk, incarnation + view)));
   }
 
-  /** Frees the run once the jobs that may be reading it have ended. */
-  synchronized void retire(Run run) {
-    retired.add(new Retired(jobsBegun, run.pieces()));
+  /** The others' files go with their last runs. */
+  synchronized void keepOnly(Set<Long> views) {
+    files.keySet().retainAll(views);
+  }
+
+  /** What would be free if the views had nothing. */
+  long roomBytes() throws IOException {
+    return disk.freeBytes() + heldBytes.get();
+  }
+
+  /** One shard's runs. */
+  final class Share {
+    private final ScratchFile file;
+    private final AtomicLong diskBytes = new AtomicLong();
+    private final AtomicLong heapBytes = new AtomicLong();
+
+    private Share(ScratchFile file) {
+      this.file = file;
+    }
+
+    /**
+     * Views never take more of the disk than they leave free, so that events can still be saved.
+     */
+    Run write(Content content) throws IOException {
+      Optional<Run> written =
+          disk.freeBytes() < heldBytes.get()
+              ? Optional.empty()
+              : file.tryTo(
+                  writing -> {
+                    Run.Writer writer = new Run.Writer(writing);
+                    content.writeTo(writer);
+                    return writer.finish();
+                  });
+      Run run =
+          written.orElseThrow(
+              () ->
+                  new DiskUnavailableException(
+                      new IOException("The disk has no room for views, or fails.")));
+      heldBytes.addAndGet(bytesOf(run.pieces()));
+      count(run, 1);
+      return run;
+    }
+
+    /** Frees the run once the jobs that may be reading it have ended. */
+    void retire(Run run) {
+      count(run, -1);
+      synchronized (ViewScratch.this) {
+        retired.add(new Retired(jobsBegun, file, run.pieces()));
+      }
+    }
+
+    long diskBytes() {
+      return diskBytes.get();
+    }
+
+    /** What it takes to list the runs. */
+    long heapBytes() {
+      return heapBytes.get();
+    }
+
+    private void count(Run run, int sign) {
+      diskBytes.addAndGet(sign * bytesOf(run.pieces()));
+      heapBytes.addAndGet(sign * (LISTING_BYTES + run.heapBytes()));
+    }
   }
 
   /** No run that the job comes upon is freed while it runs. */
@@ -81,25 +134,27 @@ final class ViewScratch {
     return jobsBegun;
   }
 
-  private synchronized List<ScratchFile.Piece> end(long job) {
+  private synchronized List<Retired> end(long job) {
     running.remove(job);
-    List<ScratchFile.Piece> unused = new ArrayList<>();
+    List<Retired> unused = new ArrayList<>();
     while (!retired.isEmpty() && running.floor(retired.element().afterJob()) == null) {
-      unused.addAll(retired.remove().pieces());
+      unused.add(retired.remove());
     }
     return unused;
   }
 
-  private void free(List<ScratchFile.Piece> pieces) throws IOException {
-    if (!pieces.isEmpty()) {
-      file.free(pieces);
-      heldBytes.addAndGet(-bytesOf(pieces));
+  private void free(List<Retired> unused) throws IOException {
+    unused.forEach(one -> one.file().free(one.pieces()));
+    for (ScratchFile file : unused.stream().map(Retired::file).distinct().toList()) {
       try {
         file.shrink();
-      } catch (DiskUnavailableException ignored) {
-        // The next job that frees something tries again.
+      } catch (DiskUnavailableException triedAgain) {
+        synchronized (this) {
+          retired.add(new Retired(jobsBegun, file, List.of()));
+        }
       }
     }
+    unused.forEach(one -> heldBytes.addAndGet(-bytesOf(one.pieces())));
   }
 
   private static long bytesOf(List<ScratchFile.Piece> pieces) {

@@ -37,6 +37,7 @@ final class ViewShard {
   private final PartialFeed feed;
   private final Stepper stepper;
   private final ViewMemory.Holding holding;
+  private final PartialBacklog.Part backlog;
   private final Alarm upkeep;
 
   private ViewPlan plan;
@@ -46,6 +47,11 @@ final class ViewShard {
   private long takenBeforeMicros;
 
   private long storedBeforeMicros;
+
+  /** What the stepper has been given, and has not stored. */
+  private long takenBytes;
+
+  private long lastReplyBytes;
   private long lastEndMicros;
   private long retryAtMicros = Long.MIN_VALUE;
   private @Nullable Exception failure;
@@ -72,6 +78,7 @@ final class ViewShard {
         new Stepper(
             context, plan, storedBeforeMicros, onlyKey == null ? firstEndMicros : Micros.NEVER);
     holding = context.memory.open();
+    backlog = context.backlog.new Part();
     upkeep = new Alarm(context.host.loop(), this::doUpkeep);
   }
 
@@ -147,6 +154,24 @@ final class ViewShard {
     wantedBeforeMicros = timeMicros;
   }
 
+  long diskBytes() {
+    return stepper.scratch.diskBytes();
+  }
+
+  long listingBytes() {
+    return stepper.scratch.heapBytes();
+  }
+
+  void take(int node, Exchange.Reply reply) {
+    lastReplyBytes = reply.sizeBytes();
+    if (lastReplyBytes == 0 || backlog.hasRoomFor(lastReplyBytes)) {
+      feed.take(node, reply);
+    } else {
+      feed.drop(reply);
+    }
+    goOn();
+  }
+
   /** Starts whatever can be started now. */
   void goOn() {
     if (isClosed || isDamaged()) {
@@ -155,12 +180,20 @@ final class ViewShard {
     // Beyond the frontier, a change of HAVING may still be unknown here.
     long limit = Math.min(context.frontierMicros(), wantedBeforeMicros);
     long complete = Math.max(takenBeforeMicros, Math.min(feed.completeBeforeMicros(), limit));
+    charge();
+    boolean isCrowded = !backlog.hasRoomFor(lastReplyBytes);
+    if (isCrowded) {
+      // Those wait for other replies, which may find no room until they are gone.
+      feed.forgetAfter(plan.stepOf(complete));
+    }
     boolean isDue =
         complete >= plan.roundEnd(storedBeforeMicros)
-            || (feed.isFull() && feed.hasAnyUpTo(plan.stepOf(complete)));
+            || ((isCrowded || feed.isFull()) && feed.hasAnyUpTo(plan.stepOf(complete)));
     if (!isStepping && context.host.loop().nowMicros() >= retryAtMicros) {
       if (failure == null && isDue) {
+        takenBytes += feed.heldBytes();
         feed.moveUpTo(plan.stepOf(complete), stepper.pending);
+        takenBytes -= feed.heldBytes();
         takenBeforeMicros = complete;
       }
       if (failure != null || isDue) {
@@ -171,8 +204,15 @@ final class ViewShard {
             context.host.loop().nowMicros() + Math.min(plan.roundMicros(), Micros.SECOND) / 3);
       }
     }
-    feed.ask(wantedBeforeMicros);
-    holding.set(feed.heldBytes() + stepper.store.heapBytes());
+    charge();
+    if (backlog.hasRoomFor(lastReplyBytes)) {
+      feed.ask(wantedBeforeMicros);
+    }
+  }
+
+  private void charge() {
+    backlog.set(feed.heldBytes() + takenBytes);
+    holding.set(feed.heldBytes() + takenBytes + listingBytes());
   }
 
   private void step(Worker.Job<Long> job, long completeBeforeMicros) {
@@ -184,6 +224,7 @@ final class ViewShard {
         openStep -> {
           failure = isDamaged() ? failure : null;
           storedBeforeMicros = completeBeforeMicros;
+          takenBytes = 0;
           lastEndMicros = plan.startOf(openStep);
           lastEnd.release();
           stepped();
@@ -253,6 +294,7 @@ final class ViewShard {
     isClosed = true;
     upkeep.cancel();
     holding.close();
+    backlog.close();
     if (!isStepping) {
       clear();
     }

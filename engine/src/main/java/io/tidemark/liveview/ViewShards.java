@@ -51,6 +51,8 @@ final class ViewShards {
     }
   }
 
+  final ViewRoom room;
+
   private final ViewContext context;
   private final Map<Place, ViewShard> live = new LinkedHashMap<>();
   private final List<Old> old = new ArrayList<>();
@@ -58,6 +60,7 @@ final class ViewShards {
 
   ViewShards(ViewContext context) {
     this.context = context;
+    room = new ViewRoom(context);
   }
 
   @Nullable ViewShard live(ViewPlan plan, int partition) {
@@ -71,7 +74,11 @@ final class ViewShards {
   /**
    * Closes the shards that have no plan or no partition any more, and opens those that are missing.
    */
-  void arrange(Map<Long, ViewPlan> plans, PartitionSet computed, List<Integer> caughtUp) {
+  void arrange(Map<Long, ViewPlan> all, PartitionSet computed, List<Integer> caughtUp) {
+    Map<Long, ViewPlan> plans = new LinkedHashMap<>(all);
+    plans.keySet().removeIf(view -> room.whyStopped(view).isPresent());
+    context.scratch.keepOnly(all.keySet());
+    room.review(byFeed.values());
     long now = context.host.loop().nowMicros();
     old.removeIf(
         one ->
@@ -188,8 +195,7 @@ final class ViewShards {
   void take(int node, Exchange.Reply reply) {
     ViewShard shard = byFeed.get(reply.feed());
     if (shard != null) {
-      shard.feed().take(node, reply);
-      shard.goOn();
+      shard.take(node, reply);
     }
   }
 

@@ -20,9 +20,6 @@ final class WatchedKeys {
     /** In the last window that was graded. */
     AlertGrade grade = AlertGrade.NONE;
 
-    /** Whether a step has entered or left since. */
-    boolean isTouched;
-
     private long chargedBytes;
     private @Nullable Watched nextOfHash;
 

@@ -148,7 +148,15 @@ final class LossPlan {
         Windows.affectedBy(unknown, layout.settings()).pairs().firstFrom(Micros.BEGINNING),
         storedBeforeMicros,
         changes,
+        lostStatements(),
         cold);
+  }
+
+  /** From the first lost entry that no participant has searched for proposals. */
+  private Ranges lostStatements() {
+    Ranges gone =
+        new Ranges(tails.stream().map(Tail::times).toList()).with(LostEntries.times(lost));
+    return Ranges.of(gone.firstFrom(changes.knownBeforeMicros()), fenceMicros);
   }
 
   /**

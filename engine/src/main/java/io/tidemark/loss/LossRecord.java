@@ -1,5 +1,6 @@
 package io.tidemark.loss;
 
+import io.tidemark.history.Ranges;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.KnownChanges;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
  * @param storedBeforeMicros every partition had stored the earlier windows. The salvage reaches
  *     back only as far as an owner needs that goes on from here
  * @param changes all that any participant knew of changes to the members
+ * @param lostStatements as {@link io.tidemark.membership.LostStatements}
  */
 public record LossRecord(
     long id,
@@ -38,6 +40,7 @@ public record LossRecord(
     long unknownFromMicros,
     long storedBeforeMicros,
     KnownChanges changes,
+    Ranges lostStatements,
     ColdWindows cold) {
 
   static final LossRecord NOTHING = inherited(Stream.of(), Stream.of(), IncompleteWindows.NONE);
@@ -59,6 +62,7 @@ public record LossRecord(
         Micros.NEVER,
         Micros.BEGINNING,
         KnownChanges.NONE,
+        Ranges.NONE,
         ColdWindows.NONE);
   }
 
@@ -73,6 +77,7 @@ public record LossRecord(
         Micros.read(in),
         Micros.read(in),
         KnownChanges.read(in),
+        Ranges.read(in),
         ColdWindows.read(in));
   }
 
@@ -95,6 +100,6 @@ public record LossRecord(
         .list(endings, (to, ending) -> ending.writeTo(to))
         .list(lost, (to, entries) -> entries.writeTo(to));
     incomplete.writeTo(out).int64(unknownFromMicros).int64(storedBeforeMicros);
-    return cold.writeTo(changes.writeTo(out));
+    return cold.writeTo(lostStatements.writeTo(changes.writeTo(out)));
   }
 }

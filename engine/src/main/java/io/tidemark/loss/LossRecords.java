@@ -6,6 +6,7 @@ import io.tidemark.host.Disk;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.membership.LostStatements;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.WireReader;
@@ -102,6 +103,11 @@ public record LossRecords(LossRecord inherited, List<LossRecord> agreed) {
     return list().stream()
         .map(LossRecord::incomplete)
         .reduce(IncompleteWindows.NONE, IncompleteWindows::with);
+  }
+
+  public LostStatements lostStatements() {
+    return new LostStatements(
+        agreed.stream().map(LossRecord::lostStatements).reduce(Ranges.NONE, Ranges::with));
   }
 
   /** The record that one run of the operator's command has made. Run 0 is like no other. */

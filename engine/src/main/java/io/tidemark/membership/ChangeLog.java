@@ -2,6 +2,7 @@ package io.tidemark.membership;
 
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,9 @@ public final class ChangeLog {
       new ChangeOutcome.Unknown(
           "Finals are stalled or held back, and the cluster changes only once they go on. Ask again.");
 
+  private static final ChangeOutcome VOID =
+      new ChangeOutcome.Unknown("A loss has only just been accepted. Ask again.");
+
   /**
    * What a node has made of the proposals that its feeds have brought.
    *
@@ -73,6 +78,8 @@ public final class ChangeLog {
   private long knownBeforeMicros = Micros.BEGINNING;
   private SavedChanges saved;
   private Runnable onAdoption = () -> {};
+  private LostStatements lost = LostStatements.NONE;
+  private BooleanSupplier isFrozen = () -> false;
 
   /** The peers whose lists of changes neither extend this node's nor are extended by it. */
   private final Set<Integer> differing = new TreeSet<>();
@@ -95,6 +102,12 @@ public final class ChangeLog {
   /** The listener is called when the host has a new layout, before its changes count as known. */
   public void onAdoption(Runnable listener) {
     onAdoption = listener;
+  }
+
+  /** A frozen node accepts no statement, since the coming record may make it void. */
+  public void heedLosses(LostStatements recorded, BooleanSupplier frozen) {
+    lost = recorded;
+    isFrozen = frozen;
   }
 
   /** The host's layout has every accepted change that is earlier than this. */
@@ -134,7 +147,14 @@ public final class ChangeLog {
       return;
     }
     while (!undecided.isEmpty() && undecided.first().timeMicros() < untilMicros) {
+      if (isFrozen.getAsBoolean() && undecided.first().change() instanceof MemberChange.Define) {
+        return;
+      }
       Proposal next = undecided.pollFirst();
+      if (lost.voids(next)) {
+        tell(next, VOID);
+        continue;
+      }
       Optional<String> objection = host.layout().objection(next.change());
       if (objection.isEmpty()) {
         adopt(host.layout().after(next));

@@ -63,9 +63,10 @@ public interface NodeService {
 
   /**
    * Calls back once no node would confirm an older schema than this one's, and its views have
-   * begun. That takes a few seconds at most: it does not wait for the end of a longer window.
+   * begun. That takes a few seconds at most: it does not wait for the end of a longer window. It
+   * gives false if it can not make sure of that, as when a cut has just stalled finals.
    */
-  void awaitInForce(Runnable done);
+  void awaitInForce(Consumer<Boolean> done);
 
   /**
    * Takes the operator's word that most clocks were right to jump.

@@ -9,7 +9,10 @@ import io.tidemark.membership.ChangeLog;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -28,10 +31,17 @@ final class SchemaLease {
   private final Clock clock;
   private final ChangeLog changes;
   private final ClusterSurvey survey;
+  private final BooleanSupplier leadsOwnLane;
   private List<Consumer<Boolean>> waiting = new ArrayList<>();
   private boolean asking;
 
-  SchemaLease(Host host, Clock clock, ChangeLog changes, ClusterSurvey survey) {
+  SchemaLease(
+      Host host,
+      Clock clock,
+      ChangeLog changes,
+      ClusterSurvey survey,
+      BooleanSupplier leadsOwnLane) {
+    this.leadsOwnLane = leadsOwnLane;
     this.host = host;
     this.clock = clock;
     this.changes = changes;
@@ -42,13 +52,17 @@ final class SchemaLease {
   void confirmNewest(Schema schema, Consumer<Boolean> done) {
     Consumer<Boolean> unlessChanged =
         sure -> done.accept(sure && schema.version() == host.layout().schema().version());
-    Stamp now = clock.trusted();
-    if (now != null && changes.knownBeforeMicros() > now.latest() - LEASE_MICROS) {
+    if (hasLease()) {
       unlessChanged.accept(true);
     } else {
       waiting.add(unlessChanged);
       askHolders();
     }
+  }
+
+  private boolean hasLease() {
+    Stamp now = clock.trusted();
+    return now != null && changes.knownBeforeMicros() > now.latest() - LEASE_MICROS;
   }
 
   /** A hold or a stall ends every node's lease, and typing errors should still be called that. */
@@ -65,7 +79,8 @@ final class SchemaLease {
         2 * Timing.ROUND_TRIP_MICROS,
         seen -> {
           boolean sure =
-              2 * seen.size() > holders.length
+              leadsOwnLane.getAsBoolean()
+                  && 2 * seen.size() > holders.length
                   && versions(seen).allMatch(theirs -> theirs <= host.layout().version());
           asking = false;
           asked.forEach(done -> done.accept(sure));
@@ -74,31 +89,40 @@ final class SchemaLease {
   }
 
   /** See {@link NodeService#awaitInForce}. */
-  void awaitInForce(Runnable done) {
-    check(host.layout(), host.loop().nowMicros() + LEASE_MICROS, done);
+  void awaitInForce(Consumer<Boolean> done) {
+    check(host.layout(), new HashSet<>(), host.loop().nowMicros() + LEASE_MICROS, done);
   }
 
-  private void check(Layout layout, long leasesEndMicros, Runnable done) {
-    Runnable again =
-        () ->
-            host.loop()
-                .schedule(Timing.HEARTBEAT_MICROS, () -> check(layout, leasesEndMicros, done));
-    long leftMicros = leasesEndMicros - host.loop().nowMicros();
-    if (leftMicros <= 0) {
-      done.run();
-    } else if (!haveBegun(layout.schema())) {
-      again.run();
-    } else {
-      survey.all(
-          seen -> {
-            if (versions(seen).filter(theirs -> theirs >= layout.version()).count()
-                >= host.layout().members().length) {
-              done.run();
-            } else {
-              again.run();
-            }
-          });
+  private void check(
+      Layout layout, Set<Integer> having, long leasesEndMicros, Consumer<Boolean> done) {
+    if (host.loop().nowMicros() >= leasesEndMicros) {
+      done.accept(
+          hasLease()
+              || IntStream.of(host.layout().members())
+                  .allMatch(member -> wouldBeTold(member, having)));
+      return;
     }
+    survey.all(
+        seen -> {
+          seen.stream()
+              .filter(one -> one.copies().layoutVersion() >= layout.version())
+              .forEach(one -> having.add(one.node()));
+          if (haveBegun(layout.schema())
+              && IntStream.of(host.layout().members()).allMatch(having::contains)) {
+            done.accept(true);
+          } else {
+            host.loop()
+                .schedule(
+                    Timing.HEARTBEAT_MICROS, () -> check(layout, having, leasesEndMicros, done));
+          }
+        });
+  }
+
+  /** While finals stall, a member may be leading its lane beyond a cut, and asking its holders. */
+  private boolean wouldBeTold(int member, Set<Integer> having) {
+    int[] holders = host.layout().holders(member);
+    return having.contains(member)
+        || 2 * IntStream.of(holders).filter(having::contains).count() >= holders.length;
   }
 
   /** Whether an event that is stamped now enters each of the views. */

@@ -70,6 +70,7 @@ class LossRecordsTest {
         Micros.NEVER,
         Micros.BEGINNING,
         KnownChanges.NONE,
+        Ranges.NONE,
         ColdWindows.NONE);
   }
 

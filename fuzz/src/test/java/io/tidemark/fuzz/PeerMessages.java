@@ -1,6 +1,7 @@
 package io.tidemark.fuzz;
 
 import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Schema;
 import io.tidemark.event.Kind;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.loss.LossRecords;
@@ -9,6 +10,7 @@ import io.tidemark.node.MessageTrailer;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
+import io.tidemark.views.sql.SqlChange;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -25,6 +27,9 @@ import java.util.stream.Stream;
 final class PeerMessages implements FuzzTarget {
   /** The last topic never reaches a node. {@link LinkMessages} covers it. */
   private static final int TOPICS = MessageTopic.LINK.ordinal();
+
+  private static final String VIEW =
+      "CREATE VIEW v AS SELECT COUNT(DISTINCT id) AS n FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)) GROUP BY kind, window_start, window_end HAVING n > 0";
 
   @Override
   public void read(byte[] input) {
@@ -65,6 +70,9 @@ final class PeerMessages implements FuzzTarget {
         layout ->
             world.loop().execute(() -> world.machines().get(world.machines().size() - 1).start()));
     world.runFor(1_600 * Micros.MILLI);
+    MemberChange view =
+        SqlChange.compile(VIEW, Schema.EMPTY, world.layout().settings(), 0).orElseThrow();
+    world.machine(0).host().loop().execute(() -> cluster.node(0).propose(view, outcome -> {}));
     MemberChange join =
         new MemberChange.Join(List.of(new MemberChange.Joiner("n3", 0, Map.of("peer", "h:1"))));
     world.machine(0).host().loop().execute(() -> cluster.node(0).propose(join, outcome -> {}));

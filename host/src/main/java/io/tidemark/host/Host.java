@@ -48,6 +48,11 @@ public interface Host {
     return () -> {};
   }
 
+  /** The same for a job of views, which have a share of their own. Those that keep up wait last. */
+  default Runnable beginViewWork(boolean keepsUp) {
+    return () -> {};
+  }
+
   ClockSource clock();
 
   /** For {@link #loop} only. It differs at each start, so it can make ids for this run. */

@@ -68,6 +68,11 @@ public record HostWithNetwork(Host real, Network network) implements Host {
   }
 
   @Override
+  public Runnable beginViewWork(boolean keepsUp) {
+    return real.beginViewWork(keepsUp);
+  }
+
+  @Override
   public ClockSource clock() {
     return real.clock();
   }

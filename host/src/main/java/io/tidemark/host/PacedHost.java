@@ -99,6 +99,11 @@ public record PacedHost(Host real, Loop loop) implements Host {
   }
 
   @Override
+  public Runnable beginViewWork(boolean keepsUp) {
+    return real.beginViewWork(keepsUp);
+  }
+
+  @Override
   public ClockSource clock() {
     return real.clock();
   }

@@ -22,6 +22,27 @@ public record ClusterDirectory(Cluster founding, List<Proposal> history, List<St
     return new Layout(founding).upTo(history);
   }
 
+  /** It rises with each change, even with one that follows the accepted loss of several. */
+  public static long recency(List<Proposal> history) {
+    return history.isEmpty()
+        ? 0
+        : Math.max(0, history.get(history.size() - 1).timeMicros()) + history.size();
+  }
+
+  /** For a client that may not read. It gives the same members and fields. */
+  public ClusterDirectory withoutViews() {
+    return new ClusterDirectory(
+        founding,
+        history.stream()
+            .map(
+                one ->
+                    one.change() instanceof MemberChange.Define define
+                        ? new Proposal(one.timeMicros(), one.id(), define.withoutViews())
+                        : one)
+            .toList(),
+        addresses);
+  }
+
   public WireWriter write(WireWriter out) {
     return ClusterCodec.write(out, founding, founding.settings().toMap())
         .list(history, (to, change) -> change.writeTo(to))

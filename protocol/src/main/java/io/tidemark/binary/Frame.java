@@ -25,7 +25,7 @@ public enum Frame {
   LIFTED,
   /** Unasked, from a node that will stop in a moment. It still replies to all that it is sent. */
   GOODBYE,
-  /** Unasked: the version of the node's layout, unless that is the founding one. */
+  /** Unasked: the {@link ClusterDirectory#recency} of the node's layout, unless that is 0. */
   MEMBERS,
   FIND_HOLD,
   HOLD_FOUND,
@@ -37,7 +37,9 @@ public enum Frame {
   IMPAIRED,
   FOLLOW,
   /** A {@link #FOLLOW} gets one of these or many. */
-  PUSH;
+  PUSH,
+  /** From a client, with no reply: the fields that it means by the positions in events. */
+  FIELDS;
 
   /** A client's first four bytes, high byte first. Neither HTTP nor TLS can start this way. */
   public static final int MAGIC = 0xB754444D;

@@ -96,6 +96,10 @@ public sealed interface MemberChange {
       List<String> dropped,
       List<CompiledView> views)
       implements MemberChange {
+    public Define withoutViews() {
+      return new Define(schemaVersion, 0, clockMicros, added, List.of(), List.of());
+    }
+
     public Define forRequest(long request) {
       return new Define(schemaVersion, request, clockMicros, added, dropped, views);
     }
@@ -136,7 +140,7 @@ public sealed interface MemberChange {
           .varint(define.schemaVersion())
           .int64(define.request())
           .int64(define.clockMicros())
-          .list(define.added(), (to, one) -> to.string(one.name()).varint(one.type().ordinal()))
+          .list(define.added(), (to, one) -> one.writeTo(to))
           .list(define.dropped(), WireWriter::string)
           .list(define.views(), (to, one) -> one.writeTo(to));
     } else if (this instanceof Settle settle) {
@@ -160,7 +164,7 @@ public sealed interface MemberChange {
               in.natural(),
               in.int64(),
               in.int64(),
-              in.list(one -> new Field(one.string(), one.oneOf(Field.Type.values()))),
+              in.list(Field::read),
               in.list(WireReader::string),
               in.list(CompiledView::read));
       default -> throw new MalformedException("There is no change of type " + type + ".");

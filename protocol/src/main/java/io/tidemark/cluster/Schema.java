@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  * removed, so a newer schema can name those of any older event.
  *
  * @param version how many {@link MemberChange.Define}s have been accepted
- * @param viewsMade the highest {@link SavedView#id} so far
+ * @param lastViewId the highest {@link SavedView#id} so far
  * @param savedBytes the size of all those changes, which every node keeps
  */
 public record Schema(
-    int version, List<Field> fields, List<SavedView> views, long viewsMade, long savedBytes) {
+    int version, List<Field> fields, List<SavedView> views, long lastViewId, long savedBytes) {
   public static final Schema EMPTY = new Schema(0, List.of(), List.of(), 0, 0);
 
   /** The objection to a change that was compiled against another schema. */
@@ -44,7 +44,7 @@ public record Schema(
    * A view, for as long as its state is kept.
    *
    * @param id never that of another view, or of this one before it was dropped or changed in more
-   *     than HAVING
+   *     than HAVING. It is at least its proposal's time, so not even a lost view's is used again
    * @param revisions oldest first. They differ only in HAVING
    */
   public record SavedView(long id, List<Revision> revisions) {
@@ -150,7 +150,7 @@ public record Schema(
     long edgeMicros = settings.windowOf(madeMicros) + settings.windowMicros();
     List<SavedView> next = new ArrayList<>(views);
     next.removeIf(view -> change.dropped().stream().anyMatch(view.name()::equalsIgnoreCase));
-    long made = viewsMade;
+    long lastId = lastViewId;
     for (CompiledView view : change.views()) {
       SavedView old =
           next.stream()
@@ -158,7 +158,8 @@ public record Schema(
               .findFirst()
               .orElse(null);
       if (old == null) {
-        next.add(new SavedView(++made, List.of(new Revision(edgeMicros, view))));
+        lastId = Math.max(lastId + 1, proposedMicros);
+        next.add(new SavedView(lastId, List.of(new Revision(edgeMicros, view))));
       } else {
         var revision = new Revision(Math.max(edgeMicros, old.newest().fromMicros()), view);
         next.set(
@@ -169,7 +170,7 @@ public record Schema(
         version + 1,
         joined(fields, change.added()),
         List.copyOf(next),
-        made,
+        lastId,
         savedBytes + sizeOf(change));
   }
 

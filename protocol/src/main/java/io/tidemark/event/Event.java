@@ -103,6 +103,11 @@ public record Event(
         id, key, kind, amount, device, sent, stamp, Collections.unmodifiableList(values));
   }
 
+  /** Without the values at that position and after it. */
+  public Event withFirstFields(int count) {
+    return fields.size() <= count ? this : withFields(fields.subList(0, count));
+  }
+
   /** Roughly what its added fields take on the heap. They take less when they are encoded. */
   public int fieldsMemoryBytes() {
     int bytes = 0;

@@ -1,5 +1,6 @@
 package io.tidemark.event;
 
+import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -27,6 +28,14 @@ public record Field(String name, Type type) {
   /** The table's columns: those that it always has, and then the added ones. */
   public static List<Field> columnsWith(List<Field> added) {
     return Stream.concat(BUILT_IN.stream(), added.stream()).toList();
+  }
+
+  public static Field read(WireReader in) {
+    return new Field(in.string(), in.oneOf(Type.values()));
+  }
+
+  public WireWriter writeTo(WireWriter out) {
+    return out.string(name).varint(type.ordinal());
   }
 
   public static boolean isInteger(long value) {

@@ -41,6 +41,14 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after)
     return of(Long.parseLong(match.group(1)), HexFormat.of().parseHex(match.group(2)));
   }
 
+  /**
+   * The same place for a view with those steps, but just after the previous end. So it skips
+   * nothing of a view with shorter steps that takes the name meanwhile.
+   */
+  public AlertPosition earliest(long stepMicros) {
+    return after != null ? this : before(Math.floorDiv(endMicros - 1, stepMicros) * stepMicros + 1);
+  }
+
   public String format() {
     return endMicros + "-" + HexFormat.of().formatHex(keyBytes());
   }

@@ -73,6 +73,10 @@ public final class AlertSubscription implements Cancellable {
         .sum();
   }
 
+  public ViewOutline view() {
+    return view;
+  }
+
   /** Behind all that has been delivered. */
   public AlertPosition position() {
     return position;

@@ -10,6 +10,7 @@ import io.tidemark.result.Status;
 import io.tidemark.result.ViewResult;
 import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -230,5 +231,23 @@ public sealed interface Answer {
   /** Settled answers are equal whichever owner gives them, so they name no owner's frontier. */
   private static long ifProvisional(Status status, long frontierMicros) {
     return status == Status.PROVISIONAL ? frontierMicros : Micros.NEVER;
+  }
+
+  /** With each of its saved events changed in that way. */
+  default Answer withEvents(UnaryOperator<Event> change) {
+    if (this instanceof Found found) {
+      return new Found(
+          change.apply(found.event()), found.status(), found.pairs(), found.completeBeforeMicros());
+    } else if (this instanceof Events list) {
+      return new Events(
+          list.status(),
+          list.events().stream().map(change).toList(),
+          list.next(),
+          list.completeBeforeMicros());
+    } else if (this instanceof PairPage page && page.hasEvents()) {
+      List<Pair> pairs = page.pairs().stream().map(pair -> pair.withEvents(change)).toList();
+      return new PairPage(page.status(), pairs, page.next(), page.completeBeforeMicros());
+    }
+    return this;
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.result;
 
 import io.tidemark.event.Event;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,5 +16,14 @@ public record Pair(
     @Nullable Event signalEvent) {
   public Pair(String authorization, @Nullable String signal, Grade grade) {
     this(authorization, signal, grade, null, null);
+  }
+
+  public Pair withEvents(UnaryOperator<Event> change) {
+    return new Pair(
+        authorization,
+        signal,
+        grade,
+        authorizationEvent == null ? null : change.apply(authorizationEvent),
+        signalEvent == null ? null : change.apply(signalEvent));
   }
 }

@@ -180,7 +180,7 @@ final class SeedRun {
     } else if (hasSequence) {
       recovery.awaitReady();
       fields.ifPresent(SchemaOperator::addAll);
-      viewUsers.filter(any -> scenario.mayLoseEntries()).ifPresent(ViewUsers::settle);
+
       world.runFor(draws.between(0, 2 * Micros.SECOND));
       new FaultSchedule(world, nemesis, draws.split())
           .occasionally(scenario.faults(), scenario.durationMicros());
@@ -346,6 +346,7 @@ final class SeedRun {
     }
     viewUsers.ifPresent(
         users -> figures.put("view_results_per_seed", (double) nodes.views().resultsChecked()));
+    figures.put("lost_statements_pct", percent(nodes.changes().hasLostAny()));
     figures.put("overload_pct", percent(overload.isPresent()));
     figures.put(
         "backpressure_pct",

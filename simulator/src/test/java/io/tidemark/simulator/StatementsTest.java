@@ -7,10 +7,19 @@ import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Kind;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.liveview.ViewOwner;
 import io.tidemark.node.DiskLoss;
+import io.tidemark.query.AlertPosition;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.views.sql.SqlChange;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +42,7 @@ class StatementsTest {
       cluster.on(asked, node -> node.propose(change, outcomes::add));
     }
     cluster.await("both verdicts", () -> outcomes.size() == 2);
-    awaitInForce(0);
+    assertThat(awaitInForce(0)).isTrue();
 
     assertThat(outcomes).containsOnlyOnce(new ChangeOutcome.Rejected(Schema.OVERTAKEN));
     Schema schema = world.layout().schema();
@@ -49,13 +58,76 @@ class StatementsTest {
   void aNodeThatWasCutOffDoesNotVouchForItsSchemaOnceTheAnswerIsOut() {
     Cancellable cut = world.network().isolate(5);
     cluster.agree(script("card"));
-    awaitInForce(0);
+    assertThat(awaitInForce(0)).isTrue();
 
     assertThat(schemaAt(5)).isEqualTo(Schema.EMPTY);
     assertThat(confirms(5)).isFalse();
     cut.cancel();
     cluster.await("the schema", () -> schemaAt(5).version() == 1);
     assertThat(confirms(5)).isTrue();
+  }
+
+  @Test
+  void aStatementIsNotInForceWhileANodeBeyondACutWouldVouchForTheOldSchema() {
+    Set<Integer> far = Set.of(5, world.layout().holders(5)[1]);
+    int asked = far.contains(0) ? 1 : 0;
+    List<ChangeOutcome> outcomes = new ArrayList<>();
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                far.contains(to)
+                    && new String(message, StandardCharsets.ISO_8859_1).contains("by_card")
+                    && message[0] != MessageTopic.LANE.code());
+    cluster.on(asked, node -> node.propose(script("card"), outcomes::add));
+    cluster.await("the verdict", () -> !outcomes.isEmpty());
+    world.network().drop((from, to, message) -> far.contains(from) != far.contains(to));
+
+    assertThat(outcomes.get(0)).isInstanceOf(ChangeOutcome.Accepted.class);
+    assertThat(awaitInForce(asked)).isFalse();
+    assertThat(schemaAt(5)).isEqualTo(Schema.EMPTY);
+  }
+
+  @Test
+  void theSavedValuesOfALostFieldNeverGetTheNameOfALaterOne() {
+    BareCluster three = new BareCluster(Settings.of(Map.of("horizon", "5s")), 0, 1, 2);
+    World small = three.world;
+    Cancellable deaf =
+        small
+            .network()
+            .drop(
+                (from, to, message) ->
+                    to == 2 && (from == 0 || message[0] != MessageTopic.LANE.code()));
+    three.agreeAt(0, script("card"));
+    long lostView = small.layout().schema().views().get(0).id();
+    small.runFor(SECOND / 2);
+    long sent = small.nowMicros();
+    EventWriter batch = new EventWriter(64);
+    batch.add(Event.signal("e", "k").withFields(List.of("4111")).withSent(sent));
+    three.on(1, node -> node.submit(batch.batch(), receipts -> {}));
+    small.runFor(SECOND);
+    three.empty(Set.of(0, 1));
+    small.runFor(SECOND);
+    deaf.cancel();
+    acceptLoss(three, Set.of(0, 1));
+    three.awaitEndOfLoss();
+    three.agreeAt(2, script("country"));
+
+    List<Answer> answers = new ArrayList<>();
+    int partition = small.layout().partitionOf("k");
+    for (Query query :
+        List.of(
+            new Query.FindEvent(partition, "k", Kind.SIGNAL, "e", sent),
+            new Query.Alerts(
+                partition,
+                lostView,
+                AlertPosition.before(small.nowMicros() / SECOND * SECOND + 2 * SECOND)))) {
+      int before = answers.size();
+      three.on(2, node -> node.querySender().ask(2, query, 5 * SECOND, answers::add));
+      three.await("an answer", () -> answers.size() > before);
+    }
+    assertThat(((Answer.Found) answers.get(0)).event().fields()).isEmpty();
+    assertThat(answers.get(1)).isEqualTo(ViewOwner.DROPPED);
   }
 
   @Test
@@ -87,7 +159,12 @@ class StatementsTest {
 
     Set<Integer> lost = Set.of(0, world.layout().holders(0)[1]);
     cluster.empty(lost);
-    world.runFor(6 * SECOND);
+    acceptLoss(cluster, lost);
+    assertAllHave(schema);
+  }
+
+  private static void acceptLoss(BareCluster cluster, Set<Integer> lost) {
+    cluster.world.runFor(6 * SECOND);
     cluster.await(
         "a record of the loss",
         () -> {
@@ -95,7 +172,6 @@ class StatementsTest {
           return cluster.running().stream().allMatch(node -> cluster.node(node).lossCount() > 0);
         });
     cluster.await("finals", cluster::finalsFlow);
-    assertAllHave(schema);
   }
 
   private MemberChange script(String field) {
@@ -109,10 +185,11 @@ class StatementsTest {
         .orElseThrow();
   }
 
-  private void awaitInForce(int asked) {
+  private boolean awaitInForce(int asked) {
     List<Boolean> done = new ArrayList<>();
-    cluster.on(asked, node -> node.awaitInForce(() -> done.add(true)));
+    cluster.on(asked, node -> node.awaitInForce(done::add));
     cluster.await("the answer", () -> !done.isEmpty());
+    return done.get(0);
   }
 
   private boolean confirms(int asked) {

@@ -4,11 +4,13 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.Event;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.liveview.ViewPlan;
+import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.IncompleteSpan;
@@ -19,13 +21,17 @@ import io.tidemark.simulator.check.Inventory;
 import io.tidemark.simulator.check.ModelView;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.simulator.client.AlertSubscriber;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.views.AlertScreen;
 import io.tidemark.views.LiveView;
 import io.tidemark.views.LiveViews;
 import io.tidemark.views.sql.SqlChange;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -101,6 +107,67 @@ class ViewStoriesTest {
     send(3, 40, 20);
     assertThat(world.network().traffic(0).messages(MessageTopic.VIEWS)).isEqualTo(messages);
     assertThat(world.machines()).allMatch(machine -> scratchOf(machine).isEmpty());
+  }
+
+  @Test
+  void theLargestViewGivesItsRoomBackToEventsAndReturnsWhenThereIsMore() {
+    ViewOutline large = create("large", 600, ID, DEVICE, 1);
+    AlertSubscriber small = follow(create("small", 2, KEY, KEY, 0), 0);
+    send(4, 1_000, 1_000_000);
+    world.runFor(3 * SECOND);
+    SimulatedDisk disk = world.machine(0).disk();
+    long before = scratchOf(world.machine(0)).stream().mapToLong(disk::size).sum();
+    disk.fill(before / 2);
+    world.runFor(3 * SECOND);
+
+    Query alerts = new Query.Alerts(0, large.id(), AlertPosition.before(large.firstEndMicros()));
+    assertThat(story.ask(0, alerts).toString()).contains("has stopped the view large");
+    assertThat(scratchOf(world.machine(0)).stream().mapToLong(disk::size).sum())
+        .isBetween(1L, before / 10);
+    disk.fill(1L << 40);
+    world.runFor(10 * SECOND);
+    assertThat(story.ask(0, alerts)).isInstanceOf(Answer.ViewResults.class);
+    end(List.of(small), 10);
+  }
+
+  @Test
+  void twoKeysOfOneHashEachHaveTheirAlertsOnce() {
+    long factor = world.machine(0).host().tableHash().of("views") | 1;
+    ViewOutline view = create("twins", 1, DEVICE, ID, 2);
+    Map<List<Long>, String> byHash = new HashMap<>();
+    List<String> twins = List.of();
+    for (int n = 0; twins.isEmpty(); n++) {
+      ViewKey key = ViewKey.of(List.of("d" + n));
+      long hash =
+          (KeyHash.hash(key.bytes(), 0, key.bytes().length) * factor)
+              >>> (Long.SIZE - AlertScreen.HASH_BITS);
+      String other =
+          byHash.put(
+              List.of(hash, (long) view.partitionOf(key, world.layout().partitions())), "d" + n);
+      twins = other == null ? twins : List.of(other, "d" + n);
+    }
+    // The second comes just as the first leaves, which clears the first's alert.
+    for (String device : twins) {
+      story.beginWindow();
+      nodes.submit(
+          0,
+          Stream.generate(
+                  () ->
+                      Event.authorization("event-" + sent++, "m", 5)
+                          .withDevice(device)
+                          .withSent(world.nowMicros()))
+              .limit(3)
+              .toList(),
+          receipts -> {});
+    }
+    world.runFor(4 * SECOND);
+    int partition = view.partitionOf(ViewKey.of(twins.subList(0, 1)), world.layout().partitions());
+    Answer alerts =
+        story.ask(
+            0, new Query.Alerts(partition, view.id(), AlertPosition.before(view.firstEndMicros())));
+
+    assertThat(((Answer.ViewResults) alerts).results()).hasSize(4);
+    end(List.of(), 3);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.tidemark.event.Field;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.loss.LossRecords;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -27,11 +28,17 @@ public abstract sealed class AuditSource permits DataFolders, ColdHistory, Runni
   /** The cluster file's {@code id}. */
   abstract String clusterId();
 
+  abstract LossRecords losses();
+
   /** The windows that accepted losses have left incomplete. */
-  abstract IncompleteWindows incomplete();
+  final IncompleteWindows incomplete() {
+    return losses().incomplete();
+  }
 
   /** The entries of a lane whose loss an operator has accepted. */
-  abstract List<MissingEntries> lostEntries(int lane);
+  final List<MissingEntries> lostEntries(int lane) {
+    return losses().lostEntries(lane);
+  }
 
   /** How long after another one series may come here, without any fault. */
   abstract long lagMicros();
@@ -85,9 +92,16 @@ public abstract sealed class AuditSource permits DataFolders, ColdHistory, Runni
   /**
    * An event's added fields, by name. A running cluster may have added one since the audit began.
    */
-  public final Map<String, Object> fieldsOf(Event event) {
+  public final Map<String, Object> fieldsOf(Event saved) {
+    Event event = withoutLostFields(saved);
     Schema schema = layout().schema();
     return (schema.covers(event) ? schema : laterSchema(event)).named(event);
+  }
+
+  final Event withoutLostFields(Event event) {
+    return event.fields().isEmpty() || losses().agreed().isEmpty()
+        ? event
+        : losses().lostStatements().withoutLostFields(event, layout());
   }
 
   private synchronized Schema laterSchema(Event event) {

@@ -6,8 +6,7 @@ import io.tidemark.history.ColdStore;
 import io.tidemark.history.MissingHistoryException;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ObjectStore;
-import io.tidemark.lane.MissingEntries;
-import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.loss.LossRecords;
 import io.tidemark.node.ClusterDescription;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.server.cold.StoredCluster;
@@ -64,13 +63,8 @@ public final class ColdHistory extends AuditSource {
   }
 
   @Override
-  IncompleteWindows incomplete() {
-    return cluster.losses().incomplete();
-  }
-
-  @Override
-  List<MissingEntries> lostEntries(int lane) {
-    return cluster.losses().lostEntries(lane);
+  LossRecords losses() {
+    return cluster.losses();
   }
 
   @Override

@@ -17,13 +17,11 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.Disk;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.UnusableFolderException;
-import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.QuarantinedSegments;
 import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.loss.LossRecords;
-import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.node.ClusterDescription;
 import io.tidemark.owner.archive.ArchiveReader;
@@ -264,13 +262,8 @@ public final class DataFolders extends AuditSource {
   }
 
   @Override
-  IncompleteWindows incomplete() {
-    return losses.incomplete();
-  }
-
-  @Override
-  List<MissingEntries> lostEntries(int lane) {
-    return losses.lostEntries(lane);
+  LossRecords losses() {
+    return losses;
   }
 
   /**

@@ -144,7 +144,8 @@ final class ParquetExport implements HistoryReplay.Listener {
     }
 
     @Override
-    public void counted(Event event) throws IOException {
+    public void counted(Event saved) throws IOException {
+      Event event = source.withoutLostFields(saved);
       if (window < round.settledBeforeMicros()) {
         if (event.fields().size() > fields.size()) {
           throw new SetupException("A field was added during the export. Run it again.");

@@ -5,8 +5,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.history.Catalogs;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
-import io.tidemark.lane.MissingEntries;
-import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.loss.LossRecords;
 import io.tidemark.node.ClusterDescription;
 import io.tidemark.node.HistorySummary;
 import io.tidemark.owner.archive.ArchiveReader;
@@ -90,13 +89,8 @@ public final class RunningCluster extends AuditSource {
   }
 
   @Override
-  IncompleteWindows incomplete() {
-    return survey.cluster.losses().incomplete();
-  }
-
-  @Override
-  List<MissingEntries> lostEntries(int lane) {
-    return survey.cluster.losses().lostEntries(lane);
+  LossRecords losses() {
+    return survey.cluster.losses();
   }
 
   @Override

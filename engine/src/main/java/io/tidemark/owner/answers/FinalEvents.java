@@ -115,7 +115,13 @@ public final class FinalEvents {
         isCold
             ? ShardJobs.Line.COLD
             : request.waitMicros() > 0 ? ShardJobs.Line.VIEWS : ShardJobs.Line.OLD_VIEWS,
-        archive -> request.reading().from(archive, scope, until),
+        archive -> {
+          Runnable pace = context.host.beginViewWork(request.waitMicros() > 0);
+          archive.beforeEachStep(events -> pace.run());
+          T value = request.reading().from(archive, scope, until);
+          pace.run();
+          return value;
+        },
         (T value) -> end(request, () -> request.done().accept(value)),
         damage -> {
           decline(request, new Answer.Unavailable(String.valueOf(damage.getMessage())));

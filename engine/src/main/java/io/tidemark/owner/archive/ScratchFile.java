@@ -92,6 +92,7 @@ public final class ScratchFile {
     try {
       return Optional.of(task.run(writing));
     } catch (DamagedException damage) {
+      free(writing.written);
       throw damage;
     } catch (IOException | DiskUnavailableException refused) {
       free(writing.written);

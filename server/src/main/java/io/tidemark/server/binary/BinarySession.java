@@ -154,7 +154,10 @@ final class BinarySession extends ByteToMessageDecoder {
     Frame type = whole.oneOf(Frame.values());
     long call = whole.varint();
     BinaryCalls greeted = calls;
-    if (greeted != null) {
+    if (greeted != null && type == Frame.FIELDS) {
+      held.close();
+      greeted.understand(ClientFields.read(whole));
+    } else if (greeted != null) {
       client.begin(whole.array());
       Runnable serve = () -> greeted.serve(type, call, whole, held);
       if ((type == Frame.ASK && !isPing(whole)) || type == Frame.CANCEL) {
@@ -260,9 +263,9 @@ final class BinarySession extends ByteToMessageDecoder {
   }
 
   private void tellLayoutVersion() {
-    int version = node.host().layout().version();
-    if (version > 0) {
-      client.send(Frame.MEMBERS, Frame.CONNECTION, new WireWriter().varint(version));
+    long recency = ClusterDirectory.recency(node.host().layout().history());
+    if (recency > 0) {
+      client.send(Frame.MEMBERS, Frame.CONNECTION, new WireWriter().varint(recency));
     }
   }
 

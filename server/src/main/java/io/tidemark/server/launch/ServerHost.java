@@ -171,6 +171,11 @@ final class ServerHost implements Host {
   }
 
   @Override
+  public Runnable beginViewWork(boolean keepsUp) {
+    return keepsUp ? ReadShare.OF_VIEWS.beginUrgent() : ReadShare.OF_VIEWS.begin();
+  }
+
+  @Override
   public ClockSource clock() {
     return clock;
   }

@@ -18,12 +18,13 @@ public final class ReadShare {
   /** After a quiet time, so much work is done without any wait. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  public static final ReadShare OF_PROCESS =
-      new ReadShare(
-          Math.max(LEAST_CORES, SharedThreads.cores() / 3),
-          System::nanoTime,
-          ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
-          LockSupport::parkNanos);
+  /** Urgent work may use so much of the share's future. */
+  private static final long ADVANCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  public static final ReadShare OF_PROCESS = ofCores(SharedThreads.cores() / 3);
+
+  /** Views read events too. With a share of their own, a costly one holds up no other read. */
+  public static final ReadShare OF_VIEWS = ofCores(SharedThreads.cores() / 2);
 
   private final double cores;
   private final LongSupplier nowNanos;
@@ -40,8 +41,25 @@ public final class ReadShare {
     this.sleep = sleep;
   }
 
+  private static ReadShare ofCores(double cores) {
+    return new ReadShare(
+        Math.max(LEAST_CORES, cores),
+        System::nanoTime,
+        ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+        LockSupport::parkNanos);
+  }
+
   /** As {@link io.tidemark.host.Host#beginRead}, for the calling thread. */
   public Runnable begin() {
+    return beginWith(0);
+  }
+
+  /** The same for work that waits only once all other work has long been waiting. */
+  public Runnable beginUrgent() {
+    return beginWith(ADVANCE_NANOS);
+  }
+
+  private Runnable beginWith(long advanceNanos) {
     return new Runnable() {
       private long chargedNanos = threadCpuNanos.getAsLong();
 
@@ -49,7 +67,7 @@ public final class ReadShare {
       public void run() {
         long usedNanos = threadCpuNanos.getAsLong() - chargedNanos;
         chargedNanos += usedNanos;
-        sleep.accept(charge(usedNanos));
+        sleep.accept(Math.max(0, charge(usedNanos) - advanceNanos));
       }
     };
   }

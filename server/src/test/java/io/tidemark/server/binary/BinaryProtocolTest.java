@@ -2,8 +2,10 @@ package io.tidemark.server.binary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.Frame;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Schema;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.query.Answer;
@@ -16,11 +18,17 @@ import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +109,31 @@ class BinaryProtocolTest {
       assertThat(client.readError(1)).startsWith("FORBIDDEN");
       client.write(Frame.SUBMIT, 2, new WireWriter().int8(0).varint(50));
       assertThat(client.readError(2)).startsWith("MALFORMED");
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void onlyATokenThatMayReadIsToldOfViews() throws Exception {
+    String sql =
+        "ALTER TABLE events ADD card STRING; CREATE VIEW v AS SELECT COUNT(*) AS n FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)) GROUP BY card, window_start, window_end";
+    HttpClient.newBuilder()
+        .sslContext(cluster.sslContext())
+        .build()
+        .send(
+            HttpRequest.newBuilder(URI.create(cluster.addresses().get(0) + "/v1/sql"))
+                .header("Authorization", "Bearer " + token(Permission.ADMINISTER))
+                .POST(HttpRequest.BodyPublishers.ofString(sql))
+                .build(),
+            HttpResponse.BodyHandlers.discarding());
+    for (Permission right : List.of(Permission.SEND, Permission.READ)) {
+      try (RawClient client = new RawClient(cluster).greet(token(right))) {
+
+        client.write(Frame.DESCRIBE, 1, new WireWriter());
+        Schema schema = ClusterDirectory.read(client.read(Frame.DIRECTORY, 1)).layout().schema();
+        assertThat(schema.fields()).hasSize(1);
+        assertThat(schema.views()).hasSize(right == Permission.READ ? 1 : 0);
+      }
     }
   }
 

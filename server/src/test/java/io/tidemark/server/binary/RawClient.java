@@ -40,7 +40,11 @@ final class RawClient implements AutoCloseable {
   WireReader read(Frame type, long call) throws IOException {
     int length = new WireReader(socket.getInputStream().readNBytes(Integer.BYTES)).int32();
     WireReader frame = new WireReader(socket.getInputStream().readNBytes(length));
-    assertThat(frame.oneOf(Frame.values())).isEqualTo(type);
+    Frame got = frame.oneOf(Frame.values());
+    if (got == Frame.MEMBERS) {
+      return read(type, call);
+    }
+    assertThat(got).isEqualTo(type);
     assertThat(frame.varint()).isEqualTo(call);
     return frame;
   }

@@ -39,9 +39,15 @@ public final class Inventory {
 
   private int openReads;
 
+  /** With every change that is earlier than the time. */
+  private Layout layout;
+
+  private long changesKnownBeforeMicros;
+
   private Inventory(SimulatedCluster nodes, int node) {
     this.nodes = nodes;
     this.node = node;
+    layout = nodes.world().layout();
   }
 
   /** Asks every member, and runs the world until all have answered or the time is over. */
@@ -72,6 +78,14 @@ public final class Inventory {
     return node;
   }
 
+  Layout layout() {
+    return layout;
+  }
+
+  long changesKnownBeforeMicros() {
+    return changesKnownBeforeMicros;
+  }
+
   Set<Event> events() {
     return events;
   }
@@ -87,6 +101,8 @@ public final class Inventory {
   /** A copy that late answers don't change. */
   private Inventory soFar() {
     Inventory copy = new Inventory(nodes, node);
+    copy.layout = layout;
+    copy.changesKnownBeforeMicros = changesKnownBeforeMicros;
     copy.events.addAll(events);
     copy.loggedUntil.putAll(loggedUntil);
     copy.finalUntil.putAll(finalUntil);
@@ -95,6 +111,8 @@ public final class Inventory {
 
   private void begin(List<Query.Events> lists) {
     Node process = nodes.process(node);
+    layout = nodes.world().machine(node).host().layout();
+    changesKnownBeforeMicros = process.changesKnownBeforeMicros();
     for (Lane lane : process.lanes().all()) {
       openReads++;
       nodes.call(node, service -> readLog(lane, 0));

@@ -30,6 +30,7 @@ public final class LossChecker {
   private final ReplicationChecker replication;
   private boolean anyReverted;
   private Ranges mayBeIncomplete = Ranges.NONE;
+  private Ranges mayLackStatements = Ranges.NONE;
 
   /** By when finals flowed again: the copies that had survived. */
   private final NavigableMap<Long, Set<Event>> survived = new TreeMap<>();
@@ -70,6 +71,17 @@ public final class LossChecker {
                 Micros.BEGINNING,
                 settings.windowOf(provenUntilMicros(survivors) - neighboursMicros)),
             world.nowMicros() + AHEAD_MICROS + settings.recomputeMicros());
+    long searchedUntilMicros =
+        leastOfTheBest(countedLanes(), survivors, Inventory::loggedUntilMicros);
+    for (Inventory one : survivors) {
+      searchedUntilMicros = Math.max(searchedUntilMicros, one.changesKnownBeforeMicros());
+      Promise.MEMBERS_AGREE.require(
+          one.layout().version() <= world.layout().version()
+              && world.layout().fits(one.layout().history()),
+          "a change was given up that node %d had",
+          one.node());
+    }
+    mayLackStatements = mayLackStatements.with(searchedUntilMicros, world.nowMicros());
     Set<Event> events = new HashSet<>(alsoSurvived);
     survivors.forEach(one -> events.addAll(one.events()));
     survived.put(world.nowMicros(), events);
@@ -81,13 +93,21 @@ public final class LossChecker {
       return Micros.BEGINNING;
     }
     Layout layout = world.layout();
-    IntStream lanes =
-        IntStream.range(0, layout.cluster().size())
-            .filter(lane -> layout.countedFrom(lane) != Micros.NEVER);
+
     return Math.max(
-        leastOfTheBest(lanes, survivors, Inventory::loggedUntilMicros),
+        leastOfTheBest(countedLanes(), survivors, Inventory::loggedUntilMicros),
         leastOfTheBest(
             IntStream.range(0, layout.partitions()), survivors, Inventory::finalUntilMicros));
+  }
+
+  private IntStream countedLanes() {
+    return IntStream.range(0, world.layout().cluster().size())
+        .filter(lane -> world.layout().countedFrom(lane) != Micros.NEVER);
+  }
+
+  /** Whether a statement that nobody knows of may have been in force then. For the end of a run. */
+  boolean mayLackStatementAt(long timeMicros) {
+    return mayLackStatements.contains(timeMicros);
   }
 
   private static long leastOfTheBest(

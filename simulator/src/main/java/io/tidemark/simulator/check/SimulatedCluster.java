@@ -2,8 +2,6 @@ package io.tidemark.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.Proposal;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipts;
@@ -64,6 +62,7 @@ public final class SimulatedCluster {
   private final ReceiptChecker receipts;
   private final AnswerChecker answers;
   private final LossChecker losses;
+  private final ChangeChecker changes;
   private final ViewChecker views;
   private final Map<Integer, Node> nodes = new HashMap<>();
 
@@ -78,10 +77,10 @@ public final class SimulatedCluster {
     losses = new LossChecker(world, replication);
     answers = new AnswerChecker(world, replication, losses);
 
-    views = new ViewChecker(world, replication, losses);
+    changes = new ChangeChecker(world);
+    views = new ViewChecker(world, replication, losses, changes);
     clockWatch = new ClockTrustMonitor(world, allowances);
     world.onHalt(this::requireCause);
-    world.onAdoption(this::requireOneHistory);
   }
 
   /** Short segments and absences let a short run come to what would take a long one. */
@@ -126,6 +125,10 @@ public final class SimulatedCluster {
 
   public LossChecker losses() {
     return losses;
+  }
+
+  public ChangeChecker changes() {
+    return changes;
   }
 
   public ViewChecker views() {
@@ -373,6 +376,12 @@ public final class SimulatedCluster {
     answers.compareWith(forFinals, oracle);
     views.compareWith(forFinals);
     replication.requireNoNumberUsedTwice();
+    for (int node : world.layout().members()) {
+      Promise.MEMBERS_AGREE.require(
+          world.machine(node).findHost().filter(host -> changes.isGivenUp(host.layout())).isEmpty(),
+          "node %d still has a statement that was given up",
+          node);
+    }
     for (Host process : processes) {
       Promise.DAMAGE_IS_REAL.require(
           process.counters().get(Counter.ARCHIVE_REBUILDS) == 0
@@ -415,6 +424,7 @@ public final class SimulatedCluster {
     allowances.starts(self, world.nowMicros());
     nodes.put(self, Node.open(host, segmentBytes));
     opening = false;
+    changes.started(self, nodes.get(self).lossRecords(), host.layout());
     replication.watch(host, nodes.get(self).lanes());
     MemoryMonitor.watch(host, replication::largestEntryBytes);
     if (allowances.isDamaged(self)) {
@@ -452,17 +462,6 @@ public final class SimulatedCluster {
         && node.takesChangesFrom(world.layout().cluster().name(caller))) {
       node.learn(world.machine(caller).host().layout());
     }
-  }
-
-  private void requireOneHistory(int node, Layout adopted) {
-    List<Proposal> newest = world.layout().history();
-    int shared = Math.min(newest.size(), adopted.version());
-    Promise.MEMBERS_AGREE.require(
-        newest.subList(0, shared).equals(adopted.history().subList(0, shared)),
-        "node %d accepted %s, and another %s",
-        node,
-        adopted.history(),
-        newest);
   }
 
   <T> Consumer<T> toClient(Consumer<T> client) {

@@ -13,6 +13,7 @@ import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.AlertGrade;
+import io.tidemark.result.Bounds;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
@@ -85,13 +86,16 @@ public final class ViewChecker {
   private final World world;
   private final ReplicationChecker replication;
   private final LossChecker losses;
+  private final ChangeChecker changes;
   private final Map<String, ModelView> bySql = new HashMap<>();
   private final Map<Long, Truth> truths = new HashMap<>();
   private final Map<Long, ViewOutline> outlines = new HashMap<>();
   private final List<Runnable> checks = new ArrayList<>();
   private long resultsChecked;
 
-  ViewChecker(World world, ReplicationChecker replication, LossChecker losses) {
+  ViewChecker(
+      World world, ReplicationChecker replication, LossChecker losses, ChangeChecker changes) {
+    this.changes = changes;
     this.world = world;
     this.replication = replication;
     this.losses = losses;
@@ -122,8 +126,58 @@ public final class ViewChecker {
           !exists && answer.equals(ViewOwner.DROPPED), "%s: %s", what, answer);
     } else if (answer instanceof Answer.Removed) {
       judgeRemoval(query, askedAtMicros, answer, what);
-    } else if (answer instanceof Answer.ViewResults found && found.status() != Status.PROVISIONAL) {
-      checks.add(() -> judge(query, found, now, what));
+    } else if (answer instanceof Answer.ViewResults found) {
+      if (found.status() != Status.PROVISIONAL) {
+        checks.add(() -> judge(query, found, now, what));
+      }
+      if (!found.isFinal()) {
+        found
+            .results()
+            .forEach(
+                one ->
+                    checks.add(
+                        () ->
+                            judgeUnsure(
+                                query.view(), one, found.completeBeforeMicros(), now, what)));
+      }
+    }
+  }
+
+  /**
+   * A provisional count has all that is filed before the frontier that it names, and no more than
+   * the final. An incomplete one has all that has survived. Every value lies within its bounds.
+   */
+  private void judgeUnsure(
+      long id, ViewResult got, long completeBeforeMicros, long heardAtMicros, String what) {
+    Truth truth = requireNonNull(truths.get(id));
+    ModelView view = truth.first();
+    List<Object> key = got.key().values();
+    long end = got.endMicros();
+    List<Event> all = truth.events().getOrDefault(key, List.of());
+    boolean isNearLoss = losses.mayTouch(end - view.sizeMicros(), end);
+    List<Event> owed =
+        got.status() == Status.INCOMPLETE
+            ? losses.keptAt(heardAtMicros, all)
+            : all.stream()
+                .filter(
+                    event -> !isNearLoss && event.savedStamp().midpoint() < completeBeforeMicros)
+                .toList();
+    List<Bounds> least = view.result(key, owed, end).values();
+    List<Bounds> most = view.result(key, all, end).values();
+    for (int i = 0; i < least.size(); i++) {
+      Bounds one = got.values().get(i);
+      boolean isCount =
+          view.aggregates().get(i).column() == null || view.aggregates().get(i).isDistinct();
+      Promise.RIGHT_ANSWERS.require(
+          one.low().compareTo(one.value()) <= 0
+              && one.value().compareTo(one.high()) <= 0
+              && (!isCount || one.value().compareTo(least.get(i).value()) >= 0)
+              && (!isCount || isNearLoss || one.value().compareTo(most.get(i).value()) <= 0),
+          "%s: got %s, which must lie between %s and %s",
+          what,
+          got,
+          least,
+          most);
     }
   }
 
@@ -168,12 +222,13 @@ public final class ViewChecker {
     if (checks.isEmpty()) {
       return;
     }
-    Map<Long, Schema.SavedView> saved = new HashMap<>();
-    Layout layout = new Layout(world.layout().founding());
-    for (Proposal accepted : world.layout().history()) {
-      layout = layout.after(accepted);
-      layout.schema().views().forEach(view -> saved.put(view.id(), view));
+    Map<Long, NavigableMap<Long, ModelView>> saved = new HashMap<>();
+    long fromMicros = Long.MIN_VALUE;
+    for (ChangeChecker.Lost lost : changes.lost()) {
+      addRevisions(lost.layout(), fromMicros, saved);
+      fromMicros = lost.untilMicros();
     }
+    addRevisions(world.layout(), fromMicros, saved);
     List<Event> counted =
         oracle.keysByWindow(Micros.BEGINNING, Micros.NEVER).values().stream()
             .flatMap(Set::stream)
@@ -184,17 +239,32 @@ public final class ViewChecker {
     checks.forEach(Runnable::run);
   }
 
-  private Truth truthOf(Schema.SavedView view, List<Event> counted) {
-    Truth truth =
-        new Truth(new TreeMap<>(), new TreeMap<>(ViewChecker::compareKeys), new TreeMap<>());
-    view.revisions()
-        .forEach(
-            one ->
-                truth
-                    .revisions()
-                    .put(one.fromMicros(), requireNonNull(bySql.get(one.view().sql()))));
+  /** A list of changes decides from that time on. A list that was lost decided until then. */
+  private void addRevisions(
+      Layout last, long fromMicros, Map<Long, NavigableMap<Long, ModelView>> byView) {
+    Map<Long, Schema.SavedView> saved = new HashMap<>();
+    Layout layout = new Layout(last.founding());
+    for (Proposal accepted : last.history()) {
+      layout = layout.after(accepted);
+      layout.schema().views().forEach(view -> saved.put(view.id(), view));
+    }
+    for (Schema.SavedView view : saved.values()) {
+      long leastMicros =
+          byView.containsKey(view.id()) ? Math.max(fromMicros, view.sinceMicros()) : Long.MIN_VALUE;
+      NavigableMap<Long, ModelView> revisions =
+          byView.computeIfAbsent(view.id(), unused -> new TreeMap<>());
+      revisions.tailMap(leastMicros).clear();
+      for (Schema.Revision one : view.revisions()) {
+        revisions.put(
+            Math.max(leastMicros, one.fromMicros()), requireNonNull(bySql.get(one.view().sql())));
+      }
+    }
+  }
+
+  private Truth truthOf(NavigableMap<Long, ModelView> revisions, List<Event> counted) {
+    Truth truth = new Truth(revisions, new TreeMap<>(ViewChecker::compareKeys), new TreeMap<>());
     for (Event event : counted) {
-      if (event.savedStamp().midpoint() >= view.sinceMicros()) {
+      if (event.savedStamp().midpoint() >= revisions.firstKey()) {
         truth
             .first()
             .keyOf(event)
@@ -228,7 +298,10 @@ public final class ViewChecker {
         what);
     for (long end = first; end <= last && !answer.isFinal(); end += view.stepMicros()) {
       Promise.INCOMPLETE_ONLY_WHERE_LOST.require(
-          losses.mayTouch(end - view.sizeMicros(), end), "%s is incomplete at %d", what, end);
+          losses.mayTouch(end - view.sizeMicros(), end) || losses.mayLackStatementAt(end),
+          "%s is incomplete at %d",
+          what,
+          end);
     }
     if (query instanceof Query.Alerts alerts) {
       Predicate<ViewKey> isHere =

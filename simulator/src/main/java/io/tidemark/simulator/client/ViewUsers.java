@@ -43,7 +43,7 @@ public final class ViewUsers {
   private final RandomDraws draws;
   private final EventGenerator events;
   private final ViewGenerator generator;
-  private final LiveViews decoder = new LiveViews();
+
   private final Map<Long, Open> open = new TreeMap<>();
   private Cancellable changing = Cancellable.NOTHING;
 
@@ -72,15 +72,6 @@ public final class ViewUsers {
         .every(
             draws.between(2 * Micros.SECOND, 5 * Micros.SECOND),
             () -> open.values().forEach(one -> one.subscriber().moveTo(anyReads())));
-  }
-
-  /**
-   * Ends the changes before a disaster, which could lose one. The world has only one list of them.
-   */
-  public void settle() {
-    world.runFor(3 * Micros.SECOND);
-    stopChanging();
-    world.runFor(world.layout().settings().graceMicros() + 2 * Micros.SECOND);
   }
 
   public void stopChanging() {
@@ -200,7 +191,7 @@ public final class ViewUsers {
 
   private void follow(Schema schema) {
     Map<Long, Open> gone = new TreeMap<>(open);
-    for (LiveView live : decoder.of(schema)) {
+    for (LiveView live : new LiveViews().of(schema)) {
       ViewOutline view = new ViewPlan(live, schema.fields(), world.layout().settings()).outline();
       ModelView model = nodes.views().opened(view, live.newest().sql());
       Open before = gone.remove(live.id());

@@ -1,6 +1,9 @@
 package io.tidemark.simulator.fault;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.host.SavedIdentity;
+import io.tidemark.membership.SavedChanges;
+import io.tidemark.simulator.check.ChangeChecker;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -8,11 +11,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** An operator's backups. Each has the disks of all nodes at one moment. */
 final class Backups {
   /** A node that has joined since has an empty disk in it. */
-  record Backup(long timeMicros, int layoutVersion, List<SimulatedDisk> disks) {
+  record Backup(
+      long timeMicros, int changesOfMembers, List<Layout> layouts, List<SimulatedDisk> disks) {
     SimulatedDisk of(int node) {
       return node < disks.size() ? disks.get(node) : new SimulatedDisk(0);
     }
@@ -59,10 +65,34 @@ final class Backups {
         world.machines().stream()
             .flatMap(machine -> machine.findHost().stream())
             .filter(host -> world.layout().isMember(host.self()))
-            .mapToInt(host -> host.layout().version())
+            .mapToInt(host -> ChangeChecker.changesOfMembers(host.layout()))
             .max()
             .orElseThrow();
-    taken.add(new Backup(world.nowMicros(), version, disks));
+    taken.add(
+        new Backup(
+            world.nowMicros(), version, disks.stream().flatMap(Backups::layoutOn).toList(), disks));
+  }
+
+  private static Stream<Layout> layoutOn(SimulatedDisk disk) {
+    try {
+      return SavedChanges.read(disk.snapshot(path -> path.startsWith("members/")))
+          .map(SavedChanges::layout)
+          .stream();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The operator would only have to empty the folders that were restored from them. */
+  void discardThoseWith(Predicate<Layout> isGivenUp) {
+    discardIf(backup -> backup.layouts().stream().anyMatch(isGivenUp));
+  }
+
+  /** The last are kept if no other is left. */
+  private void discardIf(Predicate<Backup> isUseless) {
+    if (!taken.stream().allMatch(isUseless)) {
+      taken.removeIf(isUseless);
+    }
   }
 
   /** Most often a recent one. */
@@ -73,7 +103,8 @@ final class Backups {
   /** The world has one list of members, which can't go back when all the nodes do. */
   void discardThoseOfOtherMembers() {
     take();
-    taken.removeIf(backup -> backup.layoutVersion() != world.layout().version());
+    discardIf(
+        backup -> backup.changesOfMembers() != ChangeChecker.changesOfMembers(world.layout()));
   }
 
   /** After a restore of all nodes, the older ones may be of a history that was given up. */

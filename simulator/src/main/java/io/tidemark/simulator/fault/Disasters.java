@@ -6,6 +6,7 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.node.DiskLoss;
+import io.tidemark.simulator.check.ChangeChecker;
 import io.tidemark.simulator.check.Inventory;
 import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.check.SimulatedCluster;
@@ -117,6 +118,7 @@ final class Disasters {
 
   void run() {
     backups.take();
+    world.loop().every(Micros.SECOND, this::emptyFoldersThatAskForIt);
     Cancellable backingUp = world.loop().every(BACKUP_PERIOD_MICROS, backups::take);
     for (int left = draws.pick(1, 1, 2, 2, 3); left > 0; left--) {
       if (lost.isEmpty() && moved.isEmpty()) {
@@ -301,6 +303,7 @@ final class Disasters {
 
   private void harm(Map<Integer, Harm> harms) {
     LOG.info("Disaster: {}. The voters are {}", harms, lane.voters());
+    backups.discardThoseWith(nodes.changes()::isGivenUp);
     Backups.Backup common = backups.any();
     boolean ofOneMoment = !draws.oneIn(3);
     harms.forEach(
@@ -378,6 +381,22 @@ final class Disasters {
     }
   }
 
+  /** A disk may come back with a statement that the cluster has gone on without. */
+  private void emptyFoldersThatAskForIt() {
+    for (int node : nodes.changes().hasLostAny() ? members() : List.<Integer>of()) {
+      SimulatedMachine machine = world.machine(node);
+      if (machine.isUp()
+          && nodes.changes().isGivenUp(machine.host().layout())
+          && nodes.notReady(node).stream().anyMatch(why -> why.endsWith("start it empty."))) {
+        LOG.info("An operator empties the folder of node {}", node);
+        Runnable start = power.stop(SimulatedMachine::kill, node);
+        nodes.allowances().damaged(node);
+        machine.disk().wipe();
+        start.run();
+      }
+    }
+  }
+
   private GoneCommand acceptLoss() {
     hasGivenWord = true;
     if (draws.oneIn(2)) {
@@ -448,8 +467,8 @@ final class Disasters {
   }
 
   private void awaitVerdict(Runnable stopAsking) {
-    int before = world.layout().version();
-    lane.await(() -> world.layout().version() > before, 6 * Micros.SECOND);
+    int before = ChangeChecker.changesOfMembers(world.layout());
+    lane.await(() -> ChangeChecker.changesOfMembers(world.layout()) > before, 6 * Micros.SECOND);
     stopAsking.run();
   }
 

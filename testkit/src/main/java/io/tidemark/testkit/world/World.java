@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,7 @@ public final class World {
   private final Loop outside = new Outside();
   private HaltListener haltListener = this::fail;
   private String clusterId = "simulated";
-  private BiConsumer<Integer, Layout> adoptionListener = (node, adopted) -> {};
+  private BiPredicate<Integer, Layout> adoptionListener = (node, adopted) -> true;
   private MilestoneListener milestoneListener = (node, milestone, windowEnd) -> {};
   private @Nullable CostModel costs;
   private boolean warmingUp;
@@ -126,8 +126,11 @@ public final class World {
     return layout;
   }
 
-  /** Calls the listener whenever any node adopts a layout, before {@link #layout} shows it. */
-  public void onAdoption(BiConsumer<Integer, Layout> listener) {
+  /**
+   * Calls the listener whenever any node adopts a layout, and shows it in {@link #layout} if that
+   * agrees.
+   */
+  public void onAdoption(BiPredicate<Integer, Layout> listener) {
     adoptionListener = listener;
   }
 
@@ -140,8 +143,7 @@ public final class World {
    * Notes that a node has adopted a layout. New members get machines like the first, not started.
    */
   void adopted(int node, Layout newer) {
-    adoptionListener.accept(node, newer);
-    if (newer.version() > layout.version()) {
+    if (adoptionListener.test(node, newer) && newer.version() > layout.version()) {
       layout = newer;
       network.grow(layout.cluster());
       while (machines.size() < layout.cluster().size()) {
@@ -151,6 +153,11 @@ public final class World {
       }
       layoutListeners.forEach(listener -> listener.accept(newer));
     }
+  }
+
+  /** An accepted loss has taken statements away. The members are the same. */
+  public void goOnWith(Layout kept) {
+    layout = kept;
   }
 
   public String clusterId() {

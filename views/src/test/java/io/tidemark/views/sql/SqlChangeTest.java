@@ -60,13 +60,14 @@ class SqlChangeTest {
     assertThat(only().at(9 * SECOND).sql()).endsWith("> 5");
 
     run(view("amount > 1", "n > 1"), 9 * SECOND);
-    assertThat(List.of(only().id(), only().sinceMicros())).containsExactly(2L, 10 * SECOND);
+    assertThat(List.of(only().id(), only().sinceMicros())).containsExactly(9 * SECOND, 10 * SECOND);
     assertThat(
             SqlChange.compile(view("amount > 1", "n > 1"), layout.schema(), layout.settings(), 0))
         .isEmpty();
 
     run("DROP VIEW V;" + view("amount > 1", "n > 1"), 11 * SECOND);
-    assertThat(List.of(only().id(), only().sinceMicros())).containsExactly(3L, 12 * SECOND);
+    assertThat(List.of(only().id(), only().sinceMicros()))
+        .containsExactly(11 * SECOND, 12 * SECOND);
     run("DROP VIEW v", 12 * SECOND);
     assertThat(live.of(layout.schema())).isEmpty();
   }

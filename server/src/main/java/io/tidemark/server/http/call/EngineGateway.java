@@ -144,12 +144,12 @@ public final class EngineGateway {
     return await((service, done) -> service.confirmNewest(schema, done));
   }
 
-  /** Gives this node's present schema, once that is in force on all nodes. */
-  public CompletableFuture<Schema> schemaInForce() {
+  /** Gives this node's present schema, once that is in force on all nodes, or else nothing. */
+  public CompletableFuture<Optional<Schema>> schemaInForce() {
     return await(
         (service, done) -> {
           Schema schema = layout().schema();
-          service.awaitInForce(() -> done.accept(schema));
+          service.awaitInForce(sure -> done.accept(sure ? Optional.of(schema) : Optional.empty()));
         });
   }
 

@@ -77,7 +77,13 @@ public final class SqlCalls {
     return save(new Script(call, text, key == null ? 0 : KeyHash.hash(key + "\n" + text) | 1))
         .thenCompose(saved -> engine.schemaInForce())
         .thenApply(
-            schema -> {
+            inForce -> {
+              Schema schema =
+                  inForce.orElseThrow(
+                      () ->
+                          Problem.refused(
+                              Refusal.UNAVAILABLE,
+                              "The statements are saved, but too many nodes can't be told. Ask again under the same Idempotency-Key."));
               ObjectNode json = Json.object();
               json.set("fields", fieldsOf(schema));
               json.set("views", viewsOf(schema));

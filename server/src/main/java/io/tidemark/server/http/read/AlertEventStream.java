@@ -119,7 +119,8 @@ final class AlertEventStream implements HttpReply.Chunks {
     if (ended || !reached.equals(told)) {
       // Without this, a quiet stream's place would grow old.
       told = ended ? AlertPosition.before(toMicros) : reached;
-      return text("id: " + told.format() + (ended ? "\nevent: end" : "") + "\n\n");
+      AlertPosition id = ended ? told : told.earliest(view.stepMicros());
+      return text("id: " + id.format() + (ended ? "\nevent: end" : "") + "\n\n");
     }
     return engine
         .call(service -> take())

@@ -1,0 +1,105 @@
+package io.tidemark.simulator.check;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.loss.LossRecord;
+import io.tidemark.loss.LossRecords;
+import io.tidemark.testkit.world.World;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * All nodes must accept one list of changes. Only the record of a loss may shorten it, and only by
+ * statements. {@link LossChecker} requires that no survivor knew those.
+ */
+public final class ChangeChecker {
+  /** A list as it was before a loss, how many changes were kept, and when the lost time ends. */
+  record Lost(Layout layout, int kept, long untilMicros) {}
+
+  private final World world;
+  private final Set<Long> records = new HashSet<>();
+  private final List<Lost> lost = new ArrayList<>();
+
+  ChangeChecker(World world) {
+    this.world = world;
+    world.onAdoption(this::adopted);
+  }
+
+  public boolean hasLostAny() {
+    return !lost.isEmpty();
+  }
+
+  List<Lost> lost() {
+    return lost;
+  }
+
+  /** Whether it has a statement that the cluster has gone on without. */
+  public boolean isGivenUp(Layout layout) {
+    return lost.stream()
+        .anyMatch(one -> layout.version() > one.kept() && one.layout().fits(layout.history()));
+  }
+
+  private boolean adopted(int node, Layout layout) {
+    if (isGivenUp(layout)) {
+      return false;
+    }
+    Promise.MEMBERS_AGREE.require(
+        world.layout().fits(layout.history()),
+        "node %d accepted %s, and another %s",
+        node,
+        layout.history(),
+        world.layout().history());
+    return true;
+  }
+
+  /** A node has started under these records, with that layout. */
+  void started(int node, LossRecords inForce, Layout layout) {
+    for (LossRecord record : inForce.agreed()) {
+      if (records.add(record.id())) {
+        giveUpBy(record);
+      }
+    }
+    Promise.MEMBERS_AGREE.require(
+        inForce.agreed().stream().allMatch(record -> keptOf(layout, record) == layout.version()),
+        "node %d has a statement that its own records give up",
+        node);
+  }
+
+  private void giveUpBy(LossRecord record) {
+    Layout before = world.layout();
+    int kept = keptOf(before, record);
+    if (kept < before.version()) {
+      List<Proposal> history = before.history();
+      Promise.MEMBERS_AGREE.require(
+          history.stream().skip(kept).allMatch(ChangeChecker::isStatement),
+          "a change to the members was lost: only %d of %s are kept",
+          kept,
+          history);
+      lost.add(new Lost(before, kept, record.lostStatements().end()));
+      world.goOnWith(new Layout(before.founding()).upTo(history.subList(0, kept)));
+    }
+  }
+
+  private static int keptOf(Layout layout, LossRecord record) {
+    return (int)
+        layout.history().stream()
+            .takeWhile(
+                one ->
+                    !isStatement(one)
+                        || !record.lostStatements().contains(one.timeMicros())
+                        || record.changes().accepted().contains(one))
+            .count();
+  }
+
+  /** How many of a layout's changes are no statements. */
+  public static int changesOfMembers(Layout layout) {
+    return layout.version() - layout.schema().version();
+  }
+
+  private static boolean isStatement(Proposal proposal) {
+    return proposal.change() instanceof MemberChange.Define;
+  }
+}
