@@ -13,6 +13,7 @@ import contract_limits as limits
 import contract_refusals as refusals
 import contract_security as security
 import contract_settings as settings
+import contract_views as views
 import deployment
 import operations
 import spellings
@@ -88,6 +89,11 @@ LONG = [
     (125, "One running node's clock outvotes nobody, and moves no frontier", extremes.lone_clock, (4,)),
     (126, "Starting nodes wait until most regions' clocks agree", extremes.half_of_the_clocks, (4,)),
     (127, "Nodes whose lists of members differ give no finals, and say so", extremes.lists_differ, (3,)),
+    (140, "Views' results and alerts are the reference's, through faults under load", views.through_faults, (4, ("grace=1s",))),
+    (141, "A stream misses no alert of a view that has taken another's name", views.one_name, (1,)),
+    (142, "A lost field's values never get another field's name", views.lost_field, (3, ("horizon=5s",))),
+    (143, "Views that cost too much stop no node and no final", views.too_costly, (3, (), (), security.SMALL_HEAP)),
+    (144, "The last of 64 full fields breaks a tie, also after a spill or a snapshot", views.widest_events, (3, ("horizon=300s",), (), security.SMALL_HEAP)),
 ]
 
 

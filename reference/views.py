@@ -63,7 +63,7 @@ def grade(having: str, values: dict[str, Bounds], events: list[Event], start: in
 
 
 def results(statement: str, events: list[Event]) -> Iterator[tuple[str, Event]]:
-    """("rows" or "alerts", a result), for every key and every window near one of its events."""
+    """("all", "rows" or "alerts", a result), for every key and every window near one of its events."""
     name, select, source, where, group, having = re.findall(VIEW, statement, re.I)[0]
     intervals = re.findall(r"INTERVAL :(\w+) (SECOND|MINUTE|HOUR|DAY)", source, re.I)
     lengths = [round(float(STRINGS[n]) * SECONDS[unit.upper()] * 1_000_000) for n, unit in intervals]
@@ -85,11 +85,30 @@ def results(statement: str, events: list[Event]) -> Iterator[tuple[str, Event]]:
             now = grade(having, values, touching, start, end)
             result = {"view": name, "key": list(key), "window_start": start, "window_end": end}
             result |= {"status": "final", "grade": now, "values": values}
+            yield "all", result
             if any(end - step <= midpoint(e) < end for e in own):
                 yield "rows", result
             if now != before:
                 yield "alerts", result
             before = now
+
+
+def on_a_cluster(texts: dict[int, str], events: list[Event]) -> Iterator[tuple[str, Event]]:
+    """("all" or "alerts", a result), in order. Each text grades the ends after its time, and the first is `since`."""
+    since = min(texts)
+    own = [e for e in events if midpoint(e) >= since]
+    found = [
+        result | ({"partial": True} if result["window_start"] < since else {})
+        for time, text in texts.items()
+        for kind, result in results(plain(text), own)
+        if kind == "all" and time == max((t for t in texts if t < result["window_end"]), default=None)
+    ]
+    before: dict[tuple[Any, ...], str] = {}
+    for result in sorted(found, key=lambda each: (each["window_end"], each["key"])):
+        yield "all", result
+        if result["grade"] != before.get(tuple(result["key"]), "none"):
+            yield "alerts", result
+        before[tuple(result["key"])] = result["grade"]
 
 
 def set_aside(match: re.Match[str]) -> str:
@@ -101,9 +120,13 @@ def set_aside(match: re.Match[str]) -> str:
     return ":" + name
 
 
+def plain(sql: str) -> str:
+    return " ".join(re.sub(r"(?:'[^']*')+|--.*", set_aside, sql).split())
+
+
 def main(wanted: str, sql_file: str) -> None:
     with open(sql_file, encoding="utf-8") as file:
-        sql = " ".join(re.sub(r"(?:'[^']*')+|--.*", set_aside, file.read()).split())
+        sql = plain(file.read())
     fields = re.findall(r"ADD COLUMN (\w+)", sql, re.I)
     records = [{k: v for k, v in json.loads(line).items() if v is not None} for line in sys.stdin.buffer]
     events = [dict.fromkeys(["amount", "device", *fields]) | e for e in counted(records, fields)]

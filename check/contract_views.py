@@ -1,0 +1,330 @@
+"""Views, alerts and added fields on real processes. reference/views.py has the right answers."""
+
+import importlib
+import itertools
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+from typing import Any
+
+import web
+from cluster import ROOT, Cluster, Trouble
+from visitor import Visitor, same
+from web import MS, SECOND, now
+
+sys.path.append(str(ROOT / "reference"))
+reference = importlib.import_module("views")
+
+Json = dict[str, Any]
+Evidence = Iterator[tuple[bool, object]]
+WIDEST = 500 * MS
+CARDS = [f"c{n}" for n in range(40)] + ["a/b", "..", "50%", "x y", "\ufb01", "\U0001f600", ""]
+
+
+def view(name: str, select: str, step: int, size: int, group: str, having: str, where: str = "card IS NOT NULL") -> str:
+    hop = f"HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '{step}' SECOND, INTERVAL '{size}' SECOND)"
+    return (
+        f"CREATE OR REPLACE VIEW {name} AS SELECT {select} FROM TABLE({hop}) WHERE {where} "
+        f"GROUP BY {group}, window_start, window_end HAVING {having}"
+    )
+
+
+SPREE = partial(view, "spree", "COUNT(*) AS n, COUNT(DISTINCT key) AS shops, SUM(amount) AS total", 1, 5, "card")
+REFUNDS = view("refunds", "SUM(score) FILTER (WHERE amount < 0) AS risk", 2, 6, "key, kind", "risk < -1 OR risk > 2")
+
+
+def run_sql(cluster: Cluster, text: str) -> dict[str, int]:
+    """{each view: its since}"""
+
+    def attempt() -> Any:
+        reply = cluster.call(cluster.names[0], "/v1/sql", "POST", text.encode(), headers={"Idempotency-Key": key})
+        if reply.status not in (200, 503):
+            raise Trouble(f"{text[:200]}: {reply}")
+        return reply.status == 200 and reply.body
+
+    key = str(now())
+    return {each["name"]: each["since"] for each in web.eventually(attempt)["views"]}
+
+
+@contextmanager
+def repeating(*jobs: Callable[[], object]) -> Iterator[None]:
+    def repeat(job: Callable[[], object]) -> None:
+        while not stop.wait(0.05):
+            job()
+
+    stop = threading.Event()
+    with ThreadPoolExecutor(len(jobs)) as pool:
+        running = [pool.submit(repeat, job) for job in jobs]
+        try:
+            yield
+        finally:
+            stop.set()
+    for each in running:
+        each.result()
+
+
+class Subscriber:
+    """It moves to another node every two seconds."""
+
+    def __init__(self, cluster: Cluster, name: str) -> None:
+        self.urls, self.target = itertools.cycle(cluster.urls.values()), web.path("views", name, "alerts", from_=0)
+        self.place = ""
+        self.alerts: list[Json] = []
+
+    def listen(self) -> None:
+        until = now() + 2 * SECOND
+        for place, alert in web.stream(next(self.urls), self.target, self.place, timeout=2):
+            self.place = place or self.place
+            self.alerts += [alert] if place and alert else []
+            if now() > until:
+                return
+
+    def has_passed(self, end: int) -> bool:
+        return int(self.place.split("-")[0] or 0) > end
+
+
+class Users:
+    """They write down all that they send and get."""
+
+    def __init__(self, v: Visitor) -> None:
+        self.v, self.pick = v, random.Random(v.random.random())
+        self.sent: list[Json] = []
+        self.saved: list[Json] = []
+        self.read: list[Json] = []
+
+    def send(self) -> None:
+        """New events, with stamps up to the widest, and a copy that may displace an earlier one."""
+        pick, batch = self.pick, []
+        for again in (None, None, pick.choice(self.sent[-8:]) if self.sent else None):
+            earliest = now() - pick.randrange(800 * MS)
+            stamp = {"earliest": earliest, "latest": earliest + pick.randrange(WIDEST + 1)}
+            event = self.v.event(
+                f"m{pick.randrange(12)}",
+                amount=pick.randrange(-300, 900),
+                card=pick.choice(CARDS),
+                score=pick.choice([None, *range(-3, 5)]),
+                **pick.choice([stamp, {}]),
+            )
+            batch.append(event | ({"id": again["id"], "key": again["key"]} if again else {}))
+        self.sent += batch
+        reply = self.v.post(batch, pick.choice(self.v.cluster.names), timeout=0.3)
+        for event, receipt in zip(batch, reply.body if reply.status in (200, 207) else [], strict=False):
+            if receipt["status"] == "saved":
+                self.saved.append(event | {"earliest": receipt["earliest"], "latest": receipt["latest"]})
+
+    def flood(self) -> None:
+        batch = [self.v.event(f"m{n % 100}") for n in range(500)]
+        self.v.post(batch, self.pick.choice(self.v.cluster.names), timeout=0.3)
+
+    def ask(self) -> None:
+        pick = self.pick
+        key = pick.choice(
+            [("spree", "keys", pick.choice(CARDS)), ("refunds", "keys", f"m{pick.randrange(13)}", "authorization")]
+        )
+        end = (now() // (2 * SECOND) - pick.choice([-1, 0, 1, 2, pick.randrange(30)])) * 2 * SECOND
+        target = web.path("views", *key, window_end=pick.choice([end, end, None]))
+        reply = self.v.cluster.call(pick.choice(self.v.cluster.names), target, timeout=1)
+        self.read.append({"status": reply.status, "body": reply.body, "target": target, "end": end})
+
+
+def fail_in_turn(cluster: Cluster, pick: random.Random) -> None:
+    killed, paused, cut, emptied = pick.sample(cluster.names, 4)
+    cluster.kill([killed])
+    time.sleep(3)
+    cluster.start([killed])
+    cluster.signal([paused], signal.SIGSTOP)
+    time.sleep(4)
+    cluster.signal([paused], signal.SIGCONT)
+    for nodes in ([cut], []):
+        for node in cluster.names:
+            cluster.call(node, "/v1/faults/cut", "POST", {"nodes": nodes})
+        time.sleep(3)
+    cluster.await_whole()
+    cluster.kill(cluster.names)
+    cluster.wipe(emptied)
+    cluster.start(cluster.names)
+    cluster.await_ready()
+    time.sleep(3)
+
+
+def judge(
+    name: str, choices: list[dict[int, str]], events: list[Json], alerts: list[Json], read: list[Json]
+) -> Evidence:
+    """No call says where a new HAVING begins, so one of the `choices` must explain all."""
+
+    def verdicts(texts: dict[int, str]) -> Evidence:
+        right = list(reference.on_a_cluster(texts, events))
+        for got, wanted in itertools.zip_longest(alerts, (result for kind, result in right if kind == "alerts")):
+            yield same(f"the next alert of {name}", got, wanted)
+        results = {(*result["key"], result["window_end"]): result for _, result in right}
+        for got in (each["body"] for each in read if each["status"] == 200 and each["body"]["view"] == name):
+            if got["status"] == "final":
+                idle = got | {"grade": "none", "values": {n: {"value": 0, "low": 0, "high": 0} for n in got["values"]}}
+                yield same("a final", got, results.get((*got["key"], got["window_end"]), idle))
+            else:
+                ordered = all(each["low"] <= each["value"] <= each["high"] for each in got["values"].values())
+                yield ordered and got["complete_before"] < got["window_end"], got
+
+    yield len(alerts) > 50, f"{name} had only {len(alerts)} alerts"
+    yield from min((list(verdicts(texts)) for texts in choices), key=lambda all_: sum(not kept for kept, _ in all_))
+
+
+def through_faults(v: Visitor) -> Evidence:
+    cluster, users = v.cluster, Users(v)
+    first, second = SPREE("n >= 4 AND shops >= 4"), SPREE("total > 1500 OR COUNT(DISTINCT score) > 3")
+    since = run_sql(
+        cluster, f"ALTER TABLE events ADD card STRING; ALTER TABLE events ADD score INT; {first}; {REFUNDS}"
+    )
+    spree, refunds, late = (Subscriber(cluster, name) for name in ("spree", "refunds", "spree"))
+    with repeating(spree.listen, refunds.listen, users.ask):
+        with repeating(users.send, users.flood):
+            time.sleep(6)
+            asked = now()
+            yield same("since, after a new HAVING", run_sql(cluster, second), since)
+            edges = range(v.rules.start(asked) + SECOND, now() + 1, SECOND)
+            fail_in_turn(cluster, v.random)
+        end = now() + 9 * SECOND
+        with repeating(late.listen):
+            yield web.eventually(lambda: all(each.has_passed(end) for each in (spree, refunds, late))), "alerts stall"
+    yield same("alerts that are computed again", late.alerts, spree.alerts)
+    for each in users.read:
+        yield each["status"] in (200, 503, None) or (each["status"] == 404 and each["end"] <= since["spree"]), each
+    cluster.must("down")
+    code, said, lines, _ = cluster.audit(["grep", '"card"'])
+    yield code == 0, said
+    records = list(lines)
+    logged = {frozenset(record.items()) for record in records}
+    yield from ((frozenset(pair for pair in copy.items() if pair[0] != "sent") in logged, copy) for copy in users.saved)
+    events = [{"device": None, "score": None} | each for each in reference.counted(records, ["card", "score"])]
+    yield from judge(
+        "spree", [{since["spree"]: first, edge: second} for edge in edges], events, spree.alerts, users.read
+    )
+    yield from judge("refunds", [{since["refunds"]: REFUNDS}], events, refunds.alerts, users.read)
+
+
+def one_name(v: Visitor) -> Evidence:
+    """A subscriber comes back after the view has been replaced by one with shorter steps."""
+
+    def define(step: int) -> int:
+        return run_sql(v.cluster, view("v", "COUNT(*) AS n", step, step, "key", "n > 0", "amount > 0"))["v"]
+
+    since, subscriber = define(86400), Subscriber(v.cluster, "v")
+    v.save([v.event("before")])
+    subscriber.listen()
+    yield bool(subscriber.place) and define(1) > since, "no place, or the same since"
+    v.save([v.event("after")])
+    with repeating(subscriber.listen):
+        web.eventually(partial(subscriber.has_passed, now() + 3 * SECOND))
+    yield same("the keys with alerts", {alert["key"][0] for alert in subscriber.alerts}, {"after"})
+
+
+def lost_field(v: Visitor) -> Evidence:
+    """All folders are restored from before an ALTER TABLE, while `send` keeps running."""
+
+    def write(row: str) -> None:
+        print(row, file=sender.stdin, flush=True)
+
+    def find(name: str) -> Any:
+        reply = v.get("keys", "k", "events", name, kind="signal")
+        return reply.status == 200 and reply.body
+
+    cluster = v.cluster
+    cluster.await_whole()
+    for node in cluster.names:
+        subprocess.run(["cp", "-a", cluster.data(node), cluster.folder.parent / node], stderr=subprocess.DEVNULL)
+    run_sql(cluster, "ALTER TABLE events ADD card STRING")
+    command = [str(ROOT / "tidemark"), "send", "--dir", str(cluster.folder)]
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as sender:
+        write("id,key,kind,card\nfirst,k,signal,4111")
+        yield same("its field", web.eventually(partial(find, "first"))["card"], "4111")
+        cluster.kill(cluster.names)
+        for node in cluster.names:
+            cluster.wipe(node)
+            (cluster.folder.parent / node).rename(cluster.data(node))
+        cluster.start(cluster.names)
+        web.eventually(lambda: all("restore" in str(cluster.status(node).get("not_ready")) for node in cluster.names))
+        cluster.must("restore", "--accept-loss")
+        run_sql(cluster, "ALTER TABLE events ADD country STRING")
+        write("plain,k,signal,")
+        yield bool(web.eventually(partial(find, "plain"))), "an event without fields is not saved"
+        said = sender.communicate("second,k,signal,4222\n", timeout=120)[0]
+    yield same("a card that was saved after its field was lost", find("second"), False)
+    yield "a field that the cluster has lost" in said, said
+
+
+def too_costly(v: Visitor) -> Evidence:
+    """Each event gives each of a hundred views a kilobyte, and one key has all distinct values of a day."""
+
+    def flood() -> None:
+        batch = [v.event(f"m{n}") for n in range(200)]
+        v.post([event | {name: event["id"].ljust(250, name) for name in "abcd"} for event in batch], next(v.turns))
+
+    cluster, distinct = v.cluster, ", ".join(f"COUNT(DISTINCT {name}) AS n{name}" for name in "abcd")
+    run_sql(
+        cluster,
+        ";".join(
+            [f"ALTER TABLE events ADD {name} STRING" for name in "abcd"]
+            + [view(f"day{n}", distinct, 86400, 86400, "kind", "na > 5", "amount > 0") for n in range(8)]
+            + [view(f"v{n}", distinct, 1, 600, "id", "na > 0", "amount > 0") for n in range(92)]
+        ),
+    )
+    with repeating(flood):
+        for _ in range(40):
+            window = v.rules.start(now())
+            reply = v.get("windows", window, "keys", "m1", wait="10s")
+            if reply.status != 200 or reply.body["totals"]["status"] != "final":
+                raise Trouble(f"No final in 10 s: {reply}")
+    yield same("nodes that run", list(filter(cluster.alive, cluster.names)), cluster.names)
+
+
+def widest_events(v: Visitor) -> Evidence:
+    """Two copies of each differ only in the last of 64 full fields. A hold keeps more open than fit in memory."""
+
+    def copies(batch: int, last: str) -> list[Json]:
+        stamp = {"earliest": start + batch, "latest": start + batch}
+        return [
+            v.event(
+                id=f"w{batch}-{n}", **stamp, **{name: f"{batch}-{n}".ljust(256, "x") for name in names[:-1]}, f63=last
+            )
+            for n in range(100)
+        ]
+
+    cluster, names, batches = v.cluster, [f"f{n}" for n in range(64)], range(40)
+    # The first in the order of code points is the last in that of lengths, and of UTF-16.
+    first, second = "\ufb01" * 85, "\U0001f600"
+    fields = "".join(f"ALTER TABLE events ADD {name} STRING;" for name in names)
+    run_sql(cluster, fields + view("v", "COUNT(DISTINCT f1) AS n", 1, 1, "f63", "n > 0", "amount > 0"))
+    with v.held(cluster.names[:2], 100 * MS) as start:
+        for turn in (0, 1):
+            for batch in batches:
+                events = copies(batch, (first, second)[(batch + turn) % 2])
+                yield web.eventually(partial(is_saved, v, events, cluster.names[turn])), "wide events are not saved"
+            cluster.kill(cluster.names[2:])
+            cluster.wipe(cluster.names[2])
+            cluster.start(cluster.names[2:])
+    cluster.await_whole()
+    for node in cluster.names:
+        for value, count in ((first, 100 * len(batches)), (second, 0)):
+            reply = v.get("views", "v", "keys", value, window_end=start + SECOND, wait="60s", local="true", node=node)
+            yield same(
+                f"the count at {node}: {reply}", reply.status == 200 and reply.body["values"]["n"]["value"], count
+            )
+        page = v.get("windows", start, "keys", "k", "events", wait="60s", local="true", node=node)
+        yield page.status == 200, page
+        listed = page.body["events"]
+        yield same("the copies that are listed", {(len(each["f62"]), each["f63"]) for each in listed}, {(256, first)})
+    cluster.must("down")
+    cluster.must("audit")
+
+
+def is_saved(v: Visitor, events: list[Json], node: str) -> bool:
+    return bool(v.post(events, node).status == 200)
