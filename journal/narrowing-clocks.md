@@ -63,6 +63,23 @@ likeliest to be wrong, and each would get a connection from its whole region.
 **`bench` had worked out each event's true time from its stamp,** which narrowing makes impossible. Binary receipts now carry the node's
 own interval. A copy that has no receipt, and is found only in the logs, is taken to lie in the middle of its stamp.
 
+## A witness that is down
+
+In a cluster of 12 a node has three witnesses, so one that restarts may be half of its proof. Its readings expired after 5 s, and a neighbour's frontier then fell back by 60 ms or more.
+
+| Option | Verdict |
+|---|---|
+| Keep readings for longer | Not built. A wrong clock that has been switched off would count together with later ones |
+| Ask a returning witness sooner | Not built. It helps only if the node is down for under 5 s |
+| Borrow another witness | Not built. Its clock may be no help, and `clock_faults` would count more nodes |
+| **Let the last proof take the silent witness's place** | Chosen. It was true if at most f were wrong then, and it fades by the drift, 0.5 ms a second on each edge |
+
+Only f places are filled so, and a false proof can't keep itself alive. The price comes only after more than f were wrong at once: while one of them is silent, the rest can keep the error going until they are mended too.
+
+With `simulate --calm --restart --nodes 12 --clocks everyday`, the ms added to the slowest totals went from 63 to 1 on seed 7, and from 104 to 42 on seed 23.
+Before, seven of seeds 0 to 47 added over 50 ms to totals or pairs, and not all for this reason. On seed 16 a returning home takes the seat of a stand-in that was near the lane's far leader,
+and one window passes before it leads: 76 ms. That is left.
+
 ## A node that comes back
 
 We expected a returning node's wide, not yet narrowed interval to slow everyone. It does not: it has narrowed before it leads.

@@ -10,6 +10,7 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,6 +33,10 @@ import org.slf4j.LoggerFactory;
  * this node    [---------------------------]
  * f = 1               [--------]
  * </pre>
+ *
+ * <p>Up to f silent witnesses are each replaced by what was last proven, or a restart would widen
+ * its neighbours' stamps at once. That is right even if the silent one was wrong. If too many were
+ * wrong, those f places alone prove nothing, so the next proof is right again.
  */
 public final class NarrowedClock implements Clock {
   private static final Logger LOG = LoggerFactory.getLogger(NarrowedClock.class);
@@ -187,18 +192,24 @@ public final class NarrowedClock implements Clock {
         .forEach(
             all -> all.removeIf(one -> now.afterMicros() - one.latestAt().beforeMicros() > life));
     samples.values().removeIf(List::isEmpty);
-    int count = samples.size();
     int faults = witnesses.faults();
+    Bounds before = proven;
     proven = null;
-    if (count <= faults) {
+    if (samples.size() <= faults) {
       return;
     }
+    List<List<Bounds>> readings = new ArrayList<>(samples.values());
+    if (before != null) {
+      int silent = witnesses.nodes().size() - samples.size();
+      readings.addAll(Collections.nCopies(Math.min(faults, silent), List.of(before)));
+    }
+    int count = readings.size();
     long[] earliest = new long[count];
     long[] latest = new long[count];
     Arrays.fill(earliest, Micros.BEGINNING);
     Arrays.fill(latest, Micros.NEVER);
     int witness = 0;
-    for (List<Bounds> kept : samples.values()) {
+    for (List<Bounds> kept : readings) {
       for (Bounds sample : kept) {
         earliest[witness] = Math.max(earliest[witness], sample.earliest(now));
         latest[witness] = Math.min(latest[witness], sample.latest(now));

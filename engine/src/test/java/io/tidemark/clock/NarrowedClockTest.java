@@ -72,6 +72,34 @@ class NarrowedClockTest {
   }
 
   @Test
+  void aWitnessThatIsDownCostsOnlyTheDrift() {
+    build(24, "1");
+    makeExact(6, 12);
+    boot();
+    world.machine(6).kill();
+    world.runFor(10 * SECOND);
+
+    assertHoldsTheTruth(0);
+    assertThat(clocks[0].trusted().uncertainty()).isLessThan(15 * MILLI);
+  }
+
+  @Test
+  void aLiarThatIsDownDoesNotCountTogetherWithALaterOne() {
+    build(24, "1");
+    lie(6, 90 * MILLI);
+    lie(12, 90 * MILLI);
+    boot();
+    world.machine(6).kill();
+    makeExact(12);
+    world.runFor(7 * SECOND);
+    assertHoldsTheTruth(0);
+
+    lie(18, 90 * MILLI);
+    world.runFor(2 * SECOND);
+    assertHoldsTheTruth(0);
+  }
+
+  @Test
   void asManyLiarsAsAreAllowedForHarmNobodyHoweverTheyLie() {
     for (int faults = 1; faults <= 3; faults++) {
       for (long error : new long[] {-90 * MILLI, -3 * MILLI, 3 * MILLI, 90 * MILLI}) {
