@@ -124,7 +124,7 @@ public final class SelfCheck {
     int[] nodes = host.layout().nodes(MemberState.ACTIVE);
     IntPredicate isFull = node -> detector.condition(node).diskFull() && !detector.isAway(node);
     return IntStream.of(nodes).filter(isFull).count() > 1
-        && IntStream.of(nodes).filter(isFull.or(detector::isAway).or(detector::isImpaired)).count()
+        && IntStream.of(nodes).filter(isFull.or(detector::isAway).or(this::needsToBeOut)).count()
             > mostOut();
   }
 
@@ -191,10 +191,7 @@ public final class SelfCheck {
             .filter(kind -> own.level(kind) >= TROUBLE_LEVEL - 1 && isWorseThanMost(own, kind))
             .findFirst()
             .orElseGet(() -> strain.isStillSluggish() ? Trouble.SLUGGISH : Trouble.NONE);
-    // Nodes may have stepped aside at the same moment. Those with the lowest numbers then stay out.
-    boolean isNeeded =
-        !hasRoomWithout(
-            node -> detector.isAway(node) || (node < host.self() && detector.isImpaired(node)));
+    boolean isNeeded = !hasRoomWithout(node -> detector.isAway(node) || staysOutFirst(node));
     if (isNeeded || hasLasted(left == Trouble.NONE, returnWaitMicros(), nowMicros)) {
       LOG.info(
           isNeeded
@@ -204,6 +201,18 @@ public final class SelfCheck {
     } else if (left != Trouble.NONE) {
       impairment = causeOf(left);
     }
+  }
+
+  /** If too many have stepped aside, the sluggish return first, and then the highest numbers. */
+  private boolean staysOutFirst(int node) {
+    return impairment == Trouble.SLUGGISH
+        ? needsToBeOut(node) || (node < host.self() && detector.isImpaired(node))
+        : needsToBeOut(node) && node < host.self();
+  }
+
+  /** A sluggish node could do its work, so it takes no place from one that is worse off. */
+  private boolean needsToBeOut(int node) {
+    return detector.isImpaired(node) && detector.impairment(node) != Trouble.SLUGGISH;
   }
 
   private long returnWaitMicros() {
@@ -237,7 +246,7 @@ public final class SelfCheck {
     long freshMicros = nowMicros - host.layout().settings().paced(Timing.EXPIRY_MICROS);
     return detector.hasWorkedSince(node, Math.max(troubleSinceMicros, freshMicros))
         && !detector.isAway(node)
-        && !detector.isImpaired(node)
+        && !needsToBeOut(node)
         && detector.condition(node).level(kind) <= own.level(kind) - CLEAR_MARGIN;
   }
 

@@ -65,6 +65,19 @@ class SluggishNodesTest {
     cluster.awaitWhole();
   }
 
+  /** The cluster can do without six nodes. */
+  @Test
+  void aSluggishNodeMakesRoomForOneWhoseDiskIsFull() {
+    slowDown(3);
+    world.runFor(10 * SECOND);
+    assertThat(impaired()).containsOnlyKeys("node-3");
+
+    IntStream.of(7, 8, 9, 21, 22, 23).forEach(node -> world.machine(node).disk().fill(200 << 20));
+    world.runFor(8 * SECOND);
+
+    assertThat(impaired().values()).hasSize(6).containsOnly(Trouble.DISK_FULL);
+  }
+
   @Test
   void neitherAWholeSluggishRegionNorCollectionsMoveAnyWork() {
     IntStream.of(world.layout().nodesIn(0)).forEach(this::slowDown);
