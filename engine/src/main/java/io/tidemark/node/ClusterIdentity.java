@@ -74,6 +74,10 @@ final class ClusterIdentity {
   private State state;
   private boolean saving;
   private int offered = NONE;
+
+  /** Whether it has been told that no member had entries when the identity was drawn. */
+  private boolean beganEmpty;
+
   private long othersSinceMicros;
   private int lastAsked;
   private Permit permit = Permit.NOT_ASKED;
@@ -168,7 +172,8 @@ final class ClusterIdentity {
    * Makes this node the first of a cluster, and calls back when that is saved. Its lanes begin anew
    * only if that identity is {@linkplain #expect expected}.
    */
-  void found(int number, Runnable done) {
+  void found(int number, boolean allAreEmpty, Runnable done) {
+    beganEmpty = allAreEmpty;
     join(
         number,
         State.CONFIRMED,
@@ -192,12 +197,13 @@ final class ClusterIdentity {
   }
 
   /**
-   * Whether this process has run since it consented to the founding, and has not yet seen every
-   * lane begin. It then knows what its own lane has done, and no disk can make it forget that. One
-   * that still waits may turn out to be such a process, and no lane's message reaches it.
+   * Whether this process has run since it consented to found a cluster of empty nodes, and has not
+   * yet seen every lane begin. It then knows what its own lane has done, and no disk can make it
+   * forget that. One that still waits may turn out to be such a process, and no lane's message
+   * reaches it.
    */
   boolean sawFounding() {
-    return state == State.WAITING || (saved.founding() && offered == number());
+    return state == State.WAITING || (beganEmpty && saved.founding() && offered == number());
   }
 
   /** Why a node that has heard of a cluster does not belong to it yet. */
@@ -225,8 +231,10 @@ final class ClusterIdentity {
     int theirQuestion = in.int32();
     State theirState = State.values()[in.below(State.values().length)];
     boolean isFounding = in.bool();
+    boolean saysBeganEmpty = in.bool();
     if (state == State.WAITING) {
       if (theirState == State.CONFIRMED && theirs != NONE && !saving) {
+        beganEmpty = saysBeganEmpty;
         join(theirs, State.CONFIRMED, () -> {});
       }
     } else if (theirs == number() && from != host.self()) {
@@ -362,7 +370,8 @@ final class ClusterIdentity {
             .bool(isAnswer)
             .int32(asked)
             .varint(state.ordinal())
-            .bool(saved.founding()));
+            .bool(saved.founding())
+            .bool(beganEmpty));
   }
 
   private boolean needsNoIdentity(int peer, byte topic) {

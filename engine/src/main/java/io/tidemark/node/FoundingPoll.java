@@ -51,6 +51,7 @@ final class FoundingPoll {
     final Consumer<FoundOutcome> done;
     final BitSet silent = new BitSet();
     boolean codeIsGood;
+    boolean anyHasEntries;
 
     Poll(int offer, int identity, String code, Consumer<FoundOutcome> done) {
       this.identity = identity;
@@ -63,19 +64,21 @@ final class FoundingPoll {
   private final Host host;
   private final ClusterIdentity identity;
   private final OneTimeCode code;
+  private final boolean hasEntries;
   private @Nullable Poll running;
 
   /**
-   * @param hasEntries whether this folder has entries of some lane, and is no copy. In format 8, a
-   *     cluster could save those without an identity. It is founded already, so its first member
-   *     draws one unasked
+   * @param hasEntries whether this folder has entries of some lane. In format 8, a cluster could
+   *     save those without an identity. It is founded already, so its first member draws one
+   *     unasked, unless its folder is a copy
    */
-  FoundingPoll(Host host, ClusterIdentity identity, boolean hasEntries) {
+  FoundingPoll(Host host, ClusterIdentity identity, boolean hasEntries, boolean isCopy) {
     this.host = host;
     this.identity = identity;
+    this.hasEntries = hasEntries;
     code = new OneTimeCode(host);
     whyWaiting().ifPresent(why -> LOG.warn("{}: {}", name(host.self()), why));
-    if (hasEntries && host.layout().members()[0] == host.self()) {
+    if (hasEntries && !isCopy && host.layout().members()[0] == host.self()) {
       drawMissingIdentity();
     }
   }
@@ -151,6 +154,7 @@ final class FoundingPoll {
     int offer = SavedIdentity.draw(host.random());
     Poll poll = new Poll(offer, stored.orElse(offer), given, done);
     running = poll;
+    poll.anyHasEntries = hasEntries;
     IntStream.of(host.layout().members()).forEach(poll.silent::set);
     take(poll, host.self(), consent(poll.offer, given));
     offer(poll, host.loop().nowMicros() + Timing.EXPIRY_MICROS);
@@ -161,8 +165,9 @@ final class FoundingPoll {
     int offer = in.int32();
     if (!isReply) {
       Reply reply = replyTo(from, offer, in.string());
-      host.network().send(from, message(true, offer).varint(reply.ordinal()));
+      host.network().send(from, message(true, offer).bool(hasEntries).varint(reply.ordinal()));
     } else if (running != null && running.offer == offer) {
+      running.anyHasEntries |= in.bool();
       take(running, from, Reply.values()[in.below(Reply.values().length)]);
     }
   }
@@ -234,7 +239,8 @@ final class FoundingPoll {
               "No waiting node shows that code. A node draws a new one at each start, and shows it in its log, its status and /readyz. Nothing was changed."));
     } else {
       running = null;
-      identity.found(poll.identity, () -> poll.done.accept(founded(poll.identity)));
+      identity.found(
+          poll.identity, !poll.anyHasEntries, () -> poll.done.accept(founded(poll.identity)));
     }
   }
 

@@ -213,17 +213,56 @@ class FoundingTest {
   @ValueSource(ints = {1, 3})
   void aClusterThatHasEntriesButNoIdentityIsFoundedAlready(int size) {
     bootAndFound(size);
+    loseIdentities();
+
+    restartAllAndEmpty();
+
+    awaitFinals();
+    assertThat(identities()).hasSize(1).doesNotContain(NONE);
+  }
+
+  /** The emptied nodes see the identity drawn, but the lanes are older than that. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Tag("slow")
+  void aLaneIsNotBegunAgainWhenItsClusterGetsItsIdentityLate(boolean firstIsEmptied) {
+    bootAndFound(6);
+    world.runFor(2 * SECOND);
+    int lane =
+        IntStream.range(0, 6)
+            .filter(
+                one ->
+                    IntStream.of(world.layout().holders(one)).anyMatch(node -> node == 0)
+                        == firstIsEmptied)
+            .findFirst()
+            .orElseThrow();
+    loseIdentities();
+
+    List<Integer> emptied = IntStream.of(world.layout().holders(lane)).boxed().toList();
+    world
+        .network()
+        .drop(
+            (from, to, bytes) ->
+                emptied.contains(from) != emptied.contains(to)
+                    && bytes[0] != MessageTopic.FOUNDING.code()
+                    && bytes[0] != MessageTopic.IDENTITY.code());
+    restartAllAndEmpty(world.layout().holders(lane));
+    if (firstIsEmptied) {
+      assertThat(found(0, codeOf(0))).isEqualTo(Kind.FOUNDED);
+    }
+    world.runFor(10 * SECOND);
+
+    assertThat(identities()).hasSize(1).doesNotContain(NONE);
+    assertThat(nodes[lane].lanes().get(lane).holders()).isEmpty();
+  }
+
+  private void loseIdentities() {
     for (SimulatedMachine machine : world.machines()) {
       machine.crash();
       List.copyOf(machine.disk().paths()).stream()
           .filter(path -> path.startsWith("founding/"))
           .forEach(machine.disk()::lose);
     }
-
-    restartAllAndEmpty();
-
-    awaitFinals();
-    assertThat(identities()).hasSize(1).doesNotContain(NONE);
   }
 
   /** As when a supervisor starts a node while its backup is still being unpacked. */
@@ -393,7 +432,8 @@ class FoundingTest {
         host -> {
           var identity = new ClusterIdentity(host, 0);
           var poll =
-              new FoundingPoll(new HostWithNetwork(host, identity.network()), identity, false);
+              new FoundingPoll(
+                  new HostWithNetwork(host, identity.network()), identity, false, false);
           identity.start(node -> false, () -> false, () -> false);
           return (bare[host.self()] = new Bare(host, identity, poll))::receive;
         });
