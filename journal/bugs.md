@@ -375,6 +375,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [keep-starves-a-slow-salvage](bugs/keep-starves-a-slow-salvage.md): With `keep`, a slow salvage was never recorded, and all nodes stayed frozen
 - [keys-garbled-without-a-locale](bugs/keys-garbled-without-a-locale.md): `get Café` failed without a locale
 - [keys-of-one-window-overflow](bugs/keys-of-one-window-overflow.md): With a large heap, 2 GB of keys in one window would end all its owners
+- [lane-begun-again-at-a-late-founding](bugs/lane-begun-again-at-a-late-founding.md): A lane began a second time when its cluster got its identity late
 - [lanes-used-up-each-others-reserves](bugs/lanes-used-up-each-others-reserves.md): Lanes used up the room that another lane's majority needed
 - [large-finals-end-subscriptions](bugs/large-finals-end-subscriptions.md): A window with very many keys ended every stream that came to it
 - [large-finals-never-copied](bugs/large-finals-never-copied.md): A window with over 64 MB of finals could not be copied
@@ -583,6 +584,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [slow-link-keeps-stand-ins](bugs/slow-link-keeps-stand-ins.md): A node behind a slow link kept its stand-in relays for seconds too long
 - [slow-path-never-ends](bugs/slow-path-never-ends.md): After one shortage of memory, short windows never got running totals again
 - [slow-query-pins-evicted-pages](bugs/slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
+- [sluggish-node-kept-full-ones-at-work](bugs/sluggish-node-kept-full-ones-at-work.md): One sluggish node kept six full ones at work
 - [snapshot-computes-lost-windows](bugs/snapshot-computes-lost-windows.md): An owner that started from a snapshot stored lost windows as final zeros
 - [snapshot-repeats-an-adoption](bugs/snapshot-repeats-an-adoption.md): A snapshot of a folder that had just been adopted passed for current, despite `mark_dir`
 - [snapshot-writes-to-shared-pages](bugs/snapshot-writes-to-shared-pages.md): A snapshot's job wrote to the pages that it read
