@@ -81,6 +81,9 @@ Copies are ranges of the connection's byte stream, and not messages. So messages
 **A wrong guess:** at first a link dialled spares half a second after its first use. On a starved machine, feeds turned to stand-ins in other regions, and the busiest
 node went from 23 connections to 198, each with a TLS handshake. Now a link must have been in use at every window for 5 s.
 
+**A test that passed for the wrong reason.** `LostPacketTest` sent 40 KB past a stalled connection, but gave its one spare room for 28. The rest came five seconds later,
+when the idle connection closed, or never if the receiver closed first. The spare now has room, and the connection must still be open.
+
 ## Limits
 
 - A loss on both the connection and its spare costs a round trip. Losses here are independent, and bursts would hit both more often.

@@ -41,6 +41,7 @@ class FinalsInPartsTest {
   /** A window's totals then lack keys, and most parts wait in a spill file. */
   private static final long CRAMPED = 64 << 10;
 
+  private static final long DISK_RESERVE_BYTES = 64 << 20;
   private static final int KEYS = 2_500;
   private static final long END = ms(3_000);
 
@@ -155,6 +156,28 @@ class FinalsInPartsTest {
       fixture.settle(ms(20_000));
 
       assertThat(answers(fixture)).as("seed %d", seed).isEqualTo(expected);
+    }
+  }
+
+  /** The keys that are dealt out into piles then fit not at all, in part, or only just. */
+  @Test
+  @Tag("slow")
+  void soItDoesOnADiskThatIsNearlyFull() throws IOException {
+    List<Event> events = events(1, KEYS);
+    List<Object> expected = answers(inOneBlock(events, 20_000));
+    for (int roomBytes = -1; roomBytes < 400_000; roomBytes += 20_000) {
+      OwnerFixture fixture = owner(2, CRAMPED, events, 3_000, 20_000);
+      fixture.settle(ms(0), END);
+      fixture.machine.disk().fill(DISK_RESERVE_BYTES + roomBytes);
+      fixture.feed().deliver(END, END, 1);
+      fixture.world.runFor(5 * Micros.SECOND);
+      fixture.machine.disk().fill(Long.MAX_VALUE / 2);
+      fixture.settle(END);
+      fixture.settle(ms(200_000));
+      fixture.settle(ms(220_000));
+
+      assertThat(answers(fixture)).as("%d bytes of room", roomBytes).isEqualTo(expected);
+      assertThat(fixture.machine.disk().list("spill")).isEmpty();
     }
   }
 

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.Channel;
 import io.tidemark.host.Counter;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.SecurityConfig;
+import io.tidemark.server.security.Credentials;
 import io.tidemark.server.transport.PeerFixture.Peer;
 import io.tidemark.time.Micros;
 import java.nio.charset.StandardCharsets;
@@ -38,7 +40,10 @@ class LostPacketTest {
   @BeforeEach
   void start(@TempDir Path folder) throws Exception {
     fixture = new PeerFixture(folder);
-    ClusterFile file = fixture.file(3);
+    startPeers(fixture.file(3));
+  }
+
+  private void startPeers(ClusterFile file) throws Exception {
     a = fixture.start(file, 0);
     b = fixture.start(file, 1);
     connect(a, 1, b);
@@ -59,15 +64,27 @@ class LostPacketTest {
     on(b, () -> stalled.config().setAutoRead(false));
     long before = b.counters.get(Counter.SPARE_FIRST_ARRIVALS);
 
+    // The one spare must have room for all of it, in its two writes.
+    state = new TcpState(FAR_MICROS, 0, 50_000, 2 * ROOM_BYTES, 0);
     a.send(1, "x".repeat(40_000));
     expedite("the window's end");
     assertThat(b.next()).isEqualTo("0:" + "x".repeat(40_000));
     assertThat(b.next()).isEqualTo("0:the window's end");
+    assertThat(stalled.isActive()).as("a connection that closes is read to its end").isTrue();
 
     a.send(1, "later");
     on(b, () -> stalled.config().setAutoRead(true));
     assertThat(b.next()).isEqualTo("0:later");
     assertThat(b.counters.get(Counter.SPARE_FIRST_ARRIVALS)).isGreaterThan(before);
+  }
+
+  @Test
+  void soTheyDoWithTls(@TempDir Path folder) throws Exception {
+    ClusterFile plain = fixture.file(3);
+    SecurityConfig security = new Credentials(folder).create(plain.cluster(), plain.nodes());
+    startPeers(new ClusterFile("test", plain.cluster(), plain.nodes(), false, false, 1, security));
+
+    messagesPassAStalledConnectionInOrderAndOnlyOnce();
   }
 
   @Test
