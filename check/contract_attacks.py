@@ -240,7 +240,7 @@ def all_restored(v: Visitor) -> Iterator[tuple[bool, object]]:
         (backups / node).rename(cluster.data(node))
     cluster.start(cluster.names)
     yield same("all name the command", web.eventually(
-        lambda: all("restore --accept-loss" in str(cluster.status(node).get("not_ready")) for node in cluster.names[1:]), 3 * PATIENCE), True)
+        lambda: all("restore --accept-loss" in str(cluster.call(node, "/v1/members").body) for node in cluster.names[1:]), 3 * PATIENCE), True)
     yield from ((final_count(v, copy) in (1, None), ("a final without", copy)) for copy in since[-5:])
     yield exits("restore", cluster.command("restore", "--accept-loss", timeout=180), 0)
     yield same("ready again", cluster.await_ready(), True)

@@ -16,7 +16,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No window has become final for {{ $value | humanizeDuration }}."
-          description: "`tidemark status` names who is being waited for. If you set `grace`, add it to this limit."
+          description: "`tidemark status` gives the cause, and what to do. If you set `grace`, add it to this limit."
 
       - alert: TidemarkClusterDown
         expr: absent(tidemark_frontier_lag_seconds unless tidemark_uptime_seconds < 10)
@@ -50,13 +50,22 @@ groups:
           summary: "One window in a hundred takes over {{ $value | humanizeDuration }} to be final."
           description: Look for a wide clock, a slow disk or a node that is short of CPU.
 
+      # A node that has started computes its views again, so it is behind for a while.
+      - alert: TidemarkViewBehind
+        expr: tidemark_view_lag_seconds > 30
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The view {{ $labels.view }} is {{ $value | humanizeDuration }} behind on {{ $labels.instance }}, so its alerts may be late."
+          description: No alert is lost. If the lag grows, give the owners more cores or memory, or drop a view.
+
       - alert: TidemarkNodeDown
         expr: up{job="tidemark"} == 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          description: Other nodes take its place within seconds. If it is gone for good, run `tidemark members remove --gone`.
+          description: Other nodes take its place within seconds. `tidemark status` says whether it is down, cut off or refused.
 
       - alert: TidemarkOneFailureFromStall
         expr: |
@@ -113,8 +122,8 @@ groups:
         expr: increase(tidemark_events_refused_total{code="disk-full"}[5m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} refuses events because its disk is full."
-          description: Add space, or shorten `keep`.
+          summary: "{{ $labels.instance }} refuses events because its disk is full, or those of its lane."
+          description: "`tidemark status` names the full disks. Add space, or shorten `keep`."
 
       - alert: TidemarkDiskFullWithinADay
         expr: predict_linear(tidemark_disk_free_bytes[1h], 24 * 3600) < 2^30
@@ -132,7 +141,7 @@ groups:
           description: Run `tidemark init --renew NAME`, and copy the two files to the node. It needs no restart.
 
       - alert: TidemarkNodeImpaired
-        expr: tidemark_impaired == 1
+        expr: tidemark_impaired == 1 unless tidemark_spared == 1
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -122,6 +122,8 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [replay-speed.md](replay-speed.md) | How does `replay` stay within its memory, and how far is it from the roofline? |
 | [cold-store.md](cold-store.md) | How does history get to an object store once, and what does that cost? |
 | [restoring-from-the-cold-store.md](restoring-from-the-cold-store.md) | How does a cluster come back from its cold store alone, and how does an export get there? |
+| [diagnosis.md](diagnosis.md) | How does `status` find the root cause of an incident? |
+| [kubernetes.md](kubernetes.md) | What does Tidemark need from Kubernetes, and how much of that was run? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? It also lists the files in `bugs/` |
 | [what-the-fixes-cost.md](what-the-fixes-cost.md) | What did the fixes since b356b388 cost in speed, formats and availability? |
 | [promise-check.md](promise-check.md) | How did each promise fare after those fixes? |

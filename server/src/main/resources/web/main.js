@@ -1,6 +1,7 @@
 // Asks the node how things are, and hands the answers to the parts of the page.
 import { get, getListing, useToken } from "./api.js";
 import { showClocks } from "./clocks.js";
+import { showDiagnosis } from "./diagnosis.js";
 import { byId, say } from "./dom.js";
 import { offerFaults } from "./faults.js";
 import { showMembers } from "./members.js";
@@ -27,6 +28,7 @@ async function refreshStatus() {
 async function refreshCluster() {
   const cluster = await get("/v1/cluster");
   nodes = cluster.nodes;
+  showDiagnosis(cluster.diagnosis);
   showClocks(cluster.nodes);
   showMembers(cluster);
   showRates(cluster, status);

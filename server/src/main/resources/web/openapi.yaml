@@ -313,6 +313,8 @@ paths:
       operationId: listMembers
       x-right: read
       summary: Each node's state, the copies that are missing, and which single failure would stall finals.
+      parameters:
+        - {name: reached, in: query, schema: {type: array, items: {type: string}}, description: "Nodes that the caller knows to run. If they don't answer this node, the diagnosis calls them cut off."}
       responses:
         "200":
           description: The members, as this node sees them. A node that does not answer counts as down.
@@ -552,6 +554,17 @@ paths:
         "200":
           description: It is.
           content: {application/json: {schema: {type: object, properties: {ready: {const: true}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /wholez:
+    get:
+      operationId: checkWholeness
+      security: []
+      summary: Whether the node is ready, and has all the history that it should hold. 503, with a reason, if not.
+      responses:
+        "200":
+          description: It is whole.
+          content: {application/json: {schema: {type: object, properties: {whole: {const: true}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/nodes/{name}/address:
@@ -1043,6 +1056,7 @@ components:
               answered: {type: boolean}
               ready: {type: boolean}
               whole: {type: boolean}
+              spared: {type: boolean, description: "It has stepped aside as sluggish, which is routine."}
               has_data: {type: boolean, description: "False if its disk came back empty or unreadable, and has not been filled again."}
               version: {type: integer, description: How many of the changes it has heard of.}
               lanes: {type: integer, description: In how many lanes it votes.}
@@ -1052,6 +1066,29 @@ components:
               refused: {$ref: "#/components/schemas/Count"}
               clock: {$ref: "#/components/schemas/Clock"}
         removed: {type: array, items: {type: string}}
+        diagnosis:
+          type: object
+          description: What is wrong, by root cause, in the order in which to mend it.
+          required: [summary, stalled, incidents]
+          properties:
+            summary: {type: string}
+            stalled: {type: boolean, description: Whether finals wait on the nodes that answered.}
+            incidents:
+              type: array
+              items:
+                type: object
+                required: [code, nodes, problem, cause, risk, data, steps]
+                properties:
+                  code: {type: string, description: "A stable name, such as `no-answer`. The other texts may change."}
+                  nodes: {type: array, items: {type: string}, description: Where the cause lies.}
+                  problem: {type: string}
+                  cause: {type: string}
+                  risk: {enum: [none, fewer-copies, unknown, at-risk], description: For events that were confirmed as saved.}
+                  data: {type: string, description: The risk in words.}
+                  steps:
+                    type: array
+                    description: What to try, the safest first. A command may be run only when its text says so.
+                    items: {type: object, properties: {text: {type: string}, command: {type: [string, "null"]}}}
         missing_copies: {type: array, items: {type: string}}
         stalls: {type: array, items: {type: string}, description: Why finals stand still already.}
         warnings: {type: array, items: {type: string}, description: What to know before a node is restarted.}

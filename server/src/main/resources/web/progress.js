@@ -23,17 +23,16 @@ export function showStatus(status, nodes) {
   // The clocks have gone back, and no window closes until they are where they were.
   const ahead = lag !== null && lag < limits.grace - AHEAD_MICROS;
   const stalled = lag === null || ahead || lag > limits.stalled;
-  say("frontier", known ? `${timeOfDay(status.frontier)} UTC` : "nothing yet");
+  say("frontier", known ? `${timeOfDay(status.frontier)} UTC` : "not known yet");
   say("frontier-note", "Totals of windows that ended by then will never change." + incompleteNote(status.incomplete));
   say("lag", lag === null ? "unknown" : duration(lag) + (lag < 0 ? " ahead" : ""));
   say("lag-note", lagNote(ahead, stalled, limits.grace));
   byId("lag").className = `big ${stalled ? "bad" : "good"}`;
 
   const down = (nodes ?? []).filter((node) => !node.answered && node.state !== "joining");
-  showTag(...verdict(status, nodes, down, stalled));
   const [whom, tone, note] = ahead
     ? ["the clocks", "bad", "They have gone back, or were ahead and have been mended."]
-    : waitingFor(status.held_back_by, nodes, down, stalled);
+    : waitingFor(status.held_back_by, down, stalled);
   say("waiting", whom);
   say("waiting-note", note);
   byId("waiting").className = `big ${tone}`;
@@ -54,6 +53,7 @@ function incompleteNote(spans) {
 // The last answer says nothing about the present once the node has stopped answering.
 export function showNoStatus() {
   showTag("no status", "bad");
+  byId("diagnosis").hidden = true;
   for (const id of ["lag", "waiting"]) {
     say(id, "unknown");
     say(`${id}-note`, "");
@@ -67,43 +67,14 @@ function lagNote(ahead, stalled, grace) {
   return `Finals are flowing${grace > 0 ? `, ${duration(grace)} late by the grace setting` : ""}.`;
 }
 
-function showTag(text, tone) {
+export function showTag(text, tone) {
   say("ready", text);
   byId("ready").className = `tag ${tone}`;
 }
 
-// The header speaks for the whole cluster, not only for the node that serves the page.
-function verdict(status, nodes, down, stalled) {
-  const unready = (nodes ?? []).filter((node) => node.answered && !node.ready);
-  const awaited = (nodes ?? []).filter((node) => !node.answered && !down.includes(node));
-  const troubles = [
-    stalled && "finals are waiting",
-    down.length > 0 && `no answer from ${describe(down, nodes)}`,
-    awaited.length > 0 && `joining, with no answer yet: ${some(awaited.map((node) => node.name), 3)}`,
-    !status.ready && `this node is not ready: ${status.not_ready.join(" ")}`,
-    status.ready && unready.length > 0 && `not ready: ${describe(unready, nodes)}`,
-  ].filter(Boolean);
-  if (troubles.length > 0) return [troubles.join("; "), stalled ? "bad" : "warning"];
-  if (nodes === null) return ["asking the other nodes", ""];
-  return [nodes.length === 1 ? "ready" : `all ${nodes.length} nodes ready`, "good"];
-}
-
-function waitingFor(names, nodes, down, stalled) {
-  if (names.length > 0) {
-    const note = stalled
-      ? `Look for a hold, or a lane without a quorum, at ${some(names, 12)}.`
-      : "Its frontier is a little behind the others.";
-    return [some(names, 2), stalled ? "bad" : "", note];
-  }
-  if (stalled) return ["no one node", "bad", "Look for owners that are busy."];
+function waitingFor(names, down, stalled) {
+  if (stalled) return [some(names, 2) || "no one node", "bad", ""];
+  if (names.length > 0) return [some(names, 2), "", "Its frontier is a little behind the others."];
   if (down.length === 0) return ["nobody", "", "No node is holding finals back."];
-  const note = `Others stand in for ${describe(down, nodes)}, so finals go on.`;
-  return [`nobody, with ${down.length} down`, "warning", note];
-}
-
-// Names a whole region in place of its nodes.
-function describe(chosen, nodes) {
-  const isWhole = (region) => nodes.every((node) => node.region !== region || chosen.includes(node));
-  const names = chosen.map((node) => (isWhole(node.region) ? `region ${node.region}` : node.name));
-  return some([...new Set(names)], 3);
+  return [`nobody, with ${down.length} down`, "warning", "Finals go on without them."];
 }

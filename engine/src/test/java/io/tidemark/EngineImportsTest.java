@@ -26,7 +26,8 @@ class EngineImportsTest {
           "route",
           "owner",
           "loss liveview",
-          "node");
+          "node",
+          "diagnosis");
 
   @Test
   void noPackagesImportEachOther() {

@@ -175,7 +175,7 @@ public final class CheckedClock implements Clock {
   public String distrustReason() {
     long jump = guard.jumpMicros();
     if (jump != 0) {
-      return "Most clocks have jumped %d s %s. Mend them, or if they are right now, run 'tidemark clock accept'"
+      return "Most clocks have jumped %d s %s"
           .formatted(Math.abs(jump) / Micros.SECOND, jump > 0 ? "ahead" : "back");
     }
     Stamp reading = host.clock().read();
@@ -197,7 +197,13 @@ public final class CheckedClock implements Clock {
         .formatted(Math.abs(error) / Micros.MILLI, error > 0 ? "ahead of" : "behind");
   }
 
-  /** Names the peers that keep a starting node from a majority, and what an operator can do. */
+  /** Whether nothing is known against this clock, and no majority has confirmed it yet. */
+  public boolean awaitsPeers() {
+    Stamp reading = host.clock().read();
+    return agreed == null && reading != null && isUsable(reading);
+  }
+
+  /** Names the peers that keep a starting node from a majority. */
   private String blockersToCheck() {
     long now = host.loop().nowMicros();
     Stamp reading = host.clock().read();
@@ -216,18 +222,14 @@ public final class CheckedClock implements Clock {
             .filter(nodes -> nodes.stream().noneMatch(this::isHeard))
             .flatMap(List::stream)
             .toList();
-    String advice = "";
+    String blockers = "";
     if (!differing.isEmpty()) {
-      advice +=
-          ". The clocks of %s do not confirm it: mend the clocks that are wrong, or stop their nodes"
-              .formatted(names(differing));
+      blockers += ". The clocks of %s do not confirm it".formatted(names(differing));
     }
     if (!silent.isEmpty()) {
-      advice +=
-          ". There is no answer from %s: start them, or if they are lost, run 'tidemark members remove --gone'"
-              .formatted(names(silent));
+      blockers += ". There is no answer from %s".formatted(names(silent));
     }
-    return advice;
+    return blockers;
   }
 
   private boolean isHeard(int node) {

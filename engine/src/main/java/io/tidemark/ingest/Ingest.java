@@ -339,6 +339,11 @@ public final class Ingest {
     return host.layout().state(node).compareTo(MemberState.LEAVING) >= 0;
   }
 
+  /** What is short, while this node refuses some events as overloaded. */
+  public Optional<String> overload() {
+    return throttle.overload();
+  }
+
   private Congestion congestion() {
     return downstream.get().orWorse(isBackedUp() ? LANE_BACKED_UP : Congestion.NONE);
   }

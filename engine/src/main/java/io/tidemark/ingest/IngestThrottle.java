@@ -5,6 +5,7 @@ import io.tidemark.host.Timing;
 import io.tidemark.host.Tuning;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -148,5 +149,13 @@ final class IngestThrottle {
     double share = 1 + (double) (Timing.QUEUE_MICROS - waitMicros) / CORRECTION_MICROS;
     double probe = 1 + Math.pow((double) calmMicros / DOUBLING_MICROS, 2);
     return Math.max(floor, Math.max(floor, usual) * Math.max(LEAST_SHARE, share) * probe);
+  }
+
+  /** What is short, while this node refuses events because of it. */
+  Optional<String> overload() {
+    return Optional.of(congestion.get())
+        .filter(now -> now.waitMicros() > 0)
+        .filter(now -> refusedAtMicros > loop.nowMicros() - Timing.EXPIRY_MICROS)
+        .map(Congestion::cause);
   }
 }

@@ -13,14 +13,14 @@ import java.util.List;
  * @param awayNodes the nodes that are away and most likely have them
  */
 public record UnavailableEntries(int lane, MissingEntries entries, List<Integer> awayNodes) {
-  /** What is wrong and what an operator can do about it, in words. */
+  /** What is missing and who should have it, in words. */
   public String describe(Cluster cluster) {
     String remedy =
         awayNodes.isEmpty()
-            ? "If their disks are lost"
-            : "Start one of %s, which should have them. If those disks are lost"
+            ? ""
+            : " Start one of %s, which should have them."
                 .formatted(awayNodes.stream().map(cluster::name).toList());
-    return "Some finals wait for entries %d to %d of %s's lane, with events from %s to %s, which no running node has. %s, see 'tidemark members remove --help'."
+    return "Some finals wait for entries %d to %d of %s's lane, with events from %s to %s, which no running node has.%s"
         .formatted(
             entries.after() + 1,
             entries.upTo(),

@@ -139,7 +139,9 @@ final class ClusterIdentity {
         ask(from);
       }
     }
-    return (theirs == number() && theirs != NONE) || needsNoIdentity(from, message[0]);
+    boolean isSurvey = message[0] == MessageTopic.SURVEY.code();
+    return (theirs == number() && (theirs != NONE || isSurvey))
+        || needsNoIdentity(from, message[0]);
   }
 
   /** Notes the identity that a peer has shown. It may have joined without this node's knowledge. */
@@ -392,7 +394,9 @@ final class ClusterIdentity {
   private final class Outgoing implements Network {
     @Override
     public void send(int to, Slices message, int payloadBytes) {
-      if (state != State.WAITING || needsNoIdentity(to, message.firstByte())) {
+      if (state != State.WAITING
+          || message.firstByte() == MessageTopic.SURVEY.code()
+          || needsNoIdentity(to, message.firstByte())) {
         host.network().send(to, MessageTrailer.append(message, epoch, number()), payloadBytes);
       }
     }

@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,15 +45,28 @@ final class ClusterSurvey {
 
   private final Host host;
   private final Supplier<PeerStatus> self;
+  private final BooleanSupplier hasCluster;
   private final Map<Long, Poll> polls = new HashMap<>();
 
   /** {@code self} gives this node's clock as it reads, not relative to anything. */
-  ClusterSurvey(Host host, Supplier<PeerStatus> self) {
+  ClusterSurvey(Host host, Supplier<PeerStatus> self, BooleanSupplier hasCluster) {
     this.host = host;
+    this.hasCluster = hasCluster;
     this.self = self;
   }
 
   void all(Consumer<List<PeerStatus>> done) {
+    Predicate<PeerStatus> counts = whoCounts();
+    allThatRun(seen -> done.accept(seen.stream().filter(counts).toList()));
+  }
+
+  /** Nodes that belong to no cluster answer each other, but nothing may be decided by that. */
+  private Predicate<PeerStatus> whoCounts() {
+    return hasCluster.getAsBoolean() ? any -> true : one -> one.node() == host.self();
+  }
+
+  /** For operators, who also want to know which nodes wait for a cluster to be founded. */
+  void allThatRun(Consumer<List<PeerStatus>> done) {
     Layout layout = host.layout();
     int column = layout.columnOf(host.self());
     int[] contacts =
@@ -75,6 +90,11 @@ final class ClusterSurvey {
 
   /** Asks just those nodes, directly. It calls back when all have answered, or after the wait. */
   void ask(int[] nodes, long waitMicros, Consumer<Collection<PeerStatus>> done) {
+    Predicate<PeerStatus> counts = whoCounts();
+    askEach(nodes, waitMicros, seen -> done.accept(seen.stream().filter(counts).toList()));
+  }
+
+  private void askEach(int[] nodes, long waitMicros, Consumer<Collection<PeerStatus>> done) {
     poll(ASK_NODE, nodes, nodes.length, waitMicros, done);
   }
 
@@ -99,7 +119,7 @@ final class ClusterSurvey {
             .toArray();
     if (unseen.length > 0) {
       long waitMicros = CLUSTER_WAIT_MICROS - ASK_DIRECTLY_AFTER_MICROS - Micros.MILLI;
-      ask(unseen, waitMicros, seen -> record(mainId, seen));
+      askEach(unseen, waitMicros, seen -> record(mainId, seen));
     }
   }
 
@@ -125,7 +145,7 @@ final class ClusterSurvey {
     } else if (type == ASK_ROW) {
       int own = host.layout().rowOf(host.self());
       int[] row = own < 0 ? new int[] {host.self()} : host.layout().row(own);
-      ask(row, Timing.ROUND_TRIP_MICROS, seen -> answer(from, id, now, seen));
+      askEach(row, Timing.ROUND_TRIP_MICROS, seen -> answer(from, id, now, seen));
     } else if (polls.containsKey(id)) {
       Poll poll = polls.get(id);
       long answeredAt = now - (now - poll.askedAtMicros() - in.varint()) / 2;

@@ -23,10 +23,13 @@ import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.UnavailableEntries;
+import io.tidemark.lane.fenced.CopiedFolder;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.loss.LossAgreement;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.node.Symptom.Kind;
 import io.tidemark.owner.Owner;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
@@ -37,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a node says about itself: its status, and why it is not ready, not whole or behind. */
@@ -110,7 +114,7 @@ final class NodeHealth {
     Clock.Reading now = clock.read();
     return new NodeStatus(
         name(host.self()),
-        copies(),
+        copies(List.of()),
         lanes.folder().state(),
         lanes.folder().code().orElse(null),
         feeds.map(Feeds::frontier).orElse(Frontier.UNKNOWN).micros(),
@@ -167,7 +171,7 @@ final class NodeHealth {
     return survival;
   }
 
-  PeerStatus peerStatus() {
+  PeerStatus peerStatus(List<Symptom> warnings) {
     Counters counters = host.counters();
     Clock.Reading now = clock.read();
     return new PeerStatus(
@@ -177,7 +181,7 @@ final class NodeHealth {
         now == null ? null : now.narrowed(),
         counters.get(Counter.EVENTS_SAVED),
         Arrays.stream(Refusal.values()).mapToLong(counters::get).sum(),
-        copies(),
+        copies(warnings),
         failureDetector.gone());
   }
 
@@ -207,7 +211,7 @@ final class NodeHealth {
     return own != null && own.caughtUp() ? Optional.empty() : identity.conflict();
   }
 
-  private ReplicaStatus copies() {
+  private ReplicaStatus copies(List<Symptom> warnings) {
     Layout layout = host.layout();
     // While its disk hangs it counts as away: it hears no lane, and others take over its keys.
     boolean atWork = !store.isStalled();
@@ -215,64 +219,93 @@ final class NodeHealth {
         layout.version(),
         lanes.all().stream().map(lane -> ReplicaStatus.HeldLane.of(lane, atWork)).toList(),
         atWork ? owner.caughtUpPartitions() : List.of(),
-        notReady(),
+        Stream.concat(notReady().stream(), warnings.stream()).toList(),
         notWhole(),
         hasItsData(),
         losses.holdings());
   }
 
-  private List<String> notReady() {
+  private List<Symptom> notReady() {
     Optional<String> waiting = founding.whyWaiting();
     if (waiting.isPresent()) {
-      return List.of(waiting.get());
+      Kind kind = founding.code().isPresent() ? Kind.UNFOUNDED : Kind.CATCHING_UP;
+      return List.of(kind.of(waiting.get(), founding.code().orElse("")));
     }
-    List<String> reasons = new ArrayList<>();
-    doubtAboutFolder().ifPresent(reasons::add);
-    lanes.folder().describe().ifPresent(reasons::add);
-    changes.disagreement().ifPresent(reasons::add);
+    List<Symptom> reasons = new ArrayList<>();
+    Kind doubt = identity.conflict().isPresent() ? Kind.CONFLICT : Kind.CATCHING_UP;
+    doubtAboutFolder().map(doubt::of).ifPresent(reasons::add);
+    CopiedFolder folder = lanes.folder();
+    Kind copy =
+        folder.state() == CopiedFolder.State.CATCHING_UP ? Kind.CATCHING_UP : Kind.COPIED_FOLDER;
+    folder.describe().ifPresent(text -> reasons.add(copy.of(text, folder.code().orElse(""))));
+    changes.disagreement().map(Kind.CONFLICT::of).ifPresent(reasons::add);
     Receipt.Refused blocker = ingest.blocker();
     if (blocker != null) {
-      reasons.add(blocker.detail());
+      reasons.add(kindOf(blocker).of(blocker.detail()));
     }
-    Trouble impairment = failureDetector.impairment(host.self());
-    if (store.diskFull()) {
-      reasons.add(Trouble.DISK_FULL.description() + ".");
-    } else if (impairment != Trouble.NONE) {
-      reasons.add(
-          0, impairment.description() + ", or was until lately, so other nodes do its work.");
-    }
-    if (store.isStalled()) {
-      reasons.add("Its own disk has stopped finishing writes.");
-    }
-    lanes.blockerToFounding().ifPresent(reasons::add);
-
-    store
-        .unavailableEntries()
-        .forEach(entries -> reasons.add(entries.describe(host.layout().cluster())));
-    for (Lane lane : begunLanes()) {
-      if (lane.rolledBackToMicros().isPresent()) {
-        reasons.add(
-            name(lane.id())
-                + "'s lane has gone back, and lacks entries that it had committed. Name its holders whose disks were restored: see 'tidemark members remove --help'.");
-      } else if (lane.stranded() && !store.folder().finding().countsAsLost()) {
-        reasons.add(
-            name(lane.id())
-                + "'s lane has lost most of its disks. See 'tidemark members remove --help'.");
-      } else if (!lane.stranded() && !lane.caughtUp() && !isMoving(lane)) {
-        reasons.add(
-            "Its copy of "
-                + name(lane.id())
-                + "'s lane is catching up, or waits to hear from its other holders.");
-      }
-    }
+    addTroubles(reasons);
+    addLanes(reasons);
     if (!owner.isReady()) {
-      reasons.add("It is catching up on the results of its keys.");
+      reasons.add(Kind.CATCHING_UP.of("It is catching up on the results of its keys."));
     }
     // One stray folder must not make the nodes that work without it unready.
     if (!reasons.isEmpty()) {
-      losses.conflict().ifPresent(conflict -> reasons.add(0, conflict));
+      losses.conflict().ifPresent(conflict -> reasons.add(0, Kind.CONFLICT.of(conflict)));
     }
     return reasons;
+  }
+
+  /** A refusal for a full disk may be for another node's, so it counts as mere waiting. */
+  private Kind kindOf(Receipt.Refused blocker) {
+    if (blocker.refusal() != Refusal.CLOCK_UNTRUSTED) {
+      return losses.blocker().isPresent() ? Kind.LOSS_UNFINISHED : Kind.CATCHING_UP;
+    } else if (checkedClock.jumpMicros() != 0) {
+      return Kind.CLOCKS_JUMPED;
+    }
+    return checkedClock.awaitsPeers() ? Kind.CLOCK_UNCHECKED : Kind.CLOCK_WRONG;
+  }
+
+  private void addTroubles(List<Symptom> reasons) {
+    Trouble impairment = failureDetector.impairment(host.self());
+    if (store.diskFull()) {
+      reasons.add(Kind.DISK_FULL.of(Trouble.DISK_FULL.description() + "."));
+    } else if (impairment != Trouble.NONE) {
+      Kind kind = impairment == Trouble.SLUGGISH ? Kind.SLUGGISH : Kind.IMPAIRED;
+      reasons.add(
+          0,
+          kind.of(impairment.description() + ", or was until lately, so other nodes do its work."));
+    }
+    if (store.isStalled()) {
+      reasons.add(Kind.DISK_HUNG.of("Its own disk has stopped finishing writes."));
+    }
+  }
+
+  private void addLanes(List<Symptom> reasons) {
+    Kind notBegun = identity.sawFounding() ? Kind.FOUNDING : Kind.CATCHING_UP;
+    lanes.blockerToFounding().map(notBegun::of).ifPresent(reasons::add);
+    for (UnavailableEntries entries : store.unavailableEntries()) {
+      String text = entries.describe(host.layout().cluster());
+      reasons.add(Kind.ENTRIES_UNAVAILABLE.of(text, List.of(entries.lane())));
+    }
+    List<String> behind = new ArrayList<>();
+    for (Lane lane : begunLanes()) {
+      String name = name(lane.id());
+      if (lane.rolledBackToMicros().isPresent()) {
+        String text = name + "'s lane has gone back, and lacks entries that it had committed.";
+        reasons.add(Kind.LANE_GONE_BACK.of(text, List.of(lane.id())));
+      } else if (lane.stranded()) {
+        String text = name + "'s lane has lost most of its disks, or they are not current.";
+        reasons.add(Kind.LANE_STRANDED.of(text, List.of(lane.id())));
+      } else if (!lane.caughtUp() && !isMoving(lane)) {
+        behind.add(name);
+      }
+    }
+    if (!behind.isEmpty()) {
+      reasons.add(
+          Kind.CATCHING_UP.of(
+              "It is catching up, or waits to hear from the other holders, in the lanes of %s."
+                  .formatted(String.join(", ", behind))));
+    }
   }
 
   /** What this node lacks of all that the newest layout gives it. */

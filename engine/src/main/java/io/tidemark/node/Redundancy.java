@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,6 +37,7 @@ public final class Redundancy {
   private final List<String> stalls = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
   private final SortedMap<Integer, List<String>> singlePoints = new TreeMap<>();
+  private final Set<Integer> awaited = new TreeSet<>();
   private Survival survival = Survival.ANYTHING;
 
   public Redundancy(Layout layout, Collection<PeerStatus> peerStatuses) {
@@ -74,6 +76,11 @@ public final class Redundancy {
   /** Why finals stand still already, in words; empty if nothing here stops them. */
   public List<String> stalls() {
     return stalls;
+  }
+
+  /** The holders that do not vote in some lane which has no majority without them. */
+  public Set<Integer> awaited() {
+    return awaited;
   }
 
   /** What an operator should know before restarting a node, in words. */
@@ -117,6 +124,9 @@ public final class Redundancy {
                       ? ""
                       : " Those on %s do not vote yet: they are catching up, or wait for their disks or to hear from the other holders."
                           .formatted(names(waiting, " and "))));
+    }
+    if (voters.size() < majorityOf(holders.size())) {
+      holders.stream().filter(node -> !voters.contains(node)).forEach(awaited::add);
     }
     judge(
         voters,
@@ -209,7 +219,7 @@ public final class Redundancy {
    * Holders may disagree for a moment, and a former one for longer, so the best-supported set
    * counts.
    */
-  private List<Integer> holders(int lane) {
+  public List<Integer> holders(int lane) {
     Map<Integer, ReplicaStatus.HeldLane> copies = copiesByLane.getOrDefault(lane, Map.of());
     ToLongFunction<List<Integer>> support =
         holders ->

@@ -7,13 +7,15 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What one node holds and computes, and what it still lacks.
  *
  * @param partitions those whose finals it gives now; none while its disk hangs
- * @param notReady why it is not ready, in words; empty if it is
+ * @param symptoms why it is not ready, and in a survey also what else it finds wrong
  * @param missing the history that it should hold and does not, in words
  * @param hasItsData false if its disk came back empty or unreadable, and has not been filled again
  */
@@ -21,7 +23,7 @@ public record ReplicaStatus(
     int layoutVersion,
     List<HeldLane> lanes,
     List<Integer> partitions,
-    List<String> notReady,
+    List<Symptom> symptoms,
     List<String> missing,
     boolean hasItsData,
     Holdings holdings) {
@@ -78,8 +80,17 @@ public record ReplicaStatus(
     return holdings.lanes().stream().filter(copy -> copy.committed() > 0).toList();
   }
 
+  public boolean has(Symptom.Kind kind) {
+    return symptoms.stream().anyMatch(symptom -> symptom.kind() == kind);
+  }
+
+  /** Why it is not ready, in words; empty if it is. */
+  public List<String> notReady() {
+    return symptoms.stream().filter(one -> one.kind().makesUnready()).map(Symptom::text).toList();
+  }
+
   public boolean ready() {
-    return notReady.isEmpty();
+    return notReady().isEmpty();
   }
 
   /** Whether it is ready, and also has all the history that it should hold. */
@@ -91,7 +102,7 @@ public record ReplicaStatus(
     out.varint(layoutVersion)
         .list(lanes, (to, copy) -> copy.writeTo(to))
         .list(partitions, (to, partition) -> to.varint(partition))
-        .list(truncated(notReady), WireWriter::string)
+        .list(someOfEachKind(), (to, symptom) -> symptom.writeTo(to))
         .list(truncated(missing), WireWriter::string)
         .bool(hasItsData);
     return holdings.writeTo(out);
@@ -102,10 +113,21 @@ public record ReplicaStatus(
         in.natural(),
         in.list(HeldLane::read),
         in.list(WireReader::natural),
-        in.list(WireReader::string),
+        in.list(Symptom::read),
         in.list(WireReader::string),
         in.bool(),
         Holdings.read(in));
+  }
+
+  private List<Symptom> someOfEachKind() {
+    Map<List<Object>, Integer> counts = new HashMap<>();
+    List<Symptom> some = new ArrayList<>();
+    for (Symptom one : symptoms) {
+      if (counts.merge(List.of(one.kind(), one.subject()), 1, Integer::sum) <= MAX_REASONS_SENT) {
+        some.add(one);
+      }
+    }
+    return some;
   }
 
   private static List<String> truncated(List<String> reasons) {

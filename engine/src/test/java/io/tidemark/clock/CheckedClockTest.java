@@ -117,7 +117,7 @@ class CheckedClockTest {
     world.runFor(30 * SECOND);
     assertAllFollowMonotonicTime();
     assertThat(clocks[0].jumpMicros()).isBetween(YEAR - SECOND, YEAR + SECOND);
-    assertThat(clocks[5].distrustReason()).contains("clock accept");
+    assertThat(clocks[5].distrustReason()).contains("Most clocks have jumped");
 
     world.machines().forEach(machine -> machine.clock().reset());
     world.runFor(5 * SECOND);
@@ -453,7 +453,7 @@ class CheckedClockTest {
     world.runFor(20 * SECOND);
     assertThat(clocks[5].trusted()).isNull();
     assertThat(clocks[5].distrustReason())
-        .contains("The clocks of virginia-0, us-west-0, london-0 do not", "mend the clocks");
+        .contains("The clocks of virginia-0, us-west-0, london-0 do not confirm it");
 
     world.machine(0).clock().reset();
     world.runFor(2 * SECOND);
@@ -467,7 +467,7 @@ class CheckedClockTest {
     world.runFor(60 * SECOND);
     assertThat(clocks[0].trusted()).isNull();
     assertThat(clocks[0].distrustReason())
-        .contains(world.layout().cluster().name(5), "members remove --gone");
+        .contains(world.layout().cluster().name(5), "There is no answer from");
 
     declareGone(3, 4, 5);
     assertThat(Arrays.copyOf(clocks, 3)).allMatch(clock -> clock.trusted() != null);

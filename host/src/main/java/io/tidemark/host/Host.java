@@ -24,6 +24,11 @@ public interface Host {
     return "--url URL";
   }
 
+  /** Call it on the loop. */
+  default LinkHealth linkHealth() {
+    return LinkHealth.UNKNOWN;
+  }
+
   /** Where all but the owner's computing runs, and where messages arrive. */
   Loop loop();
 

@@ -33,6 +33,11 @@ public record HostWithNetwork(Host real, Network network) implements Host {
   }
 
   @Override
+  public LinkHealth linkHealth() {
+    return real.linkHealth();
+  }
+
+  @Override
   public String commandOptions() {
     return real.commandOptions();
   }

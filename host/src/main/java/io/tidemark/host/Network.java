@@ -31,6 +31,11 @@ public interface Network {
    */
   default void expedite(int to) {}
 
+  /** For {@link Host#linkHealth}. Only the transport itself knows any. */
+  default LinkHealth health() {
+    return LinkHealth.UNKNOWN;
+  }
+
   /** How much of what was sent to a node has not left yet; 0 if the network cannot tell. */
   default long backlogBytes(int to) {
     return 0;

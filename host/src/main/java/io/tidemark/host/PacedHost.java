@@ -64,6 +64,11 @@ public record PacedHost(Host real, Loop loop) implements Host {
   }
 
   @Override
+  public LinkHealth linkHealth() {
+    return real.linkHealth();
+  }
+
+  @Override
   public String commandOptions() {
     return real.commandOptions();
   }

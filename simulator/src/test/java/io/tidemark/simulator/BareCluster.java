@@ -9,8 +9,13 @@ import io.tidemark.cluster.Member;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
+import io.tidemark.diagnosis.Commands;
+import io.tidemark.diagnosis.Diagnosis;
+import io.tidemark.host.Host;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
+import io.tidemark.node.PeerStatus;
+import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,14 +45,23 @@ final class BareCluster {
       members.add(new Member("node-" + members.size(), region));
     }
     world = new World(1, new Cluster(members, Regions.STANDARD, settings));
-    world.boot(
-        host -> {
-          Node node = Node.open(host);
-          nodes.put(host.self(), node);
-          return node::receive;
-        });
+    world.boot(program());
     awaitWhole();
     world.runFor(12 * SECOND);
+  }
+
+  /** Nodes with empty disks, which wait for a cluster to be founded. */
+  BareCluster(Cluster unfounded) {
+    world = new World(1, unfounded);
+    world.bootEmpty(program());
+  }
+
+  private NodeProgram program() {
+    return host -> {
+      Node node = Node.open(host);
+      nodes.put(host.self(), node);
+      return node::receive;
+    };
   }
 
   static MemberChange join(int... regions) {
@@ -116,6 +130,20 @@ final class BareCluster {
       world.machine(node).disk().wipe();
       world.machine(node).start();
     }
+  }
+
+  Diagnosis diagnose(int asked) {
+    return diagnose(world, asked, node(asked), Set.of());
+  }
+
+  /** What {@code status} shows at that node. */
+  static Diagnosis diagnose(World world, int asked, Node node, Set<Integer> reached) {
+    List<List<PeerStatus>> surveys = new ArrayList<>();
+    Host host = world.machine(asked).host();
+    host.loop().execute(() -> node.survey(surveys::add));
+    assertThat(world.runUntil(() -> !surveys.isEmpty(), 2 * SECOND)).isTrue();
+    var commands = new Commands("--url URL", other -> "URL-" + other);
+    return Diagnosis.of(host.layout(), asked, surveys.get(0), reached, commands);
   }
 
   boolean finalsFlow() {

@@ -142,7 +142,7 @@ class CopiedFoldersTest {
 
     assertThat(adopt(0, code)).get().asString().contains("not only moved");
     assertWaitsAcrossRestarts(0, "old copy");
-    assertThat(status(0).notReady()).noneMatch(why -> why.contains("adopt"));
+    assertThat(cluster.diagnose(0).toString()).doesNotContain("adopt");
   }
 
   @ParameterizedTest
@@ -306,7 +306,7 @@ class CopiedFoldersTest {
     restartAll();
     world.runFor(15 * SECOND);
     assertThat(cluster.running()).allMatch(any -> status(any).frontier() < since);
-    assertThat(status(node).notReady()).anyMatch(why -> why.contains(words));
+    assertThat(cluster.diagnose(node).toString()).contains(words);
   }
 
   private void assertFinalsFlow() {

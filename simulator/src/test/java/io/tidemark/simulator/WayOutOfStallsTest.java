@@ -51,7 +51,8 @@ class WayOutOfStallsTest {
     }
     cutPower();
     assertStalls();
-    assertThat(String.join(" ", nodes[0].status().notReady())).contains("members remove --gone");
+    assertThat(BareCluster.diagnose(world, 0, nodes[0], Set.of()).toString())
+        .contains("members remove --gone");
 
     declareGoneUntilFinalsFlow(gone);
     if (powerCutBeforeRemoval) {

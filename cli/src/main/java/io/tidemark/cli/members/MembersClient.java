@@ -1,23 +1,31 @@
 package io.tidemark.cli.members;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.transport.DialFailures;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +55,7 @@ public final class MembersClient {
   private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(30);
 
   /** So many nodes are asked, at most, in the hope of one that is not cut off from the rest. */
-  private static final int MAX_NODES_ASKED = 4;
+  private static final int MAX_NODES_ASKED = 8;
 
   private final List<String> urls;
   private final @Nullable String token;
@@ -77,24 +85,104 @@ public final class MembersClient {
     try {
       return poll();
     } catch (Unavailable e) {
-      throw new SetupException("No node could answer. Is the cluster running? " + e.getMessage());
+      throw noNodeAnswers(e.getMessage());
     }
   }
 
   /** The same, but it fails by {@link Unavailable}, as when all engines restart at once. */
   MembersResponse poll() {
-    MembersResponse best = null;
-    for (int opinions = 0; opinions < MAX_NODES_ASKED; opinions++, moveOn()) {
-      var seen =
-          new MembersResponse(
-              anyNode(url -> request(url, "/v1/members").timeout(READ_TIMEOUT), true));
-      seen.urls().stream().filter(url -> !urls.contains(url)).forEach(urls::add);
-      best = best == null || seen.answering().size() > best.answering().size() ? seen : best;
-      if (2 * seen.answering().size() > seen.urls().size()) {
-        break;
+    var seen =
+        new MembersResponse(
+            anyNode(url -> request(url, "/v1/members").timeout(READ_TIMEOUT), true));
+    learnAddresses(seen);
+    return 2 * seen.answering().size() > seen.urls().size() ? seen : secondOpinion(seen);
+  }
+
+  /** A token that was given for TLS is sent nowhere without it. */
+  private void learnAddresses(MembersResponse seen) {
+    boolean secure = urls.get(current).startsWith("https:");
+    seen.urls().stream()
+        .filter(url -> !urls.contains(url) && (!secure || url.startsWith("https:")))
+        .forEach(urls::add);
+  }
+
+  /** Asks some of the nodes that the first could not hear, and tells them that its side runs. */
+  private MembersResponse secondOpinion(MembersResponse first) {
+    List<String> answering = first.answering();
+    List<String> silent =
+        first.urls().stream()
+            .filter(url -> urls.contains(url) && !answering.contains(url))
+            .toList();
+    String path =
+        first.nodes().stream()
+            .filter(node -> node.get("answered").asBoolean())
+            .map(node -> "reached=" + URLEncoder.encode(node.get("name").asText(), UTF_8))
+            .collect(Collectors.joining("&", "/v1/members?", ""));
+    Map<String, CompletableFuture<HttpResponse<String>>> calls = new LinkedHashMap<>();
+    int asked = Math.min(MAX_NODES_ASKED, silent.size());
+    for (int i = 0; i < asked; i++) {
+      calls.computeIfAbsent(silent.get(i * silent.size() / asked), url -> get(url, path));
+    }
+    MembersResponse best = first;
+    for (var call : calls.entrySet()) {
+      HttpResponse<String> response = call.getValue().exceptionally(failure -> null).join();
+      if (response != null && response.statusCode() == 200) {
+        var seen = new MembersResponse(bodyOf(response));
+        learnAddresses(seen);
+        if (seen.answering().size() >= best.answering().size()) {
+          best = seen;
+          current = urls.indexOf(call.getKey());
+        }
       }
     }
-    return requireNonNull(best);
+    return best;
+  }
+
+  /**
+   * Turns to a node that is up, the first if it is prompt. One after another, the dead machines of
+   * a region would take minutes, so it tries more at a time in each round.
+   */
+  public MembersClient atFirstToAnswer() {
+    var winner = new CompletableFuture<Integer>();
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    while (!winner.isDone() && calls.size() < urls.size()) {
+      for (int end = Math.min(urls.size(), 8 * calls.size() + 1); calls.size() < end; ) {
+        int index = calls.size();
+        calls.add(get(urls.get(index), "/healthz").thenRun(() -> winner.complete(index)));
+      }
+      var allEnded = CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
+      var round = CompletableFuture.anyOf(winner, allEnded).exceptionally(failure -> failure);
+      (calls.size() < urls.size() ? round.completeOnTimeout(0, 1, TimeUnit.SECONDS) : round).join();
+    }
+    if (!winner.isDone()) {
+      Throwable failure = calls.get(0).handle((none, thrown) -> thrown).join();
+      throw noNodeAnswers(describe(urls.get(0), requireNonNullElse(failure.getCause(), failure)));
+    }
+    current = winner.join();
+    return this;
+  }
+
+  private CompletableFuture<HttpResponse<String>> get(String url, String path) {
+    return http.sendAsync(
+        request(url, path).timeout(READ_TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static SetupException noNodeAnswers(@Nullable String trouble) {
+    return new SetupException("No node could answer. Is the cluster running? " + trouble);
+  }
+
+  /** A node whose certificate is refused can't be asked for its diagnosis. */
+  private static String describe(String url, Throwable failure) {
+    return switch (DialFailures.classify(failure)) {
+      case ITS_CERTIFICATE_EXPIRED ->
+          url
+              + " runs, but its certificate has expired. Ask another node, or see 'tidemark init --help' for --renew.";
+      case ITS_CERTIFICATE_REFUSED ->
+          url
+              + " runs, but its certificate does not fit --ca, or that host name: "
+              + failure.getMessage();
+      default -> url + ": " + failure;
+    };
   }
 
   /** The cluster's frontier, as the node that is asked knows it; 0 if it knows none. */
@@ -107,7 +195,7 @@ public final class MembersClient {
     return new MembersClient(url, token, http);
   }
 
-  JsonNode status() {
+  public JsonNode status() {
     return anyNode(url -> request(url, "/v1/status").timeout(READ_TIMEOUT), true);
   }
 
@@ -170,7 +258,7 @@ public final class MembersClient {
         }
         firstTrouble = firstTrouble != null ? firstTrouble : url + ": " + e.getMessage();
       } catch (IOException e) {
-        firstTrouble = firstTrouble != null ? firstTrouble : url + ": " + e;
+        firstTrouble = firstTrouble != null ? firstTrouble : describe(url, e);
       } catch (InterruptedException e) {
         throw RetryLoop.interrupted();
       }

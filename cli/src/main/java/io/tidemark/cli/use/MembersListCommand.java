@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
         "Shows each node's state, the copies that are missing, the work under way, and which single failure would now stall finals.",
     footer = {"%nExample:", "  tidemark members list --dir /tmp/six"})
 final class MembersListCommand implements Runnable {
-  private static final int MAX_LINES = 20;
+  private static final int MAX_LINES = 5;
 
   @Mixin private ClusterOptions options;
 
@@ -24,7 +24,7 @@ final class MembersListCommand implements Runnable {
 
   @Override
   public void run() {
-    MembersResponse members = MembersCommand.connect(options).list();
+    MembersResponse members = MembersCommand.connect(options).atFirstToAnswer().list();
     PrintWriter out = options.out();
     if (options.json) {
       out.println(members.json());
@@ -45,6 +45,7 @@ final class MembersListCommand implements Runnable {
             node.get("http").asText());
       }
       printFindings(members);
+      DiagnosisText.print(members.json().path("diagnosis"), options);
     }
     out.flush();
   }
@@ -57,7 +58,6 @@ final class MembersListCommand implements Runnable {
             "%nThe cluster now survives %s. Keys are computed in %s.%n",
             TextFormats.survival(json), TextFormats.ownerRegions(json));
     section("Removed:", members.removed(), null);
-    section("Finals are stalled:", members.stalls(), null);
     section(
         "Missing copies:",
         MembersResponse.texts(json.get("missing_copies")),

@@ -2,63 +2,77 @@ package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.server.runtime.SetupException;
+import io.tidemark.cli.members.MembersClient;
+import io.tidemark.cli.members.MembersResponse;
 import io.tidemark.time.Micros;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    description = "Shows up to when results are final, who is waited for, and how each node is.",
+    description = "Shows up to when results are final, what is wrong and why, and what to do next.",
     footer = {
       "%nExamples:",
       "  tidemark status --dir /tmp/six",
       "  tidemark status --url https://10.0.0.7:7400 --ca tls/ca.pem --json",
-      "%nExits with 0 if every node is ready; 3 if not; " + ExitCodes.USUAL
+      "%nExits with 0 if every node is ready, or spared as sluggish; 3 if not; " + ExitCodes.USUAL
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final String ROW = "%-16s %-16s %-28s %11s %10s  %s%n";
   private static final int MAX_LISTED = 24;
-  private static final int MAX_ASKED_WHY = 6;
+  private static final int MAX_NAMED = 5;
 
   @Mixin private ClusterOptions options;
 
-  @Option(names = "--all", description = "Lists the healthy nodes of a large cluster too.")
+  @Option(names = "--all", description = "Lists every node of a large cluster too.")
   private boolean all;
 
   @Override
-  public Integer call() throws IOException {
-    NodeHttp node = options.connect();
-    JsonNode nodes = node.get("/v1/cluster").get("nodes");
-    ObjectNode status = (ObjectNode) node.get("/v1/status");
-    long ready = nodes.valueStream().filter(StatusCommand::isReady).count();
+  public Integer call() {
+    MembersClient client = MembersCommand.connect(options).atFirstToAnswer();
+    ObjectNode status = (ObjectNode) client.status();
+    JsonNode members = client.list().json();
+    JsonNode nodes = members.get("nodes");
+    JsonNode diagnosis = members.path("diagnosis");
     if (options.json) {
+      status.set("diagnosis", diagnosis);
       options.out().println(status.<JsonNode>set("nodes", nodes));
     } else {
       printProgress(status, options.out());
+      long ready = nodes.valueStream().filter(StatusCommand::isReady).count();
       options.out().printf("Nodes        %s of %s ready%n", ready, nodes.size());
-      printNodes(
-          nodes
-              .valueStream()
-              .filter(n -> all || nodes.size() <= MAX_LISTED || !isReady(n))
-              .toList());
-      printReasons(node, status, nodes);
+      printNodes(worthListing(nodes, diagnosis));
+      DiagnosisText.print(diagnosis, options);
     }
-    return ready == nodes.size() ? ExitCodes.OK : ExitCodes.NO;
+    return nodes.valueStream().allMatch(node -> isReady(node) || isSpared(node))
+        ? ExitCodes.OK
+        : ExitCodes.NO;
+  }
+
+  /** Of a large cluster, only a few of the nodes where some cause lies. */
+  private List<JsonNode> worthListing(JsonNode nodes, JsonNode diagnosis) {
+    if (all || nodes.size() <= MAX_LISTED) {
+      return nodes.valueStream().toList();
+    }
+    List<JsonNode> names =
+        diagnosis
+            .path("incidents")
+            .valueStream()
+            .flatMap(incident -> incident.get("nodes").valueStream().limit(MAX_NAMED))
+            .toList();
+    return nodes.valueStream().filter(node -> names.contains(node.get("name"))).toList();
   }
 
   private static void printProgress(JsonNode status, PrintWriter out) {
     JsonNode frontier = status.get("frontier");
     out.printf(
         "Final up to  %s, as seen from %s%n",
-        frontier.isNull() ? "nothing yet" : TextFormats.instant(frontier.asLong()),
+        frontier.isNull() ? "a time that is not known yet" : TextFormats.instant(frontier.asLong()),
         status.get("node").asText());
     if (!frontier.isNull() && !status.get("now").isNull()) {
       out.printf(
@@ -67,14 +81,7 @@ public final class StatusCommand implements Callable<Integer> {
     for (JsonNode span : status.path("incomplete")) {
       out.printf("Incomplete   %s%n", TextFormats.incompleteSpan(span));
     }
-    long jump = status.path("clock_jump").asLong();
-    if (jump != 0) {
-      out.printf(
-          "Clocks       most have jumped %s; see 'tidemark clock accept --help'%n",
-          ClockCommand.describe(jump));
-    }
-    List<String> names = waitedFor(status);
-    out.printf("Waiting for  %s%n", names.isEmpty() ? "nobody" : String.join(", ", names));
+    out.printf("Waiting for  %s%n", waitedFor(status));
     out.printf("Survives     %s%n", TextFormats.survival(status));
     out.printf("Owners in    %s%n", TextFormats.ownerRegions(status));
     List<String> small =
@@ -102,48 +109,16 @@ public final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  /** Only a node itself knows why it is not ready, and which holds keep its frontier back. */
-  private void printReasons(NodeHttp cluster, JsonNode status, JsonNode nodes) {
-    List<String> waitedFor = waitedFor(status);
-    List<String> reasons =
-        nodes
-            .valueStream()
-            .filter(node -> node.get("answered").asBoolean())
-            .filter(node -> !isReady(node) || waitedFor.contains(node.get("name").asText()))
-            .limit(MAX_ASKED_WHY)
-            .flatMap(
-                node ->
-                    reasonsOf(cluster.only(node.get("http").asText()))
-                        .map(why -> node.get("name").asText() + ": " + why))
-            .toList();
-    if (!reasons.isEmpty()) {
-      options.out().println();
-      reasons.forEach(options.out()::println);
+  private static String waitedFor(JsonNode status) {
+    List<String> names = MembersResponse.texts(status.get("held_back_by"));
+    if (names.size() > MAX_NAMED) {
+      return names.size() + " lanes";
     }
+    return names.isEmpty() ? "nobody" : "the lanes of " + String.join(", ", names);
   }
 
-  private static Stream<String> reasonsOf(NodeHttp node) {
-    try {
-      JsonNode status = node.get("/v1/status");
-      return Stream.concat(
-          status.get("not_ready").valueStream().map(JsonNode::asText),
-          status
-              .get("holds")
-              .propertyStream()
-              .map(
-                  hold ->
-                      "The hold '%s' keeps its frontier at %s. The token '%s' placed it."
-                          .formatted(
-                              hold.getKey(),
-                              TextFormats.instant(hold.getValue().asLong()),
-                              status.path("holds_placed_by").path(hold.getKey()).asText())));
-    } catch (IOException | SetupException e) {
-      return Stream.of("It can't be reached from here, to ask why.");
-    }
-  }
-
-  private static List<String> waitedFor(JsonNode status) {
-    return status.get("held_back_by").valueStream().map(JsonNode::asText).toList();
+  private static boolean isSpared(JsonNode node) {
+    return node.path("spared").asBoolean();
   }
 
   private static boolean isReady(JsonNode node) {
@@ -156,7 +131,7 @@ public final class StatusCommand implements Callable<Integer> {
     } else if (!node.at("/clock/trusted").asBoolean()) {
       return "clock untrusted";
     }
-    return isReady(node) ? "ready" : "not ready";
+    return isReady(node) ? "ready" : isSpared(node) ? "spared" : "not ready";
   }
 
   private static String describeClock(JsonNode clock) {

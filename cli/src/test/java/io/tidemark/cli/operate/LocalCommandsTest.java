@@ -80,10 +80,14 @@ class LocalCommandsTest {
     for (int node = 0; node < 3; node++) {
       succeed("fault", "--dir", dir, "clock", local.cluster().name(node), "--jump-ms", 3_600_000);
     }
-    until(() -> tidemark("status", "--dir", dir).out().contains("most have jumped"));
+    until(() -> tidemark("status", "--dir", dir).out().contains("tidemark clock accept --url"));
     until(
         () ->
-            calls.send(local.address(2), "s", 0).path("detail").asText().contains("clock accept"));
+            calls
+                .send(local.address(2), "s", 0)
+                .path("detail")
+                .asText()
+                .contains("clocks have jumped"));
 
     assertThat(tidemark("clock", "accept", "--dir", dir).out()).contains("Accepted a jump of 3,");
     calls.awaitReady(local.address(2));

@@ -15,8 +15,9 @@ import java.util.stream.Stream;
  * Each lane catches up by itself where most of its holders are current, and waits otherwise.
  */
 public final class CopiedFolder {
-  /** A node names this only while one of its lanes has too few current holders to go on. */
-  public static final String RESTORE_COMMAND = "tidemark restore --accept-loss";
+  /** A node says this only while one of its lanes has too few current holders to go on. */
+  public static final String TOO_MANY_COPIES =
+      "have copies or have lost their disks, so finals wait";
 
   public enum State {
     /** The node last wrote this folder, or has caught up since. */
@@ -31,12 +32,10 @@ public final class CopiedFolder {
 
   private final FolderGuard guard;
   private final Collection<FencedLane> lanes;
-  private final Host host;
   private final OneTimeCode code;
 
   /** {@code lanes} is a view, which gains lanes as they are opened. */
   CopiedFolder(Host host, FolderGuard guard, Collection<FencedLane> lanes) {
-    this.host = host;
     code = new OneTimeCode(host);
     this.guard = guard;
     this.lanes = lanes;
@@ -57,7 +56,7 @@ public final class CopiedFolder {
     return state() == State.COPY ? Optional.of(code.text()) : Optional.empty();
   }
 
-  /** In words for an operator, with the next command if one is needed. Empty if it is current. */
+  /** In words for an operator. Empty if it is current. */
   public Optional<String> describe() {
     if (state() == State.CURRENT) {
       return Optional.empty();
@@ -66,20 +65,14 @@ public final class CopiedFolder {
     if (state() == State.CATCHING_UP) {
       return Optional.of(found + "It is catching up by itself.");
     }
-    String ifMoved =
-        state() == State.COPY
-            ? " If it was only moved, run '%s %s', and add the names of other nodes that were moved."
-                .formatted(code.command("adopt"), host.layout().cluster().name(host.self()))
-            : "";
-    Optional<FencedLane> stranded = waiting().filter(FencedLane::stranded).findFirst();
-    if (stranded.isEmpty()) {
-      return Optional.of(
-          found + "It catches up once it has heard the other holders of its lanes." + ifMoved);
-    }
     return Optional.of(
-        "%sMost holders of %s's lane have copies or have lost their disks, so finals wait.%s If they are backups, and nothing newer is left, run '%s %s'."
-            .formatted(
-                found, stranded.get().name(), ifMoved, RESTORE_COMMAND, host.commandOptions()));
+        found
+            + waiting()
+                .filter(FencedLane::stranded)
+                .findFirst()
+                .map(
+                    lane -> "Most holders of %s's lane %s.".formatted(lane.name(), TOO_MANY_COPIES))
+                .orElse("It catches up once it has heard the other holders of its lanes."));
   }
 
   /**

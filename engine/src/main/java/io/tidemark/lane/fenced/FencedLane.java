@@ -648,7 +648,7 @@ final class FencedLane implements Lane {
       warnAtMicros = clock.nowMicros() + Timing.GIVE_UP_MICROS;
       LOG.error(
           holders.isRolledBack()
-              ? "Lane {} has gone back, and lacks entries that it had committed. It stays stopped, so finals wait. See 'tidemark members remove --help'."
+              ? "Lane {} has gone back, and lacks entries that it had committed. It stays stopped, so finals wait. 'tidemark status' says what to do."
               : "Lane {} has lost most of its disks, or they are copies. It stays stopped, so finals wait. 'tidemark status' says what to do.",
           name());
     }

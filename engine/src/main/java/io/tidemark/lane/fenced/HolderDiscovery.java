@@ -115,7 +115,7 @@ final class HolderDiscovery {
     return names.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "Its lane begins only once every node has said that it knows of no earlier one. Start %s, or see 'tidemark members remove --help'."
+            "Its lane begins only once every node has said that it knows of no earlier one. Start %s."
                 .formatted(String.join(", ", names)));
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ForwardingNetwork;
 import io.tidemark.host.Host;
+import io.tidemark.host.LinkHealth;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Network;
 import io.tidemark.host.ObjectStore;
@@ -40,6 +41,7 @@ final class ServerHost implements Host {
   private final ProcessContext shared;
   private final int self;
   private final String commandOptions;
+  private final Network transport;
   private final NettyLoop loop;
   private final Map<Integer, NettyLoop> ownerLoops = new ConcurrentHashMap<>();
   private final ForwardingNetwork network;
@@ -75,6 +77,7 @@ final class ServerHost implements Host {
             + setup.addresses().client(self).url(security != null)
             + (security == null ? "" : " --ca " + security.authority());
 
+    this.transport = transport;
     counters = setup.counters();
     // What a stopped engine had under way fails, since it has lost its disk.
     halt =
@@ -133,6 +136,11 @@ final class ServerHost implements Host {
   @Override
   public ForwardingNetwork network() {
     return network;
+  }
+
+  @Override
+  public LinkHealth linkHealth() {
+    return transport.health();
   }
 
   @Override

@@ -42,10 +42,10 @@ final class ReadinessWait {
       if (waiting.size() == nodes.size()) {
         local.foundIfAllWait();
       }
-      if (waiting.values().stream().anyMatch(why -> why.contains(CopiedFolder.RESTORE_COMMAND))) {
+      if (waiting.values().stream().anyMatch(why -> why.contains(CopiedFolder.TOO_MANY_COPIES))) {
         throw new OperatorNeededException(
-            "Too many data folders are copies, so the nodes wait. If they were only moved: ./tidemark adopt --dir %1$s NODE... If they are backups: ./%2$s --dir %1$s"
-                .formatted(local.dir(), CopiedFolder.RESTORE_COMMAND));
+            "Too many data folders are copies, so the nodes wait. If they were only moved: ./tidemark adopt --dir %1$s NODE... If they are backups: ./tidemark restore --accept-loss --dir %1$s"
+                .formatted(local.dir()));
       }
       if (System.nanoTime() > deadline) {
         int node = waiting.keySet().iterator().next();

@@ -98,7 +98,13 @@ final class Dialer {
         .addListener(
             attempt -> {
               if (!attempt.isSuccess()) {
-                setup.loop().execute(() -> network.link(peer).dialFailed());
+                setup
+                    .loop()
+                    .execute(
+                        () -> {
+                          network.dialFailures().notConnected(peer, attempt.cause());
+                          network.link(peer).dialFailed();
+                        });
               }
             });
   }

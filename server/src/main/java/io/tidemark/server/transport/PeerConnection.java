@@ -56,6 +56,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private @Nullable PeerHello theirs;
 
   private boolean hangingUp;
+  private @Nullable Throwable failure;
 
   /** The peer has turned this process away, and only its last messages are to come. */
   private boolean turnedAway;
@@ -213,12 +214,14 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     if (link != null) {
       link.lost(this);
     } else if (dialed && original == null) {
+      network.dialFailures().notAdmitted(peer, failure);
       network.link(peer).dialFailed();
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    failure = failure == null ? cause : failure;
     network.failed(channel, cause);
     channel.close();
   }
@@ -279,6 +282,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     numberAtPeer = hello.connection();
     frames.raiseLimit(Network.MAX_MESSAGE_BYTES);
     link = network.link(peer);
+    network.dialFailures().forget(peer);
     link.established(this);
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
+import io.tidemark.host.LinkHealth;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Network;
 import io.tidemark.host.SavedIdentity;
@@ -53,6 +54,7 @@ public final class PeerNetwork implements Network {
   private final Impairments impairments;
   private final DelayLine delayLine;
   private final Dialer dialer;
+  private final DialFailures dialFailures;
   private final PeerHandshake handshake;
   private Receiver receiver = (from, message) -> {};
   private IntConsumer onConnectionLost = peer -> {};
@@ -75,6 +77,7 @@ public final class PeerNetwork implements Network {
     setup.layout().onChange(this::dropRemovedPeers);
     impairments = new Impairments(setup);
     delayLine = new DelayLine(loop);
+    dialFailures = new DialFailures(loop);
     dialer = new Dialer(this, setup);
     handshake = new PeerHandshake(this, setup);
   }
@@ -191,6 +194,21 @@ public final class PeerNetwork implements Network {
   @Override
   public long backlogBytes(int to) {
     return to == setup.self() ? 0 : link(to).backlogBytes();
+  }
+
+  @Override
+  public LinkHealth health() {
+    long leftMicros =
+        setup
+            .tls()
+            .expiry()
+            .map(end -> (end.toEpochMilli() - System.currentTimeMillis()) * Micros.MILLI)
+            .orElse(Micros.NEVER);
+    return new LinkHealth(leftMicros, dialFailures.recent());
+  }
+
+  DialFailures dialFailures() {
+    return dialFailures;
   }
 
   int self() {

@@ -196,6 +196,25 @@ class MetricsTest {
     }
   }
 
+  @Test
+  void aViewThatStaysBehindRaisesAnAlertAndARollingRestartDoesNot(@TempDir Path dir)
+      throws Exception {
+    assertRulesPass(
+        dir,
+        """
+          - interval: 1m
+            input_series:
+              - {series: 'tidemark_view_lag_seconds{view="slow",instance="0"}', values: 0+20x10}
+              - {series: 'tidemark_view_lag_seconds{view="well",instance="0"}', values: 600 400 200 99 0x6}
+              - {series: 'tidemark_view_lag_seconds{view="well",instance="1"}', values: 0x3 600 400 200 99 0x2}
+              - {series: 'tidemark_view_lag_seconds{view="well",instance="2"}', values: 0x7 600 400 200}
+            promql_expr_test:
+              - expr: count by (view) (ALERTS{alertname="TidemarkViewBehind", alertstate="firing"})
+                eval_time: 9m
+                exp_samples: [{labels: '{view="slow"}', value: 1}]
+        """);
+  }
+
   private static String metricsOnceUpFor(int seconds, HttpTestClient node) {
     SharedClusters.await(
         () -> {
@@ -229,6 +248,8 @@ class MetricsTest {
                 .matcher(alerts)
                 .results()
                 .map(MatchResult::group)
+                // It needs a view, so ViewCallsTest looks for it.
+                .filter(name -> !name.equals("tidemark_view_lag_seconds"))
                 .toList());
   }
 

@@ -199,7 +199,9 @@ class PageTest {
     awaitText("#ready", "all 4 nodes ready");
     try {
       cluster.faults().cut(Set.of(3));
-      awaitText("#ready", "no answer from region frankfurt");
+      awaitText("#ready", "no answer from frankfurt-0");
+      awaitText("#diagnosis", "Start frankfurt-0");
+      awaitText("#diagnosis", "tidemark members remove --gone --url " + cluster.address(0));
       awaitText("#waiting", "with 1 down");
 
       cluster.faults().cut(Set.of(2, 3));

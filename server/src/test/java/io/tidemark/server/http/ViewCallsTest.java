@@ -35,6 +35,8 @@ class ViewCallsTest {
                 .get(VIEW + "/keys/idle/1?wait=60s&window_end=" + (since() + Micros.SECOND))
                 .json());
     assertThat(first.get("partial").asBoolean()).isTrue();
+    assertThat(node.get("/metrics").body() + other.get("/metrics").body())
+        .contains("tidemark_view_lag_seconds{view=\"spree\"}");
     long start = SavedEventsFixture.holdFreshWindow(node, "spree");
     long end = start + Micros.SECOND;
     ArrayNode events = HttpTestClient.JSON.createArrayNode();

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Lists, adds and removes nodes, and changes where copies go. Such a call returns once the change
@@ -50,10 +51,15 @@ public final class MemberCalls {
   }
 
   public CompletableFuture<HttpReply> list(HttpCall call) {
+    Set<Integer> reached =
+        call.all("reached").stream()
+            .map(engine.layout().cluster()::numberOf)
+            .collect(Collectors.toSet());
     return engine
         .survey()
         .thenApplyAsync(
-            seen -> HttpReply.json(new MembersReport(node, seen).toJson()), JsonExecutor.POOL);
+            seen -> HttpReply.json(new MembersReport(node, seen).toJson(reached)),
+            JsonExecutor.POOL);
   }
 
   public CompletableFuture<HttpReply> add(HttpCall call) {

@@ -7,9 +7,13 @@ import io.tidemark.cluster.Member;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Survival;
 import io.tidemark.cluster.Survive;
+import io.tidemark.diagnosis.Commands;
+import io.tidemark.diagnosis.Diagnosis;
+import io.tidemark.diagnosis.Incident;
 import io.tidemark.node.PeerStatus;
 import io.tidemark.node.Redundancy;
 import io.tidemark.node.ReplicaStatus;
+import io.tidemark.node.Symptom;
 import io.tidemark.server.http.call.Json;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.time.Stamp;
@@ -17,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +72,8 @@ final class MembersReport {
         .set("owner_regions", Json.tree(layout.ownerRegions()));
   }
 
-  ObjectNode toJson() {
+  /** {@code reached} are nodes that the caller knows to run. */
+  ObjectNode toJson(Set<Integer> reached) {
     ObjectNode json =
         Json.object()
             .put("seen_from", name(node.host().self()))
@@ -96,6 +102,31 @@ final class MembersReport {
         .forEach(
             (one, reasons) ->
                 points.addObject().put("node", name(one)).set("reasons", Json.tree(reasons)));
+    var commands = new Commands(node.host().commandOptions(), node::clientAddress);
+    return json.set(
+        "diagnosis",
+        toJson(Diagnosis.of(layout, node.host().self(), seen.values(), reached, commands)));
+  }
+
+  private ObjectNode toJson(Diagnosis diagnosis) {
+    ObjectNode json =
+        Json.object().put("summary", diagnosis.summary()).put("stalled", diagnosis.stalled());
+    ArrayNode incidents = json.putArray("incidents");
+    for (Incident incident : diagnosis.incidents()) {
+      ObjectNode row =
+          incidents
+              .addObject()
+              .put("code", incident.code())
+              .put("problem", incident.problem())
+              .put("cause", incident.cause())
+              .put("risk", incident.risk().label())
+              .put("data", incident.risk().text());
+      row.set("nodes", Json.tree(incident.nodes().stream().map(this::name).toList()));
+      ArrayNode steps = row.putArray("steps");
+      for (Incident.Step step : incident.steps()) {
+        steps.addObject().put("text", step.text()).put("command", step.command());
+      }
+    }
     return json;
   }
 
@@ -113,6 +144,7 @@ final class MembersReport {
       ReplicaStatus copies = peerStatus.copies();
       row.put("ready", copies.ready())
           .put("whole", copies.whole())
+          .put("spared", copies.has(Symptom.Kind.SLUGGISH))
           .put("has_data", copies.hasItsData())
           .put("version", copies.layoutVersion())
           .put("lanes", copies.lanes().stream().filter(ReplicaStatus.HeldLane::votes).count())

@@ -218,6 +218,10 @@ public final class Metrics {
         "1 if other nodes do this one's work, because it is in trouble and they are not.",
         s -> s.impaired().containsKey(s.node()) ? 1 : 0);
     gauge(
+        "spared",
+        "1 if this node is impaired only because it is sluggish, which is routine.",
+        s -> s.impaired().get(s.node()) == Trouble.SLUGGISH ? 1 : 0);
+    gauge(
         "cold_lag_seconds",
         "How long the oldest history on this disk has been waiting for the cold store. 0 without one.",
         s -> seconds(s.cold().map(ColdStatus::lagMicros).orElse(0L)));

@@ -23,6 +23,7 @@ import io.tidemark.server.http.read.ResultJson;
 import io.tidemark.server.runtime.NodeContext;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,19 @@ public final class StatusCalls {
                 throw new Problem(503, "not-ready", String.join(" ", status.notReady()));
               }
               return HttpReply.json(Json.object().put("ready", true));
+            });
+  }
+
+  public CompletableFuture<HttpReply> wholeness(HttpCall call) {
+    return engine
+        .call(service -> service.status().copies())
+        .thenApply(
+            copies -> {
+              if (!copies.whole()) {
+                List<String> reasons = copies.ready() ? copies.missing() : copies.notReady();
+                throw new Problem(503, "not-ready", reasons.get(0));
+              }
+              return HttpReply.json(Json.object().put("whole", true));
             });
   }
 
@@ -184,7 +198,7 @@ public final class StatusCalls {
 
   private ObjectNode toJson(List<PeerStatus> peerStatuses, List<TimeToFinal.Sample> samples) {
     return new MembersReport(node, peerStatuses)
-        .toJson()
+        .toJson(Set.of())
         .put("window", engine.settings().windowMicros())
         .set("time_to_final", Json.tree(samples));
   }

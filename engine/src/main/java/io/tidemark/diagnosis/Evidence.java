@@ -1,0 +1,141 @@
+package io.tidemark.diagnosis;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.host.LinkHealth.DialFailure;
+import io.tidemark.node.PeerStatus;
+import io.tidemark.node.Redundancy;
+import io.tidemark.node.Symptom;
+import io.tidemark.node.Symptom.Kind;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One survey, and the questions that the rules put to it. Lists of nodes are in their order. */
+final class Evidence {
+  private static final int MAX_NAMES = 5;
+
+  final Layout layout;
+  final int self;
+  final Redundancy redundancy;
+  private final Map<Integer, PeerStatus> seen = new TreeMap<>();
+
+  Evidence(Layout layout, int self, Collection<PeerStatus> survey) {
+    this.layout = layout;
+    this.self = self;
+    redundancy = new Redundancy(layout, survey);
+    survey.stream().filter(one -> layout.isMember(one.node())).forEach(s -> seen.put(s.node(), s));
+  }
+
+  boolean answered(int node) {
+    return seen.containsKey(node);
+  }
+
+  List<Integer> answering(Predicate<PeerStatus> test) {
+    return seen.values().stream().filter(test).map(PeerStatus::node).toList();
+  }
+
+  /** The members that finals may wait for, and that did not answer. */
+  List<Integer> silent() {
+    return IntStream.of(layout.members())
+        .filter(node -> !answered(node) && layout.state(node) != MemberState.JOINING)
+        .boxed()
+        .toList();
+  }
+
+  boolean hearsMinority() {
+    return seen.size() < silent().size();
+  }
+
+  boolean isStalled() {
+    return !redundancy.stalls().isEmpty() || with(Kind.FINALS_WAIT).size() == seen.size();
+  }
+
+  List<Integer> with(Kind kind) {
+    return answering(one -> one.copies().has(kind));
+  }
+
+  Stream<Symptom> symptoms(int node, Kind kind) {
+    return Stream.ofNullable(seen.get(node))
+        .flatMap(one -> one.copies().symptoms().stream())
+        .filter(symptom -> symptom.kind() == kind);
+  }
+
+  Symptom symptom(int node, Kind kind) {
+    return symptoms(node, kind).findFirst().orElseThrow();
+  }
+
+  /** What that node says, after its name. */
+  String quote(int node, Kind kind) {
+    return name(node) + ": " + symptom(node, kind).text();
+  }
+
+  /** The nodes or lanes that any symptom of that kind names. */
+  List<Integer> namedBy(Kind kind) {
+    return known(with(kind).stream().flatMap(node -> symptoms(node, kind)));
+  }
+
+  /** The peers to which that node has lately failed to connect in that way. */
+  List<Integer> failedDials(int node, DialFailure how) {
+    return known(symptoms(node, Kind.DIAL_FAILED).filter(one -> one.subject().equals(how.name())));
+  }
+
+  /** The same, of any node. */
+  List<Integer> failedDials(DialFailure how) {
+    return seen.keySet().stream()
+        .flatMap(node -> failedDials(node, how).stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** A peer may know of nodes that have joined since this layout. */
+  private List<Integer> known(Stream<Symptom> symptoms) {
+    return symptoms
+        .flatMap(symptom -> symptom.nodes().stream())
+        .filter(node -> node < layout.cluster().size())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Whether that node answered, and its disk has all that it ever acknowledged of the lane. */
+  boolean vouchesFor(int node, int lane) {
+    PeerStatus status = seen.get(node);
+    return status != null
+        && status.copies().holdings().lanes().stream()
+            .anyMatch(copy -> copy.lane() == lane && !copy.blank());
+  }
+
+  String name(int node) {
+    return layout.cluster().name(node);
+  }
+
+  List<String> names(List<Integer> nodes) {
+    return nodes.stream().map(this::name).toList();
+  }
+
+  /** A few of their names. In a long list, a whole region stands for its nodes. */
+  String some(List<Integer> nodes) {
+    List<String> names =
+        nodes.size() <= MAX_NAMES
+            ? names(nodes)
+            : nodes.stream().map(node -> nameOrRegion(node, nodes)).distinct().toList();
+    if (names.size() <= MAX_NAMES) {
+      return String.join(", ", names);
+    }
+    return "%s and %d more".formatted(some(nodes.subList(0, MAX_NAMES)), nodes.size() - MAX_NAMES);
+  }
+
+  private String nameOrRegion(int node, List<Integer> nodes) {
+    int region = layout.cluster().region(node);
+    int[] all = layout.nodesIn(region);
+    return all.length > 1 && IntStream.of(all).allMatch(nodes::contains)
+        ? "region " + layout.cluster().regions().names().get(region)
+        : name(node);
+  }
+}

@@ -1,0 +1,140 @@
+package io.tidemark.diagnosis;
+
+import io.tidemark.diagnosis.Incident.Risk;
+import io.tidemark.diagnosis.Incident.Step;
+import io.tidemark.node.Symptom.Kind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Nodes that run, but on folders that are empty, copied or old. Only an operator knows why. */
+record MissingData(Evidence evidence, Commands commands) {
+  private static final Step PUT_BACK =
+      new Step(
+          "If a node's latest disk is left, stop the node, put that back, and start it. That loses nothing.");
+
+  Incident unfounded() {
+    String code = " --code " + evidence.symptom(evidence.self, Kind.UNFOUNDED).subject();
+    List<Integer> silent = evidence.silent();
+    List<Step> steps = new ArrayList<>();
+    steps.add(
+        new Step("If this cluster has run before, stop the nodes, and mount their data volumes."));
+    if (!silent.isEmpty()) {
+      steps.add(new Step("Start " + evidence.some(silent) + ": every node must answer."));
+    }
+    steps.add(new Step("If it is new, run once, by hand:", commands.tidemark("found") + code));
+    steps.add(
+        new Step(
+            "If all its disks are lost, and a backup or a cold store is left:",
+            "tidemark restore --help"));
+    return new Incident(
+        "unfounded",
+        silent,
+        "no cluster has been founded",
+        "The data folders of the nodes that answer belong to no cluster. They are new, or not mounted.",
+        Risk.UNKNOWN,
+        steps);
+  }
+
+  List<Incident> incidents() {
+    if (!evidence.with(Kind.LOSS_UNFINISHED).isEmpty()) {
+      return List.of(
+          reported(
+              "loss-unfinished",
+              Kind.LOSS_UNFINISHED,
+              "an accepted loss is being recorded",
+              new Step("If this lasts, run the command that accepted it again.")));
+    }
+    List<Incident> incidents = new ArrayList<>();
+    if (!evidence.with(Kind.LANE_STRANDED).isEmpty()) {
+      incidents.add(evidence.with(Kind.COPIED_FOLDER).isEmpty() ? lostDisks() : copies());
+    }
+    List<Integer> goneBack = evidence.with(Kind.LANE_GONE_BACK);
+    if (!goneBack.isEmpty()) {
+      incidents.add(
+          reported(
+              "lane-gone-back",
+              Kind.LANE_GONE_BACK,
+              "disks were reverted among " + evidence.some(goneBack),
+              new Step("If a newer disk is left, put it back first, so that its events are kept."),
+              acceptLoss("Then", goneBack)));
+    }
+    if (!evidence.with(Kind.ENTRIES_UNAVAILABLE).isEmpty()) {
+      incidents.add(
+          reported(
+              "entries-unavailable",
+              Kind.ENTRIES_UNAVAILABLE,
+              "some finals need entries that no running node has",
+              new Step("Start the nodes that have them, or put a backup in a holder's place."),
+              new Step("If no disk has them:", Commands.REMOVE_HELP)));
+    }
+    return incidents;
+  }
+
+  private Incident reported(String code, Kind kind, String problem, Step... steps) {
+    List<Integer> nodes = evidence.with(kind);
+    return new Incident(
+        code, nodes, problem, evidence.quote(nodes.get(0), kind), Risk.AT_RISK, List.of(steps));
+  }
+
+  private Incident lostDisks() {
+    List<Integer> stranded = evidence.with(Kind.LANE_STRANDED);
+    List<Integer> emptied =
+        evidence.namedBy(Kind.LANE_STRANDED).stream()
+            .flatMap(
+                lane ->
+                    evidence.redundancy.holders(lane).stream()
+                        .filter(
+                            node -> evidence.answered(node) && !evidence.vouchesFor(node, lane)))
+            .distinct()
+            .sorted()
+            .toList();
+    List<Integer> nodes = emptied.isEmpty() ? stranded : emptied;
+    return new Incident(
+        "lost-disks",
+        nodes,
+        "empty or damaged disks: " + evidence.some(nodes),
+        evidence.symptom(stranded.get(0), Kind.LANE_STRANDED).text(),
+        Risk.AT_RISK,
+        List.of(PUT_BACK, acceptLoss("If none is left,", nodes)));
+  }
+
+  private Step acceptLoss(String when, List<Integer> nodes) {
+    return new Step(
+        when
+            + " accept the loss, which makes some windows incomplete for good. Restart no other node before:",
+        commands.gone(evidence.names(nodes), true));
+  }
+
+  private Incident copies() {
+    List<Integer> nodes = evidence.with(Kind.COPIED_FOLDER);
+    List<Integer> movable = nodes.stream().filter(node -> !adoptCode(node).isEmpty()).toList();
+    int worst = nodes.stream().filter(n -> !movable.contains(n)).findFirst().orElse(nodes.get(0));
+    List<Step> steps = new ArrayList<>();
+    if (!movable.isEmpty()) {
+      steps.add(
+          new Step(
+              "Only if these folders were moved, or got another owner or mode, after their nodes had last stopped:",
+              "%s --code %s %s"
+                  .formatted(
+                      commands.tidemark("adopt"),
+                      adoptCode(movable.get(0)),
+                      String.join(" ", evidence.names(movable)))));
+    }
+    steps.add(PUT_BACK);
+    steps.add(
+        new Step(
+            "If they are backups, and nothing newer is left, give up what was saved since:",
+            commands.tidemark("restore --accept-loss")));
+    return new Incident(
+        "copied-folders",
+        nodes,
+        "copied data folders: " + evidence.some(nodes),
+        evidence.quote(worst, Kind.COPIED_FOLDER),
+        Risk.AT_RISK,
+        steps);
+  }
+
+  private String adoptCode(int node) {
+    return evidence.symptom(node, Kind.COPIED_FOLDER).subject();
+  }
+}

@@ -1,0 +1,115 @@
+package io.tidemark.node;
+
+import io.tidemark.clock.CheckedClock;
+import io.tidemark.cluster.Settings;
+import io.tidemark.history.ColdStatus;
+import io.tidemark.history.History;
+import io.tidemark.host.Host;
+import io.tidemark.host.LinkHealth;
+import io.tidemark.host.Timing;
+import io.tidemark.ingest.Ingest;
+import io.tidemark.lane.Frontier;
+import io.tidemark.liveview.ViewOwner;
+import io.tidemark.node.Symptom.Kind;
+import io.tidemark.owner.Owner;
+import io.tidemark.route.Feeds;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The symptoms that leave a node ready. Only a survey asks for them. */
+record Warnings(
+    Host host, CheckedClock clock, Ingest ingest, Owner owner, ViewOwner views, History history) {
+  private static final long DAY_MICROS = 86_400 * Micros.SECOND;
+  private static final int MAX_LANES_NAMED = 8;
+
+  // docs/alerts.yml has the same three limits.
+  private static final long COLD_LAG_MICROS = 300 * Micros.SECOND;
+  private static final long VIEW_LAG_MICROS = 30 * Micros.SECOND;
+  private static final long CERTIFICATE_NOTICE_MICROS = 14 * DAY_MICROS;
+
+  List<Symptom> list() {
+    List<Symptom> found = new ArrayList<>();
+    if (isOverdue(owner.feeds().map(Feeds::frontier).orElse(Frontier.UNKNOWN).micros())) {
+      int[] lanes = owner.feeds().map(Feeds::heldBackBy).orElse(new int[0]);
+      found.add(
+          Kind.FINALS_WAIT.of("", IntStream.of(lanes).limit(MAX_LANES_NAMED).boxed().toList()));
+      oldestHold().ifPresent(found::add);
+    }
+    ingest.overload().ifPresent(cause -> found.add(Kind.OVERLOADED.of(cause + ".")));
+    history.coldStatus().flatMap(Warnings::describe).map(Kind.COLD_STORE::of).ifPresent(found::add);
+    slowestView().ifPresent(found::add);
+    addLinks(host.linkHealth(), found);
+    return found;
+  }
+
+  /** A frontier that is ahead of the clocks stands still too, until they reach it. */
+  private boolean isOverdue(long frontierMicros) {
+    long nowMicros = clock.estimateMicros();
+    if (frontierMicros == Micros.BEGINNING || nowMicros == Micros.BEGINNING) {
+      return true;
+    }
+    Settings settings = host.layout().settings();
+    long lagMicros = nowMicros - settings.graceMicros() - frontierMicros;
+    return Math.abs(lagMicros) > settings.paced(Timing.FAILOVER_MICROS);
+  }
+
+  private Optional<Symptom> oldestHold() {
+    return ingest.holds().byName(ingest.promisedMicros()).entrySet().stream()
+        .min(Comparator.comparingLong(hold -> hold.getValue().fromMicros()))
+        .filter(hold -> hold.getValue().fromMicros() < clock.estimateMicros())
+        .filter(hold -> isOverdue(hold.getValue().fromMicros() - Timing.RETRY_MICROS))
+        .map(
+            hold ->
+                Kind.HOLD.of(
+                    "The hold '%s' keeps its frontier %d s back. The token '%s' placed it."
+                        .formatted(
+                            hold.getKey(),
+                            (clock.estimateMicros() - hold.getValue().fromMicros()) / Micros.SECOND,
+                            hold.getValue().token()),
+                    hold.getKey()));
+  }
+
+  private static Optional<String> describe(ColdStatus cold) {
+    if (cold.problems().isEmpty() && cold.lagMicros() > COLD_LAG_MICROS) {
+      return Optional.of(
+          "Some history has waited %d s for the store."
+              .formatted(cold.lagMicros() / Micros.SECOND));
+    }
+    return cold.problems().stream().findFirst();
+  }
+
+  private Optional<Symptom> slowestView() {
+    return views.load().lagMicros().entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .filter(view -> view.getValue() > VIEW_LAG_MICROS)
+        .map(
+            view ->
+                Kind.VIEW_BEHIND.of(
+                    "Its share of the view '%s' is %d s behind the frontier."
+                        .formatted(view.getKey(), view.getValue() / Micros.SECOND)));
+  }
+
+  private static void addLinks(LinkHealth links, List<Symptom> found) {
+    long leftMicros = links.certificateLeftMicros();
+    if (leftMicros < 0) {
+      found.add(Kind.CERTIFICATE_EXPIRED.of("Its certificate has expired."));
+    } else if (leftMicros < CERTIFICATE_NOTICE_MICROS) {
+      found.add(
+          Kind.CERTIFICATE_EXPIRING.of(
+              "Its certificate, or its authority's, ends in %d h."
+                  .formatted(24 * leftMicros / DAY_MICROS)));
+    }
+    for (LinkHealth.DialFailure how : LinkHealth.DialFailure.values()) {
+      List<Integer> peers =
+          links.failures().keySet().stream().filter(n -> links.failures().get(n) == how).toList();
+      if (!peers.isEmpty()) {
+        found.add(new Symptom(Kind.DIAL_FAILED, "", how.name(), peers));
+      }
+    }
+  }
+}
