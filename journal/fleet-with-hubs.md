@@ -40,3 +40,32 @@ They then judged themselves starved, so others took the partition over as well. 
 
 Since then, nodes send fewer messages, [a lost packet costs less](lost-packets.md), [windows are pushed from two hubs](pushed-subscriptions.md), and sluggish nodes give up their roles.
 The last of these has met only simulated trouble, and all were tuned on 48 nodes or in the simulator. **Do they bring the same 400 machines nearer to 190 ms, and does the cluster now bear more than it can take without collapsing?**
+
+## The second run
+
+The release archive of e5cb3652, with default settings and kernel, on new machines of the same size. These had faster processors and four times the stolen time, so part of each difference is theirs.
+Clocks were also corrected for drift, and ended within 4 ms of their reference. All results of 455 million events were right.
+
+| 2 million events a second, from 10 s on | First run, 150 s | Second, 230 s | Aim |
+|---|---|---|---|
+| Totals, median and p99, ms | 339, 635 | 293, 568 | p99 190 |
+| The same once warm (60 to 124 s; 100 to 189 s) | 344, 635 | 274, 347 | |
+| Pairs once warm | 431, 675 | 323, 427 | p99 230 |
+| Receipts, p99 | 146 | 137 | 115 |
+| CPU s per million | 69 | 51 | |
+| Messages for each node and second | 1,514 | 923 | |
+| Bytes between regions for each event | 82 | 111 | 155 |
+| Refused as `overloaded`; as `unavailable` | 49,207; 7,146 | 39; 235,427 | |
+| Takeovers | 25 | 231 | |
+
+**So the answer to the first half is: nearer, but still far off, and no better than the older release.**
+
+- **Owners were no longer the problem.** They had totals after 148 ms in us-west, 179 in London and 182 in Singapore.
+- **But subscribers had them only after 235 to 260 ms, in the hubs too.** That fits windows that come from a far hub. In each hub 8 nodes had stepped aside, which is the limit, and had stopped computing their partitions.
+  We suspect that subscribers don't find the stand-ins.
+- **Sluggish nodes came and went:** 22 verdicts and 270 changes of holders in 90 s of calm. The takeovers and most `unavailable` refusals probably come from that.
+- **Both holders at home of two lanes were killed together** at 205 s, and started 13 s later. The slowest window from then on took 503 ms for totals and 521 for pairs.
+
+**Towards the peak,** in the same steps, one generator's log shows 6 million a second taken for 20 s with totals in 285 to 405 ms, and 8 million for about 10 s before it was throttled.
+At 10 million, finals fell 3 to 17 s behind, events were shed, and the last windows had not come 30 s after the load. Again only the busiest merchant's owners were full, and one paused for 1.25 s in a collection.
+That run's answers were not checked.
