@@ -10,7 +10,7 @@ import java.util.Deque;
 import java.util.function.LongSupplier;
 
 /**
- * Measures how long work waits at an owner, from when it is fed until it is done. A frontier that
+ * Measures how long work waits for an owner, from when its relay has it until it is done. A frontier that
  * stands still is no wait, since nothing was fed.
  *
  * <p>New events come before a backlog. So a catch-up that gains on the clock reports no wait, and
@@ -41,6 +41,7 @@ final class OverloadDetector {
   private final Host host;
   private final LongSupplier workedBefore;
   private final LongSupplier backlogBytes;
+  private final LongSupplier upstreamMicros;
   private final Deque<Fed> unfinished = new ArrayDeque<>();
   private long fedMicros = Micros.BEGINNING;
   private long fedBytes;
@@ -51,11 +52,12 @@ final class OverloadDetector {
   private long gainMicros;
   private long lastFedMicros = Micros.BEGINNING;
   private long stalledMicros;
-  private long fullMicros;
   private long excusedUntilMicros = Micros.BEGINNING;
   private long waitMicros;
 
-  OverloadDetector(Host host, LongSupplier workedBefore, LongSupplier backlogBytes) {
+  /** {@code upstreamMicros} is how long events wait in the relays for this owner's credit. */
+  OverloadDetector(Host host, LongSupplier workedBefore, LongSupplier backlogBytes, LongSupplier upstreamMicros) {
+ this.upstreamMicros = upstreamMicros;
     this.host = host;
     this.workedBefore = workedBefore;
     this.backlogBytes = backlogBytes;
@@ -83,7 +85,7 @@ final class OverloadDetector {
     long elapsed = now - checkedAtMicros;
     if (elapsed >= 2 * Timing.BATCH_MICROS) {
       long newDone = workedBefore.getAsLong();
-      long measured = measure(newDone, now, elapsed);
+      long measured = measure(newDone, now, elapsed) + upstreamMicros.getAsLong();
       boolean queued = measured > Timing.QUEUE_MICROS;
       followStall(queued, now, elapsed);
       long kept = queued ? gainMicros : Math.max(0, gainMicros - 4 * elapsed);
@@ -115,11 +117,7 @@ final class OverloadDetector {
     }
     long oldest = unfinished.isEmpty() ? 0 : nowMicros - unfinished.getFirst().atMicros();
     double foreseen = backlog / Math.max(1e-9, Math.max(bytesPerMicro, usualBytesPerMicro));
-    // A full queue gets no more credit, and so grows on in the relays, unseen.
-    fullMicros = backlog > Feeds.queueLimitBytes(host) / 4 * 3 ? fullMicros + elapsedMicros : 0;
-    return Math.max(
-        Math.max(oldest, Math.min(fullMicros, 2 * Timing.QUEUE_MICROS)),
-        (long) Math.min(foreseen, MAX_FORESIGHT * oldest));
+    return Math.max(oldest, (long) Math.min(foreseen, MAX_FORESIGHT * oldest));
   }
 
   /** A frontier that stands still because this owner has a queue is no stall. */

@@ -80,7 +80,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     this.fromMicros = start.frontier().micros();
     this.sink = sink;
     this.overloadDetector =
-        new OverloadDetector(host, sink::workedBeforeMicros, sink::backlogBytes);
+        new OverloadDetector(host, sink::workedBeforeMicros, sink::backlogBytes, this::relayWaitMicros);
     share = context.budget().open(sink::backlogBytes);
     followRows();
   }
@@ -136,6 +136,11 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
             inService.isAvailable(node)
                 && !(spares && node == host.self() && detector.isStarting(node)),
         inService::hasRoomToStandIn);
+  }
+
+  /** That of most rows, since a few may have slow relays. */
+  private long relayWaitMicros() {
+    return rows.stream().mapToLong(row -> row.waitMicros).sorted().skip((rows.size() - 1) / 2).findFirst().orElse(0);
   }
 
   private Frontier slowestRow() {
@@ -280,6 +285,12 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     private long barrier;
     private boolean hasBacklog;
 
+    /** The loop's time less the frontier, when the relay had last sent all that it had. */
+    private long currentLagMicros = Micros.NEVER;
+
+    /** How far the row has fallen behind since then. */
+    private long waitMicros;
+
     Row(int number, List<Integer> lanes, Optional<Row> predecessor) {
       this.number = number;
       this.lanes = lanes;
@@ -395,12 +406,22 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         frontier = mark.frontier();
         context.progress().rowReached(number, frontier.micros());
       }
+      timeBacklog();
       if (predecessor.isPresent() && !reached().isAfter(frontier)) {
         closePredecessor();
       }
       advance();
       overloadDetector.fed(fedBytes, RowFeeds.this.frontier.micros());
       sink.frontier(RowFeeds.this.frontier);
+    }
+
+    private void timeBacklog() {
+      waitMicros = 0;
+      if (frontier.isKnown() && !frontier.isClosed()) {
+        long lag = host.loop().nowMicros() - frontier.micros() / host.layout().settings().pace();
+        currentLagMicros = hasBacklog ? currentLagMicros : lag;
+        waitMicros = Math.max(0, lag - currentLagMicros);
+      }
     }
 
     private void noteCurrent(StreamMark mark) {

@@ -84,6 +84,20 @@ class ExtremeSettingsTest {
     return least;
   }
 
+  @Test
+  void aLongWindowMayTakeLongToCount() {
+    Settings settings = Settings.of(Map.of("window", "10s", "partitions", "1"));
+    OwnerFixture fixture =
+        new OwnerFixture(1, settings, 64 << 20, List.of(authorization("a", 1, 1_000, 1_000)));
+    fixture.settle(ms(5_000));
+
+    fixture.machine.disk().stall("owner-count-0");
+    fixture.settle(ms(19_000));
+    assertThat(fixture.feed().sink.workedBeforeMicros()).isEqualTo(ms(19_000));
+    fixture.settle(ms(22_000));
+    assertThat(fixture.feed().sink.workedBeforeMicros()).isLessThan(ms(21_000));
+  }
+
   /** Work that lags the feed for long is taken for overload. */
   @Test
   void waitingOutALongWithinIsNoBacklog() {

@@ -372,13 +372,14 @@ public final class WindowFinalizer {
     context.loop.schedule(Timing.REFRESH_MICROS, onProgress);
   }
 
-  /** The frontier, unless a window that it passed a while ago is still to be counted. */
+  /** The frontier, unless a window that it passed a while ago is still to be counted. A long window may take about its own length. */
   public long workedBeforeMicros() {
     long due =
         marks.finalBeforeMicros()
             + settings.windowMicros()
             + settings.maxUncertaintyMicros()
-            + settings.withinMicros();
+            + settings.withinMicros()
+            + Math.max(0, settings.windowMicros() - Micros.SECOND);
     return Math.min(marks.frontier(), due);
   }
 
