@@ -37,6 +37,9 @@ final class IngestThrottle {
    */
   private static final long CORRECTION_MICROS = 4 * Timing.ROUND_TRIP_MICROS;
 
+  /** From when an event is taken until news of its wait has come back, about. */
+  private static final long UNHEARD_MICROS = Timing.ROUND_TRIP_MICROS;
+
   /** The least share of the usual rate that is taken, however long the wait. */
   private static final double LEAST_SHARE = 0.25;
 
@@ -50,10 +53,11 @@ final class IngestThrottle {
   private final Supplier<Congestion> congestion;
   private final double floor;
 
-  /** In bytes per microsecond, as are the floor and the usual rate. */
+  /** In bytes per microsecond, as are the floor and the other rates. */
   private double limit = UNLIMITED;
 
   private double usual;
+  private double recent;
   private double allowance;
   private long allowedAtMicros;
   private long admittedBytes;
@@ -123,7 +127,11 @@ final class IngestThrottle {
     if (limit == UNLIMITED) {
       if (waitMicros > Timing.QUEUE_MICROS && usual > floor) {
         limit = limitFor(waitMicros, calmMicros);
-        allowance = mostAllowance();
+        // The news is old. What a steep rise has let in since is still to join the queue.
+        allowance =
+            mostAllowance()
+                - Math.min(
+                    Math.max(0, recent - limit) * UNHEARD_MICROS, limit * Timing.REFRESH_MICROS);
         allowedAtMicros = now;
       }
     } else if (now - Math.max(congestedAtMicros, refusedAtMicros) > MEMORY_MICROS) {
@@ -142,6 +150,7 @@ final class IngestThrottle {
       memoryMicros = calmMicros > Timing.ROUND_TRIP_MICROS ? CALM_MEMORY_MICROS : MEMORY_MICROS;
     }
     usual += (bytes - usual * elapsedMicros) / (elapsedMicros + memoryMicros);
+    recent += (admittedBytes - recent * elapsedMicros) / (elapsedMicros + Timing.QUEUE_MICROS);
     admittedBytes = 0;
   }
 

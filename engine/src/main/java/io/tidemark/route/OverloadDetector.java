@@ -10,8 +10,8 @@ import java.util.Deque;
 import java.util.function.LongSupplier;
 
 /**
- * Measures how long work waits for an owner, from when its relay has it until it is done. A frontier that
- * stands still is no wait, since nothing was fed.
+ * Measures how long work waits for an owner, from when its relay has it until it is done. A
+ * frontier that stands still is no wait, since nothing was fed.
  *
  * <p>New events come before a backlog. So a catch-up that gains on the clock reports no wait, and
  * after a stall an owner has as long again to work off what the stall has left.
@@ -56,8 +56,12 @@ final class OverloadDetector {
   private long waitMicros;
 
   /** {@code upstreamMicros} is how long events wait in the relays for this owner's credit. */
-  OverloadDetector(Host host, LongSupplier workedBefore, LongSupplier backlogBytes, LongSupplier upstreamMicros) {
- this.upstreamMicros = upstreamMicros;
+  OverloadDetector(
+      Host host,
+      LongSupplier workedBefore,
+      LongSupplier backlogBytes,
+      LongSupplier upstreamMicros) {
+    this.upstreamMicros = upstreamMicros;
     this.host = host;
     this.workedBefore = workedBefore;
     this.backlogBytes = backlogBytes;

@@ -80,7 +80,8 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     this.fromMicros = start.frontier().micros();
     this.sink = sink;
     this.overloadDetector =
-        new OverloadDetector(host, sink::workedBeforeMicros, sink::backlogBytes, this::relayWaitMicros);
+        new OverloadDetector(
+            host, sink::workedBeforeMicros, sink::backlogBytes, this::relayWaitMicros);
     share = context.budget().open(sink::backlogBytes);
     followRows();
   }
@@ -140,7 +141,12 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
 
   /** That of most rows, since a few may have slow relays. */
   private long relayWaitMicros() {
-    return rows.stream().mapToLong(row -> row.waitMicros).sorted().skip((rows.size() - 1) / 2).findFirst().orElse(0);
+    return rows.stream()
+        .mapToLong(row -> row.waitMicros)
+        .sorted()
+        .skip((rows.size() - 1) / 2)
+        .findFirst()
+        .orElse(0);
   }
 
   private Frontier slowestRow() {

@@ -71,15 +71,19 @@ class IngestThrottleTest {
   }
 
   @Test
-  void aLimitStartsWithoutDebtWhateverTheLoopsClockReads() {
+  void aSteadyLoadsLimitStartsWithoutDebtWhateverTheLoopsClockReads() {
     Loop before = new ShiftedLoop(world.loop(), -2 * World.EPOCH_MICROS);
     IngestThrottle shifted =
         new IngestThrottle(before, 6, Tuning.USUAL, () -> new Congestion("A queue", waitMicros));
-    shifted.admits(10_000_000);
+    for (int i = 0; i < 100; i++) {
+      world.runFor(100 * MILLI);
+      shifted.admits(1_000_000);
+    }
     waitMicros = SECOND;
     world.runFor(200 * MILLI);
 
-    assertThat(shifted.admits(1)).isTrue();
+    assertThat(shifted.admits(10_000_000)).isTrue();
+    assertThat(shifted.admits(1)).isFalse();
   }
 
   private record ShiftedLoop(Loop real, long shiftMicros) implements Loop {

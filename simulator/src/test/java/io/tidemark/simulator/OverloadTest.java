@@ -10,8 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Twelve nodes, with a load on all partitions or on one. */
 @Tag("slow")
 class OverloadTest {
-  /** With either load, queues grow from about this rate on. */
-  private static final long CAPACITY = 1_200_000;
+  /** With either load, this rate is borne, and 1,400,000 is not. */
+  private static final long CAPACITY = 1_300_000;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -372,7 +372,10 @@ public final class WindowFinalizer {
     context.loop.schedule(Timing.REFRESH_MICROS, onProgress);
   }
 
-  /** The frontier, unless a window that it passed a while ago is still to be counted. A long window may take about its own length. */
+  /**
+   * The frontier, unless a window that it passed a while ago is still to be counted. A long window
+   * may take about its own length.
+   */
   public long workedBeforeMicros() {
     long due =
         marks.finalBeforeMicros()

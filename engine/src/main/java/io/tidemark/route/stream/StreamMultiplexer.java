@@ -130,13 +130,12 @@ public final class StreamMultiplexer {
 
   /**
    * How long messages queue at this node's own end of the network, if that alone makes every stream
-   * late, and otherwise 0. A stream's own limits already allow for shorter delays.
+   * late, and otherwise 0. A stream's own limits already allow for shorter delays. It is at least
+   * what {@link #allowFor} gives.
    */
   long ownDelayMicros() {
     long micros = failureDetector.ownDelayMicros();
-    return Math.max(
-        micros > StreamConsumer.TIMEOUT_MICROS ? micros : 0,
-        overloadMicros > Timing.QUEUE_MICROS / 2 ? overloadMicros : 0);
+    return Math.max(micros > StreamConsumer.TIMEOUT_MICROS ? micros : 0, overloadMicros);
   }
 
   /**
@@ -194,7 +193,14 @@ public final class StreamMultiplexer {
     // If this node was the one that stood still, what waits in its sockets gets a turn first.
     skipped = !skipped && now - reviewedAtMicros > 2 * Timing.TICK_MICROS;
     inbound.tick(now, now - reviewedAtMicros - Timing.TICK_MICROS);
-    overloadMicros = Math.min(Timing.REFRESH_MICROS, congestion.getAsLong());
+    // Queues differ from hop to hop, and some outlast the one that is reported.
+    long waitMicros = congestion.getAsLong();
+    overloadMicros =
+        Math.max(
+            overloadMicros - Timing.TICK_MICROS / 2,
+            waitMicros > Timing.QUEUE_MICROS / 2
+                ? 2 * Math.min(Timing.REFRESH_MICROS, waitMicros)
+                : 0);
     reviewedAtMicros = now;
     for (StreamConsumer consumer : consumers) {
       if (!skipped) {

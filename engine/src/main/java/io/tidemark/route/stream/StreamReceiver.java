@@ -43,7 +43,9 @@ final class StreamReceiver {
   private final int server;
   private final long stream;
   private final boolean isRetry;
-  private final long openedAtMicros;
+
+  /** By then some message should have come without a wait. */
+  private final long calibratedAtMicros;
 
   private final SilenceLimit silenceLimit = new SilenceLimit(Timing.HEARTBEAT_MICROS);
 
@@ -82,12 +84,16 @@ final class StreamReceiver {
     this.server = server;
     this.isRetry = isRetry;
     stream = host.random().nextLong();
-    openedAtMicros = host.loop().nowMicros();
-    creditedAtMicros = openedAtMicros;
+    long openedAt = host.loop().nowMicros();
+    calibratedAtMicros =
+        openedAt
+            + (consumer.streams.ownDelayMicros() > 0
+                ? Timing.GIVE_UP_MICROS
+                : Timing.REFRESH_MICROS);
+    creditedAtMicros = openedAt;
     heardAtMicros =
         freshAtMicros =
-            soundAtMicros =
-                openedAtMicros + host.layout().cluster().roundTripMicros(host.self(), server);
+            soundAtMicros = openedAt + host.layout().cluster().roundTripMicros(host.self(), server);
     grantedWindowBytes = windowBytes();
     credit = consumer.flow.credit(grantedWindowBytes);
     WireWriter out = StreamMultiplexer.message(StreamMultiplexer.FOLLOW, stream);
@@ -186,7 +192,7 @@ final class StreamReceiver {
       consumer.streams.noteArrival(now - sentAtMicros - quickestMicros);
     }
     heardAtMicros = now;
-    if (server != host.self() && now - openedAtMicros > Timing.REFRESH_MICROS) {
+    if (server != host.self() && now > calibratedAtMicros) {
       consumer.streams.inbound().arrived(now - sentAtMicros - quickestMicros);
     }
     boolean isBacklog = hasEvents && !newer.current();
