@@ -1,5 +1,7 @@
 # Overload
 
+This is the first design. [Steering by the wait](steering-by-the-wait.md) has replaced its detector and its throttle.
+
 The bar: at twice the highest sustained rate, the cluster still saves 80% of that rate.
 
 To have a capacity that can be exceeded, the six node processes of a `bench` run were pinned to three

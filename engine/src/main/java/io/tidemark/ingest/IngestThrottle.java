@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * <p>The best guess at what the cluster can take is what the node has taken lately. The limit is
  * below that while the wait is too long, and above it while it is too short, both in proportion.
  * News of a queue comes late, so a door that is only open or shut would let in a flood and then
- * starve. See journal/overload.md.
+ * starve. See journal/steering-by-the-wait.md.
  */
 final class IngestThrottle {
   private static final Logger LOG = LoggerFactory.getLogger(IngestThrottle.class);

@@ -79,7 +79,7 @@ final class Relay implements RowMerge.Sink {
   /**
    * A stand-in is asked by all readers of a late row, which are about equally far behind. So it
    * reads back as far as a backlog reaches. A merge for each of them would overwhelm its node, and
-   * then the next stand-in's. See journal/overload.md.
+   * then the next stand-in's. See journal/steering-by-the-wait.md.
    */
   private long startFor(long firstFromMicros, long passedMicros) {
     Settings settings = host.layout().settings();

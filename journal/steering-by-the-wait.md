@@ -1,0 +1,103 @@
+# Steering intake by the wait
+
+The bar: offered three times its capacity, a cluster saves 90% of that capacity, and no final takes over 1 s. Nothing is refused in calm, or for a rise that can be borne.
+
+**It is met on 12 simulated nodes, and for finals in the last run of real processes. It is missed at the onset on 48 simulated nodes with one full partition: 2.3 s.**
+
+## The collapse on 400 machines
+
+With a fifth of the load on one merchant, 62e9deaa collapsed at 6 million events a second. Finals stood still until the run ended, 25 s after the load. The logs show four steps.
+
+1. The three hot owners paused for up to 2 s, again and again, [while their heaps grew](hot-owner.md).
+2. They were judged starved, and their relays and lanes went to the next node of the hub.
+3. That node was judged starved some seconds later, and then the next. In one hub the wave passed from the 7th node to the 19th, and it went on after the load had ended.
+4. Every owner of a hub needs every row, so one such relay held up all of them. Ten of one hub started again from snapshots within a second.
+
+A wave that needs no load must be fed by the recovery itself. The code has such a loop. A new relay read back 2 s, and gave each reader that was further behind a merge of its own, over all 20 lanes.
+After a starved relay all readers are further behind: dozens of owners, and of nodes that only follow the frontier. **This is inferred.** The counter of those merges was not read on the nodes of the wave.
+
+Now a stand-in reads back up to 15 s for its first reader, and a reader without partitions never needs a batch that was dropped unless it had a proposal.
+In a 6 s stall of 48 simulated nodes, the first change alone cut such merges from 95 to 72, and did not change finals. The second was not measured. A backlog holds 16 MB, a few seconds at these rates, so owners can still fall out of it.
+
+**A wrong guess:** that clients' retries swamped the nodes. In five nodes outside the wave, packets and CPU stayed level for the first 40 s of refusals.
+The client backs off all the same, up to 480 ms for a node that saves nothing between two refusals. In its test that leaves about 2 tries a second for each such node.
+
+## What was wrong with the old loop
+
+- It said only yes or no. It said yes after 300 ms of queue at two checks 200 ms apart, and relays passed that on every 200 ms.
+- It saw only the owner's own queue, and not one in a link, in a node's loop or in a relay.
+- It cut to 0.7 of the usual rate, however long the queue.
+- Two timers in a row that were 60 ms late counted as overload. That refused 49,000 events on the calm fleet.
+
+## The design
+
+The signal is a wait in milliseconds, and each home steers it towards 200 ms.
+
+| Part of the wait | How it is measured |
+|---|---|
+| In the partition | The age of the oldest unfinished work, or the queue divided by the speed |
+| Into the node | The least lateness of feed messages, or of the loop's timer, over three ticks |
+| In the relays | How far the median row has fallen behind since its relay last had nothing left to send |
+
+None of them reads a clock of another node, and none grows in a stall or under a hold. That ruled out the simplest signal, the lag of finals: slowing a producer that holds the frontier back would make it worse.
+
+The limit is the mean of the last 2 s, times `1 + (200 ms - wait) / 1.2 s`. The mean follows the limit, so this is a proportional-integral controller.
+The news takes about 400 ms across oceans. At three times capacity, 0.8 s of queue are let in before any cut can act, and that is the floor for a design that refuses no bearable rise.
+
+## Tries in the simulator
+
+`Burst` has 12 nodes pay for their work, and raises the load from 200,000 to 3.6 million a second within a second. The network cards are full first. Each cell gives all partitions, and then one. One seed.
+
+| Step | Saved in the first 8 to 12 s, thousands a second | Slowest totals, ms |
+|---|---|---|
+| The old loop. It bore 1,100, and at 1,300 fell to 934 and 804 | 720, 800 | 1,396, 1,226 |
+| The wait in the partition alone, on a rise in steps | 0, 73 by the end | finals stopped |
+| With the wait into the node, counted three times (offered 4,500 and 4,000) | 1,005, 951 | 1,287, 1,314, and it swung |
+| That wait plus up to 100 ms, and 1.2 s in place of 0.75 | 777, 747 | 1,084, 1,076 |
+| **Feeds may be later by the wait** | 1,122, 1,103 | 772, 819 |
+| A deep cut counts as 0.8 of the mean (now 0.7) | 1,149, 1,129 | 767, 828 |
+| The mean follows three times as fast while nothing waits | 1,184, 1,149 | 775, 832 |
+| Windows got their quiet part, and capacity rose to 1,300 | not noted, 973 | 1,368, not noted |
+| A tick without messages keeps the last wait | 1,332, 1,311 | 823, 964 |
+| The steps of the next table (offered 4,000) | 1,315, 1,250 | 658, 772 |
+
+The largest gain is patience. Without it the onset asked 313 and 434 stand-ins, whose copies kept the cards full for four more seconds. With it, it asked 1 and 2.
+Its price is that a relay which falls silent under overload is replaced up to 2 s later. One whose connection breaks is replaced at once, as before.
+
+48 nodes with one partition bear about 2 million a second. Offered 5 million:
+
+| Step | Saved | Totals of the first six windows, ms |
+|---|---|---|
+| As above | 2,103 | 2,214, 3,455, 3,686, 3,712, and no recovery |
+| With the wait in the relays | 1,836 | 2,222, 3,195, 2,767, 2,006, 1,061, 1,043 |
+| Streams opened in a queue are not believed for 10 s | 1,760 | 2,222, 3,209, 2,783, 2,136, 1,178, 547 |
+| Twice the patience, which fades slowly | 1,857 | 2,042, 3,035, 2,403, 1,517, 558, 436 |
+| Not kept: twice the gain | 1,855 | 2,068, 2,716, 2,314, 1,429, 598, 691 |
+| Not kept: a first limit of 0.6 of the mean, which a false alarm would pay for | 1,912 | 1,952, 2,257, 1,401, 597, 332, 397 |
+| **A limit begins in debt, by 300 ms of the excess** | 1,940 | 1,899, 2,312, 1,895, 1,248, 655, 361 |
+| Not kept: by 500 ms | 1,898 | 1,884, 2,112, 1,586, 1,210, 621, 699 |
+
+There a few rows fall much further behind than the median. Probably their relay or follower is a hot owner, so that their events pass its full card several times. That onset still asks 354 stand-ins and moves 6 lanes.
+
+## Real processes
+
+Six nodes in three processes on three cores, with the generator on a fourth, on a machine that was busy with other work. The load is `burst-threefold.json`'s: 150,000 a second, and 2 million for 11 s.
+The client's backlog then keeps the cluster full for 10 to 25 s more. One run each; no answer was wrong. The times are of the windows until the load ended.
+
+| | Saved in each 5 s of the flood, thousands a second | Slowest totals, ms | Slowest pairs, ms |
+|---|---|---|---|
+| The old loop | 1,063, 749, 1,095, 1,180 | 17,999 | 18,060 |
+| New, with a mean of 2 s throughout | 738, 821, 754, 422 | 1,006 | 1,124 |
+| The same, from 200,000, with a limit left from an earlier hiccup | 195, 524, 727, 829 | 1,199 | 1,236 |
+| With the quicker mean, and a limit that ends sooner | 577, 618, 604, 563 | 856 | 856 |
+| The same, 90% on one key | 691, 781, 732, 457 | 800 | 1,285 |
+| **All changes** | 735, 911, 1,139, 1,164 | 706 | 859 |
+
+Capacity moved with the machine's other load and was not measured apart, so these runs do not prove the 90%. In the last, the nodes used 2.8 of their 3 cores and saved 91% of what the old loop did, which left much of its events uncomputed.
+The load was only about twice its capacity. A rise from 50,000 to 450,000 within a second logged no refusal, and totals took at most 120 ms.
+
+## What is left
+
+- One full partition slows all keys. To refuse only its events, the client would have to keep a line and a window for each partition.
+- Fairness among producers is whatever their windows give.
+- A queue in the links of a few relays is not seen, unless their nodes own the same partition.
