@@ -77,6 +77,7 @@ Its price is that a relay which falls silent under overload is replaced up to 2 
 | **A limit begins in debt, by 300 ms of the excess** | 1,940 | 1,899, 2,312, 1,895, 1,248, 655, 361 |
 | Not kept: by 500 ms | 1,898 | 1,884, 2,112, 1,586, 1,210, 621, 699 |
 
+The debt was then measured against the first limit. It is now against the mean, so that a steady load has none; these runs were not repeated.
 There a few rows fall much further behind than the median. Probably their relay or follower is a hot owner, so that their events pass its full card several times. That onset still asks 354 stand-ins and moves 6 lanes.
 
 ## Real processes

@@ -131,7 +131,7 @@ final class IngestThrottle {
         allowance =
             mostAllowance()
                 - Math.min(
-                    Math.max(0, recent - limit) * UNHEARD_MICROS, limit * Timing.REFRESH_MICROS);
+                    Math.max(0, recent - usual) * UNHEARD_MICROS, limit * Timing.REFRESH_MICROS);
         allowedAtMicros = now;
       }
     } else if (now - Math.max(congestedAtMicros, refusedAtMicros) > MEMORY_MICROS) {
