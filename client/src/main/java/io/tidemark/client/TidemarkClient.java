@@ -159,7 +159,9 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** The cluster's views, asked for now, in the order of their making. */
   public CompletableFuture<List<ViewOutline>> views() {
-    return fetchSchema().thenApply(schema -> schema.views().stream().map(schema::outline).toList());
+    return fetchSchema()
+        .thenApply(
+            schema -> schema.views().stream().map(view -> ViewOutline.of(schema, view)).toList());
   }
 
   /**
@@ -169,8 +171,7 @@ public final class TidemarkClient implements AutoCloseable {
    * @throws TidemarkException if there is no such view, or no node answers
    */
   public ViewReader view(String name) {
-    return newestSchema()
-        .view(name)
+    return ViewOutline.find(newestSchema(), name)
         .map(this::view)
         .orElseThrow(
             () ->

@@ -65,10 +65,7 @@ public final class AlertsTask extends SourceTask {
     String name = options.getString(ConnectorOptions.VIEW);
     try {
       ViewOutline view =
-          client
-              .fetchSchema()
-              .join()
-              .view(name)
+          ViewOutline.find(client.fetchSchema().join(), name)
               .orElseThrow(
                   () ->
                       new ConnectException(

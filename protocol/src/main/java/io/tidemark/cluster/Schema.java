@@ -4,8 +4,6 @@ import io.tidemark.event.AddedField;
 import io.tidemark.event.AddedFields;
 import io.tidemark.event.Event;
 import io.tidemark.event.Field;
-import io.tidemark.result.ViewOutline;
-import io.tidemark.result.ViewShape;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -72,20 +70,6 @@ public record Schema(
       }
     }
     return Optional.empty();
-  }
-
-  /** Of one of its views. */
-  public ViewOutline outline(SavedView view) {
-    return ViewShape.read(view.newest().view().plan())
-        .outline(view.name(), view.id(), view.sinceMicros(), fields);
-  }
-
-  /** The view of that name, in any case. */
-  public Optional<ViewOutline> view(String name) {
-    return views.stream()
-        .filter(view -> view.name().equalsIgnoreCase(name))
-        .findFirst()
-        .map(this::outline);
   }
 
   /** Whether it has a name for each of the event's fields. If not, a newer schema may. */

@@ -1,10 +1,12 @@
 package io.tidemark.result;
 
 import io.tidemark.cluster.KeyHash;
+import io.tidemark.cluster.Schema;
 import io.tidemark.event.Field;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -23,6 +25,19 @@ public record ViewOutline(
     List<String> valueNames) {
   /** Every partition sends to each that has keys of the view, so the pairs are limited. */
   private static final int MOST_PAIRS = 1 << 16;
+
+  public static ViewOutline of(Schema schema, Schema.SavedView view) {
+    return ViewShape.read(view.newest().view().plan())
+        .outline(view.name(), view.id(), view.sinceMicros(), schema.fields());
+  }
+
+  /** Of the view that has this name, in any case. */
+  public static Optional<ViewOutline> find(Schema schema, String name) {
+    return schema.views().stream()
+        .filter(view -> view.name().equalsIgnoreCase(name))
+        .findFirst()
+        .map(view -> of(schema, view));
+  }
 
   /** The end of the first window that has results. */
   public long firstEndMicros() {

@@ -60,7 +60,7 @@ public final class WorkloadStatements {
   List<AlertRecorder> follow(TidemarkClient reader, Observations seen) {
     List<AlertRecorder> recorders = new ArrayList<>();
     for (Schema.SavedView saved : schema.views()) {
-      ViewOutline view = schema.outline(saved);
+      ViewOutline view = ViewOutline.of(schema, saved);
       long knownFrom = knownFromMicros(view, saved.newest().fromMicros(), seen.plan());
       byte[] plan = saved.newest().view().plan().array();
       seen.alerts()

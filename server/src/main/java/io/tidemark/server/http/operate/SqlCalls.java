@@ -176,7 +176,7 @@ public final class SqlCalls {
   private static ArrayNode viewsOf(Schema schema) {
     ArrayNode list = Json.object().arrayNode();
     for (Schema.SavedView view : schema.views()) {
-      ViewOutline outline = schema.outline(view);
+      ViewOutline outline = ViewOutline.of(schema, view);
       ObjectNode json =
           list.addObject()
               .put("name", view.name())
