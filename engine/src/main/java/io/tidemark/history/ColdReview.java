@@ -47,7 +47,21 @@ record ColdReview(
         leaveToStore(manifest, range);
       }
     }
+    giveUpRemovedStart(manifest);
     return head;
+  }
+
+  /** After every disk was lost, only the store remembers how far {@code keep} had come. */
+  private void giveUpRemovedStart(Manifest manifest) throws IOException {
+    Coverage coverage = catalog.coverage();
+    Optional<Span> removed =
+        coverage
+            .gapAt(coverage.removed().position())
+            .filter(gap -> gap.end().position() <= manifest.removed().position())
+            .filter(gap -> Ranges.of(gap.range()).without(unoffered).isEmpty());
+    if (removed.isPresent()) {
+      catalog.removeBefore(removed.get().end());
+    }
   }
 
   /**

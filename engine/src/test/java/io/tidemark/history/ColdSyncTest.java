@@ -194,6 +194,26 @@ class ColdSyncTest {
   }
 
   @Test
+  void newDisksLearnFromTheStoreWhatKeepHadRemoved() throws IOException {
+    leaveOldEntries();
+    holders().forEach(node -> node.history.removeBefore(SeriesKind.LANE, 170 * SECOND));
+    cluster.runSeconds(30);
+    for (int node : cluster.proper) {
+      cluster.world.machine(node).kill();
+      cluster.world.machine(node).disk().wipe();
+      cluster.world.machine(node).start();
+      cluster.node(node).lane().skipTo(boundary(200));
+    }
+
+    cluster.runSeconds(10);
+
+    for (TestNode node : holders()) {
+      assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.NONE);
+      assertReadable(node.lane(), 160, 200);
+    }
+  }
+
+  @Test
   void anotherStoreThanBeforeIsNotUsed() throws IOException {
     leaveOldEntries();
     store.objects().clear();
