@@ -661,6 +661,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [whole-without-a-journal](bugs/whole-without-a-journal.md): A node without a journal stayed `whole`
 - [whole-without-the-oldest-windows-neighbours](bugs/whole-without-the-oldest-windows-neighbours.md): A node was whole while it lacked the windows just before the oldest kept one
 - [whole-without-the-only-finals-of-lost-times](bugs/whole-without-the-only-finals-of-lost-times.md): After `--accept-loss`, nodes were `whole` without the finals of those times
+- [wide-events-cannot-be-listed](bugs/wide-events-cannot-be-listed.md): A list of events with 64 full fields was refused, and its reading had no limit in bytes
 - [wide-stamp-exhausts-heap](bugs/wide-stamp-exhausts-heap.md): With a wide `max_uncertainty` and a short window, one event exhausted the heap
 - [window-called-lost-is-passed-later](bugs/window-called-lost-is-passed-later.md): A window that was called lost for good was later passed by a stream of finals
 - [window-of-the-cut-is-final-zero](bugs/window-of-the-cut-is-final-zero.md): After an accepted loss, the window of the cut was a final zero, and a wide surviving event was withheld

@@ -30,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 final class EventLists {
   private static final int MAX_PAGE_EVENTS = 10_000;
 
-  /** About the most that an event takes while it is being listed. */
+  /** With many added fields, a page has fewer events. */
+  static final long MAX_PAGE_BYTES = 8 << 20;
+
+  /** About the most that an event without added fields takes while it is being listed. */
   private static final long EVENT_BYTES = 400;
 
   /** About what a usual one takes in a {@link ReadAhead}. */
@@ -103,7 +106,7 @@ final class EventLists {
     }
     around.forEach(this::forget);
     long fitting =
-        Math.min(roomBytes() / KEPT_EVENT_BYTES, pendingQueries.longReadBytes() / 2 / EVENT_BYTES);
+        Math.min(roomBytes() / KEPT_EVENT_BYTES, pendingQueries.longReadBytes() / 2 / eventBytes());
     scan(
         pending,
         query,
@@ -114,7 +117,7 @@ final class EventLists {
 
   private void answerFrom(
       Kept ahead, PendingQuery pending, Query.Events query, EventListPosition last) {
-    long bytes = limitOf(query) * EVENT_BYTES;
+    long bytes = limitOf(query) * eventBytes();
     if (pendingQueries.putOffIfLong(pending, bytes, 0)) {
       return;
     }
@@ -142,7 +145,7 @@ final class EventLists {
       EventListPosition last,
       int count,
       boolean isFinal) {
-    long bytes = count * EVENT_BYTES;
+    long bytes = count * eventBytes();
     if (pendingQueries.putOffIfLong(pending, bytes, 0)) {
       return;
     }
@@ -195,7 +198,7 @@ final class EventLists {
   }
 
   /** {@code events} has more than the limit, unless the list ends with them. */
-  private static Answer.Events toPage(Query.Events query, boolean isFinal, List<Event> events) {
+  private Answer.Events toPage(Query.Events query, boolean isFinal, List<Event> events) {
     int size = Math.min(events.size(), limitOf(query));
     String next =
         size == events.size()
@@ -204,8 +207,13 @@ final class EventLists {
     return new Answer.Events(Status.of(isFinal), List.copyOf(events.subList(0, size)), next, 0);
   }
 
-  private static int limitOf(Query.Events query) {
-    return Math.max(1, Math.min(query.limit(), MAX_PAGE_EVENTS));
+  private int limitOf(Query.Events query) {
+    int most = (int) Math.min(MAX_PAGE_EVENTS, MAX_PAGE_BYTES / eventBytes());
+    return Math.max(1, Math.min(query.limit(), most));
+  }
+
+  private long eventBytes() {
+    return EVENT_BYTES + pendingQueries.fieldsBytes();
   }
 
   private static ListName nameOf(Query.Events query) {

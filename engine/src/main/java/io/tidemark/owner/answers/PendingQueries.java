@@ -2,6 +2,7 @@ package io.tidemark.owner.answers;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.event.Field;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.ColdStoreException;
 import io.tidemark.host.OpenQueries;
@@ -289,6 +290,13 @@ public final class PendingQueries {
   /** For all of the node's long reads. */
   long longReadBytes() {
     return context.memory.workBytes() / 4;
+  }
+
+  /** About the most that an event's added fields take while it is being listed. */
+  long fieldsBytes() {
+    return context.host.layout().schema().fields().stream()
+        .mapToLong(field -> field.type() == Field.Type.STRING ? 64 + Field.MAX_TEXT_BYTES : 32)
+        .sum();
   }
 
   private long longJoinBytes() {

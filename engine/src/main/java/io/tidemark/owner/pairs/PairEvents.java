@@ -6,7 +6,6 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.join.EventListPosition;
 import io.tidemark.join.PairList;
-import io.tidemark.join.PairListPosition;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
@@ -38,7 +37,7 @@ final class PairEvents implements TopEvents.Choice {
 
   List<Pair> read(TopEvents events) throws DamagedException {
     Map<EventListPosition, Event> found = new HashMap<>();
-    for (Event event : events.from(PairListPosition.FIRST, wanted.size(), this)) {
+    for (Event event : events.after(EventListPosition.BEFORE_ALL, wanted.size(), this)) {
       found.put(EventListPosition.of(event), event);
     }
     List<Pair> pairs = new ArrayList<>();

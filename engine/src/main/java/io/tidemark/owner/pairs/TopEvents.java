@@ -1,5 +1,6 @@
 package io.tidemark.owner.pairs;
 
+import io.tidemark.event.AddedFields;
 import io.tidemark.event.Event;
 import io.tidemark.join.EventListPosition;
 import io.tidemark.join.PairListPosition;
@@ -40,15 +41,18 @@ public final class TopEvents {
     this.views.sort(Comparator.comparingLong(PageView::earliest));
   }
 
-  /** Up to {@code count} chosen events, from a place on. */
+  /** Up to {@code count} chosen events, from a place on, without their added fields. */
   public List<Event> from(PairListPosition place, int count, Choice choice)
       throws DamagedException {
-    Kept kept = new Kept(place, count);
+    return find(new Kept(place, count, 0), choice);
+  }
+
+  private List<Event> find(Kept kept, Choice choice) throws DamagedException {
     for (PageView view : views) {
       if (view.earliest() > kept.cutoffMicros) {
         break;
       }
-      if (view.lastEarliest() >= place.earliest() && choice.mayBeIn(view)) {
+      if (view.lastEarliest() >= kept.place.earliest() && choice.mayBeIn(view)) {
         scan(view, choice, kept);
       }
     }
@@ -59,7 +63,7 @@ public final class TopEvents {
   public List<Event> after(EventListPosition last, int count, Choice choice)
       throws DamagedException {
     // An event of each kind may lie at the place itself.
-    return from(last.place(), count + 2, choice).stream()
+    return find(new Kept(last.place(), count + 2, AddedFields.MAX_FIELDS), choice).stream()
         .filter(last::precedes)
         .limit(count)
         .toList();
@@ -73,7 +77,7 @@ public final class TopEvents {
           && page.hasKey(i, key)
           && view.marks().counts(i)
           && choice.takes(page, i)) {
-        kept.offer(page.event(i));
+        kept.offer(page.event(i).withFirstFields(kept.fields));
       }
     }
   }
@@ -86,12 +90,14 @@ public final class TopEvents {
   private static final class Kept implements Comparator<Event> {
     final PairListPosition place;
     final int count;
+    final int fields;
     final TreeSet<Event> events = new TreeSet<>(this);
 
     /** No event that starts after this can get in any more. */
     long cutoffMicros = Micros.NEVER;
 
-    Kept(PairListPosition place, int count) {
+    Kept(PairListPosition place, int count, int fields) {
+      this.fields = fields;
       this.place = place;
       this.count = count;
     }
