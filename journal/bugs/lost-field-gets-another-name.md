@@ -19,7 +19,7 @@ So a new view could also get a lost one's id, a statement that had been overtake
 Its events keep only the fields that were added before them. A view's id is its proposal's time.
 A client tells each node which fields it means, and is refused the events that would be misnamed (`ClientFields`). It used to ignore every change after a lost one, and now follows them.
 
-**Tests.** `StatementsTest.theSavedValuesOfALostFieldNeverGetTheNameOfALaterOne`, and clause 142 of `check/`. Seeds run statements about views through their disasters again, and 2 of the first 67 lost one.
+**Tests.** `StatementsTest.theSavedValuesOfALostFieldNeverGetTheNameOfALaterOne`, and clause 142 of `check/`. Seeds run statements about views through their disasters again, and 14 of the first 207 lost one.
 `MEMBERS_AGREE` had demanded one list for ever, which no system can keep when all disks with a change are gone. It now lets a record drop statements, and only those that no survivor had (`ChangeChecker`).
 Seeds still add their fields before the disasters.
 

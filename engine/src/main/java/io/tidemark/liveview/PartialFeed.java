@@ -131,12 +131,13 @@ final class PartialFeed {
     completeBeforeMicros = Math.min(completeBeforeMicros, endMicros);
   }
 
-  /** There is no room for it, so it will ask again. */
+  /** There is no room for it, so it will ask again in a while. */
   void drop(Exchange.Reply reply) {
     for (Exchange.Outcome outcome : reply.outcomes()) {
       Source source = sources.get(outcome.want().partition());
       if (source != null && source.positionMicros == outcome.want().fromMicros()) {
         source.askedAtMicros = Micros.NEVER;
+        source.restsUntilMicros = context.host.loop().nowMicros() + Timing.RETRY_MICROS;
       }
     }
   }
