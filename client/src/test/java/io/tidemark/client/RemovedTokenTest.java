@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
@@ -14,17 +15,20 @@ import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
 import io.tidemark.time.Micros;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 @Timeout(240)
@@ -32,40 +36,60 @@ class RemovedTokenTest {
   private final CompletableFuture<Answer> end = new CompletableFuture<>();
   private volatile long completeBefore;
 
-  @Test
-  void aSubscriptionGoesOnWhileANodeTakesItsTokenAndThenSaysWhyItEnds(@TempDir Path dir)
-      throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSubscriptionGoesOnWhileANodeTakesItsTokenAndThenSaysWhyItEnds(
+      boolean lastNodeRestarts, @TempDir Path dir) throws Exception {
     try (LocalCluster cluster =
         LocalCluster.start(new LocalSpec(dir).nodes(3).perProcess(1).secure(true)).awaitReady()) {
       String token = new Credentials(dir).token(Permission.READ);
-      var config =
-          new ClientConfig(cluster.addresses())
-              .token(token)
-              .trust(cluster.file().security().authority());
-      try (TidemarkClient client = TidemarkClient.connect(config)) {
+      try (TidemarkClient client =
+          TidemarkClient.connect(config(cluster, cluster.addresses(), token))) {
         client.subscribe(Interest.ALL_FINALS, Position.at(now()), new Listener());
         Path file = dir.resolve(ClusterFile.NAME);
-        Files.writeString(file, Files.readString(file).replace(hash(token), hash("another")));
+        String withoutToken = Files.readString(file).replace(hash(token), hash("another"));
 
+        // The nodes share the file. The last one sleeps until it is unusable, and so keeps the
+        // token.
+        cluster.pause(2);
+        Files.writeString(file, withoutToken);
         for (int node = 0; node < 2; node++) {
-          restart(cluster, node);
+          cluster.kill(node);
+          cluster.startNode(node);
+          awaitRefusal(cluster, node, token);
         }
+        Files.writeString(file, "[unusable");
+        cluster.resume(2);
+        cluster.awaitReady();
         long restarted = now();
         while (completeBefore <= restarted && !end.isDone()) {
           Thread.sleep(50);
         }
         assertThat(end).isNotDone();
 
-        restart(cluster, 2);
+        if (lastNodeRestarts) {
+          cluster.kill(2);
+        }
+        Files.writeString(file, withoutToken);
+        assertThat(cluster.startNode(2)).isEqualTo(lastNodeRestarts);
+        cluster.awaitReady();
         assertThat(end).succeedsWithin(Duration.ofSeconds(60)).asString().contains("token");
       }
     }
   }
 
-  private static void restart(LocalCluster cluster, int node) {
-    cluster.kill(node);
-    cluster.startNode(node);
-    cluster.awaitReady();
+  private static ClientConfig config(LocalCluster cluster, List<String> addresses, String token)
+      throws IOException {
+    return new ClientConfig(addresses).token(token).trust(cluster.file().security().authority());
+  }
+
+  private static void awaitRefusal(LocalCluster cluster, int node, String token)
+      throws IOException, InterruptedException {
+    ClientConfig config = config(cluster, List.of(cluster.address(node)), token);
+    while (!String.valueOf(catchThrowable(() -> TidemarkClient.connect(config).close()))
+        .contains("The token is missing or unknown")) {
+      Thread.sleep(50);
+    }
   }
 
   private static String hash(String token) throws NoSuchAlgorithmException {
