@@ -88,6 +88,28 @@ class LostPacketTest {
   }
 
   @Test
+  void aBurstThatNoOneSpareHasRoomForPassesOnSeveral() throws Exception {
+    openSpare();
+    String burst = "x".repeat(40_000);
+    long copiedBytes = 0;
+    for (int bursts = 0; copiedBytes < burst.length(); bursts++) {
+      assertThat(bursts).as("bursts without a second spare").isLessThan(100);
+      long before = a.counters.get(Counter.SPARE_BYTES_SENT);
+      expedite(burst);
+      assertThat(b.next()).isEqualTo("0:" + burst);
+      // This keeps the link within its allowance.
+      Thread.sleep(100);
+      copiedBytes = a.counters.get(Counter.SPARE_BYTES_SENT) - before;
+    }
+    Channel stalled = channelOf(b, 0);
+    on(b, () -> stalled.config().setAutoRead(false));
+
+    expedite(burst);
+    assertThat(b.next()).isEqualTo("0:" + burst);
+    assertThat(stalled.isActive()).isTrue();
+  }
+
+  @Test
   void sparesEndWithTheirConnectionAndTheNextOneGetsItsOwn() throws Exception {
     openSpare();
     channelOf(a, 1).close();
