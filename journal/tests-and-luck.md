@@ -384,3 +384,22 @@ It now sends such a batch again, as a producer would. Every try must have its re
 
 On two cores of a busy machine `mvn -B verify` took 13 minutes, 160 s of them for seeds 1 to 40 of the simulation. The quick test now runs the first ten.
 No seed had failed, and CI still runs all of them, since the slow test beside it has seeds 1 to 200.
+
+## Damage that missed the same entry by luck
+
+`UnreadableLogsTest` garbled 500 bytes at a quarter of each holder's journal, and required a full repair. It began to fail, and we suspected a loss through the new batching of writes. That guess was wrong.
+The journals had been 72, 81 and 77 KB long, so their quarters lay in different entries. They are now 83, 81 and 82 KB, and three entries were destroyed on all three holders. They had no events, but nothing
+was left to show that, so finals waited, as [lanes-on-disk.md](../docs/lanes-on-disk.md) says they do. We tried 60 sets of places: the 12 that took one entry from every holder waited, and the other 48 were repaired.
+
+So the test was wrong, and now aims by entry. Two holders lose the same entries, and the third's damage begins right after the last copies, with each holder as the third in turn. The amount of damage, the times and the assertions
+are as before. A new case takes one entry from all three, and requires that finals wait. The code from before the batching passes all four cases too.
+
+## A removed token, now that tokens reload
+
+`RemovedTokenTest` edited the file that three nodes share, and counted on the third to keep the token until its restart. All three now drop it within a second, so the subscription rightly ended.
+The third node is now paused until the file has been made unusable, and so keeps the token. The assertions are as before. It loses the token by a restart in one case, and by a reload in the other.
+
+## A second reading of the stalled connection
+
+`LostPacketTest` gave its one spare twice the room. That is stricter than before: two writes of 14,000 bytes could never carry 40,000, and the message came only once the stalled connection was closed.
+With the old room, the new assertion that the connection is still open fails. Neither version had a burst that needs several spares. A new case has one, and fails if there may be only one spare.

@@ -9,6 +9,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.host.UnusableFolderException;
+import io.tidemark.lane.store.EntryPlace;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
@@ -58,6 +59,21 @@ class UnreadableLogsTest {
   void finalsWaitThroughEveryRestartIfNoHolderCanReadALane(Damage damage) {
     saveAnEventAndStop(3);
     world.machines().forEach(machine -> inflict(damage, machine.disk()));
+    assertFinalsWaitThroughEveryRestart();
+  }
+
+  /** Nothing is left to show that the entry had no events. */
+  @Test
+  void soTheyDoIfAShortRunOfDamageTakesOneEntryFromEveryHolder() throws IOException {
+    saveAnEventAndStop(3);
+    EntryPlace early = entryAtAQuarter();
+    for (int node = 0; node < nodes.length; node++) {
+      damageShortRun(node, placeOn(node, early).from());
+    }
+    assertFinalsWaitThroughEveryRestart();
+  }
+
+  private void assertFinalsWaitThroughEveryRestart() {
     for (int start = 1; start <= 3; start++) {
       world.machines().forEach(SimulatedMachine::start);
       world.runFor(20 * SECOND);
@@ -69,15 +85,26 @@ class UnreadableLogsTest {
     }
   }
 
-  /** Unlike {@code MIDDLE}, this leaves enough to repair the logs from. */
-  @Test
-  void aShortRunOfDamageOnEveryHolderLosesNothing() {
+  /**
+   * Unlike {@code MIDDLE}, this leaves just enough to repair the logs from. Two holders lose the
+   * same entries, and the third's damage begins right after its copies of those.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aShortRunOfDamageOnEveryHolderLosesNothing(int third) throws IOException {
     saveAnEventAndStop(3);
-    for (SimulatedMachine machine : world.machines()) {
-      long from = machine.disk().size(LOG) / 4;
-      LongStream.range(from, from + 500).forEach(at -> machine.disk().corrupt(LOG, at));
-      machine.disk().lose("history/archive-");
+    EntryPlace early = entryAtAQuarter();
+    List<EntryPlace> left = new ArrayList<>();
+    for (int node : List.of((third + 1) % 3, (third + 2) % 3)) {
+      damageShortRun(node, placeOn(node, early).from());
+      left.addAll(entriesOn(node));
     }
+    long middle = world.machine(third).disk().size(LOG) / 2;
+    List<EntryPlace> lastCopies =
+        entriesOn(third).stream()
+            .filter(entry -> entry.from() < middle && !entry.isAmong(left))
+            .toList();
+    damageShortRun(third, lastCopies.get(lastCopies.size() - 1).until());
     for (int start = 1; start <= 3; start++) {
       world.machines().forEach(SimulatedMachine::start);
       world.runFor(20 * SECOND);
@@ -238,6 +265,28 @@ class UnreadableLogsTest {
       sum += Objects.requireNonNullElse(finalSum(0), 0L);
     }
     return sum;
+  }
+
+  private List<EntryPlace> entriesOn(int node) throws IOException {
+    return EntryPlace.inSegment(world.machine(node).disk(), 1);
+  }
+
+  private EntryPlace entryAtAQuarter() throws IOException {
+    long quarter = world.machine(0).disk().size(LOG) / 4;
+    return entriesOn(0).stream().filter(entry -> entry.until() > quarter).findFirst().orElseThrow();
+  }
+
+  private EntryPlace placeOn(int node, EntryPlace entry) throws IOException {
+    return entriesOn(node).stream()
+        .filter(own -> own.isAmong(List.of(entry)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void damageShortRun(int node, long from) {
+    SimulatedDisk disk = world.machine(node).disk();
+    LongStream.range(from, from + 500).forEach(at -> disk.corrupt(LOG, at));
+    disk.lose("history/archive-");
   }
 
   private void damageEntryOf(int node, String id) throws IOException {
