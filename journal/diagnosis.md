@@ -41,7 +41,7 @@ All on a shared, busy machine.
 | The same with five killed, the first address among them | 22 lines in 3.1 s |
 
 It has not been run on 400 real machines. `DiagnosisTest` and `IncidentsTest` follow the advice until finals flow.
-They do not cover `conflict`, `lane-gone-back`, `entries-unavailable`, `loss-unfinished`, `copying-history`, `not-admitted`, `disk-hung`, `impaired`, `overloaded`, `catching-up` or `behind`.
+They do not cover `conflict`, `lane-gone-back`, `entries-unavailable`, `loss-unfinished`, `copying-history`, `not-admitted`, `impaired`, `overloaded`, `catching-up` or `behind`.
 
 ## Wrong guesses
 

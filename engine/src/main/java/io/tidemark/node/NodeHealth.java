@@ -270,7 +270,8 @@ final class NodeHealth {
     if (store.diskFull()) {
       reasons.add(Kind.DISK_FULL.of(Trouble.DISK_FULL.description() + "."));
     } else if (impairment != Trouble.NONE) {
-      Kind kind = impairment == Trouble.SLUGGISH ? Kind.SLUGGISH : Kind.IMPAIRED;
+      Kind worst = store.isStalled() ? Kind.DISK_HUNG : Kind.IMPAIRED;
+      Kind kind = impairment == Trouble.SLUGGISH ? Kind.SLUGGISH : worst;
       reasons.add(
           0,
           kind.of(impairment.description() + ", or was until lately, so other nodes do its work."));

@@ -160,6 +160,15 @@ class DiagnosisTest {
   }
 
   @Test
+  void aDiskHangs() {
+    boot(6);
+    disk(1).hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    expect("disk-hung", false, Risk.NONE, 1);
+    disk(1).respond();
+    awaitHealth();
+  }
+
+  @Test
   void anUntrustedClock() {
     boot(6);
     world.machine(4).clock().jump(3_600 * SECOND);
