@@ -57,3 +57,9 @@ The commit "Send the holder at home each entry at once, and batch only its write
 | As they are | 34 | 17, 114 |
 | Half the limits for inlining | 27 | 12, 122 |
 | A third to a fifth of the second compiler's thresholds | 42 | 23, 112 |
+
+## Attempts to break it
+
+Twelve real nodes with `--wan` lost power all at once under load, four times, and were killed, paused and emptied in pairs. No saved event was lost, and every final was right.
+Simulated windows from 10 ms to an hour, a `pace` of 10, `grace` and holds caused no takeover. Receipts stayed within 103 ms at a `pace` of 1, and took up to 327 at 10.
+A hold near a window's end made 12 nodes ask for up to 40 needless stand-in feeds. We did not trace that.
