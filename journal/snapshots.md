@@ -71,3 +71,9 @@ minutes of history, and after 1.58 s with an hour. A random seed installs about 
 - We expected a long pause to need a snapshot. If the node's connections survive, all that it missed waits in them, within its credit.
 - The first version gave up on a source after two requests of a second each. A slow source is most likely when the cluster is overloaded,
   which is the worst time for a replay. The patience now doubles, and the last source gets four tries.
+
+## Chunks that shrank at every lull
+
+`SnapshotTest.aSnapshotHasTheEventsOfALongWindowThatIsStillOpen` began to take 4.3 s of its 4, though the copy's code had not changed. Its seed now drew a tenth more bytes.
+The source is 166 ms away, and each chunk's size followed only what had come in during the last round trip, so every lull wasted one. Chunks now shrink by at most an eighth each time.
+That copy takes 3.4 s instead of 4.1. Chunks that grow with the distance would gain more, but would add to the load of every far catch-up, and were not built.

@@ -46,6 +46,9 @@ final class SnapshotFetch {
   /** Chunks grow until the copy is this many times as fast as the partition's events come in. */
   private static final int MIN_SPEED = 4;
 
+  /** They shrink by at most an eighth each time, or every lull would waste a round trip. */
+  private static final int DECAY = 8;
+
   enum State {
     COPYING,
     /** The shard has all that the source had a moment ago. */
@@ -194,11 +197,12 @@ final class SnapshotFetch {
     }
     SnapshotChunk chunk = reply.chunk().get();
     long grownBytes = node == source ? reply.fedBytes() - sourceFedBytes : 0;
+    long wantedBytes = Math.max(MIN_SPEED * grownBytes, chunkBytes - chunkBytes / DECAY);
     chunkBytes =
         (int)
             Math.max(
                 host.tuning().get(SizeLimit.SNAPSHOT_CHUNK_BYTES),
-                Math.min(SnapshotMessages.MAX_CHUNK_BYTES, MIN_SPEED * grownBytes));
+                Math.min(SnapshotMessages.MAX_CHUNK_BYTES, wantedBytes));
     source = node;
     sourceFedBytes = reply.fedBytes();
     sourceFailures.remove(node);
