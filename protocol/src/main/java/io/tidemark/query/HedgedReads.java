@@ -210,9 +210,9 @@ public final class HedgedReads {
   /**
    * The owners and stand-ins that could answer, quickest first, but with the impaired and those to
    * be avoided at the end. A subscription waits for news from all regions, which may reach the
-   * nearest owner last.
+   * nearest owner last. With {@code racesImpaired}, the impaired keep their places.
    */
-  List<Integer> owners(Query query, Predicate<Integer> avoided) {
+  List<Integer> owners(Query query, Predicate<Integer> avoided, boolean racesImpaired) {
     ToLongFunction<Integer> waitMicros = this::roundTripMicros;
     if (query instanceof Query.Finals) {
       waitMicros = this::finalArrivesMicros;
@@ -226,6 +226,7 @@ public final class HedgedReads {
             ? Stream.concat(owners, mirrors(query.partition()).stream()).distinct()
             : owners,
         avoided,
+        node -> !racesImpaired && querySender.isImpaired(node),
         waitMicros);
   }
 
@@ -251,15 +252,18 @@ public final class HedgedReads {
 
   private List<Integer> owners(
       int partition, Predicate<Integer> avoided, ToLongFunction<Integer> waitMicros) {
-    return inOrder(directory.owners(partition), avoided, waitMicros);
+    return inOrder(directory.owners(partition), avoided, querySender::isImpaired, waitMicros);
   }
 
-  private List<Integer> inOrder(
-      Stream<Integer> nodes, Predicate<Integer> avoided, ToLongFunction<Integer> waitMicros) {
+  private static List<Integer> inOrder(
+      Stream<Integer> nodes,
+      Predicate<Integer> avoided,
+      Predicate<Integer> spared,
+      ToLongFunction<Integer> waitMicros) {
     return nodes
         .sorted(
             Comparator.<Integer, Boolean>comparing(avoided::test)
-                .thenComparing(querySender::isImpaired)
+                .thenComparing(spared::test)
                 .thenComparingLong(waitMicros))
         .toList();
   }

@@ -28,6 +28,9 @@ final class OwnerDirectory {
     /** The most recently named comes last. */
     final Set<Integer> named = new LinkedHashSet<>();
 
+    /** What the last node said. It leaves out an owner that it knows to be replaced. */
+    List<Integer> lastNamed = List.of();
+
     final List<Runnable> waiting = new ArrayList<>();
     long askedAtMicros = Micros.BEGINNING;
     int asks;
@@ -55,21 +58,28 @@ final class OwnerDirectory {
   }
 
   /**
-   * Whether so many of a partition's owners are suspects or impaired that some stand-in must be
-   * unknown.
+   * Whether a suspect or an impaired node may have a stand-in that is unknown. To count the sound
+   * ones is not enough: a far stand-in is never asked, so it stays named long after it has stopped.
    */
   boolean lacksStandIn(int partition) {
-    return owners(partition)
-            .filter(
-                node -> !reads.backoff().contains(node) && !reads.querySender().isImpaired(node))
-            .count()
-        < reads.layout().owners(partition).length;
+    Cluster cluster = reads.layout().cluster();
+    List<Integer> soundRegions =
+        owners(partition).filter(this::isSound).map(cluster::region).toList();
+    return soundRegions.size() < reads.layout().owners(partition).length
+        || owners(partition)
+            .filter(entry(partition).lastNamed::contains)
+            .anyMatch(node -> !soundRegions.contains(cluster.region(node)));
+  }
+
+  private boolean isSound(int node) {
+    return !reads.backoff().contains(node) && !reads.querySender().isImpaired(node);
   }
 
   /** Takes what a node has said. It knows best whether it computes the partition itself. */
   void learn(int partition, int from, List<Integer> owners) {
     Cluster cluster = reads.layout().cluster();
     Set<Integer> named = entry(partition).named;
+    entry(partition).lastNamed = owners;
     named.remove(from);
     named.removeAll(owners);
     owners.stream().filter(node -> node < cluster.size()).forEach(named::add);

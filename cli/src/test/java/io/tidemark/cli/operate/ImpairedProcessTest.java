@@ -6,10 +6,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.binary.Frame;
 import io.tidemark.cli.Main;
+import io.tidemark.cluster.Layout;
+import io.tidemark.query.Follow;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -19,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Tag;
@@ -83,16 +89,21 @@ class ImpairedProcessTest {
       SteadyLoad load = new SteadyLoad(cluster);
       try (load) {
         endure("slow-disk", cluster, load, () -> true);
-        endure(
-            "disk-full",
-            cluster,
-            load,
-            () ->
-                calls
-                    .send(cluster.address(VICTIM), "refused", 0)
-                    .path("code")
-                    .asText()
-                    .equals("disk-full"));
+        try (Socket follower = followOverBinaryProtocol(cluster)) {
+          endure(
+              "disk-full",
+              cluster,
+              load,
+              () ->
+                  calls
+                      .send(cluster.address(VICTIM), "refused", 0)
+                      .path("code")
+                      .asText()
+                      .equals("disk-full"));
+          // It has asked nothing since the trouble began. Earlier words are the probes after
+          // pushes.
+          OperatorCalls.until(() -> nextWordOfImpairment(follower));
+        }
       }
       load.assertEveryNodeCountsWhatWasSaved(cluster);
     }
@@ -142,14 +153,27 @@ class ImpairedProcessTest {
   }
 
   private static Socket askOverBinaryProtocol(LocalCluster cluster) throws IOException {
+    return call(
+        cluster,
+        Frame.ASK,
+        QueryCodec.write(new WireWriter().varint(VICTIM).varint(0), new Query.Locate(0)).toBytes());
+  }
+
+  private static Socket followOverBinaryProtocol(LocalCluster cluster) throws IOException {
+    Layout layout = new Layout(cluster.cluster());
+    long window = layout.settings().windowOf(System.currentTimeMillis() * Micros.MILLI);
+    var finals = new Query.Finals(0, window, Stage.TOTALS_FINAL, KeyFilter.only(List.of("idle")));
+    Follow follow = new Follow(layout.owners(0)[0], finals, true);
+    return call(cluster, Frame.FOLLOW, follow.writeTo(new WireWriter()).toBytes());
+  }
+
+  private static Socket call(LocalCluster cluster, Frame type, byte[] body) throws IOException {
     URI address = URI.create(cluster.address(VICTIM));
     byte[] hello = new WireWriter().varint(Frame.VERSION).optional(null).toBytes();
-    byte[] ask =
-        QueryCodec.write(new WireWriter().varint(VICTIM).varint(0), new Query.Locate(0)).toBytes();
     WireWriter frames =
         new WireWriter().raw(ByteBuffer.allocate(Integer.BYTES).putInt(Frame.MAGIC).array());
     frames.raw(Frame.HELLO.header(Frame.CONNECTION, hello.length)).raw(hello);
-    frames.raw(Frame.ASK.header(1, ask.length)).raw(ask);
+    frames.raw(type.header(1, body.length)).raw(body);
     Socket socket = new Socket(address.getHost(), address.getPort());
     socket.setSoTimeout(120_000);
     socket.getOutputStream().write(frames.toBytes());
