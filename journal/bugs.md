@@ -582,6 +582,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [slow-audit-fails-on-running-cluster](bugs/slow-audit-fails-on-running-cluster.md): A slow audit failed on a sound, running cluster
 - [slow-clocks-end-a-loss-too-early](bugs/slow-clocks-end-a-loss-too-early.md): With slow clocks on the new machines, a final of 1200 became a final 0
 - [slow-hub-delays-finals](bugs/slow-hub-delays-finals.md): A hub whose disks are all slow delays finals by over 100 ms
+- [slow-leader-hands-over-too-soon](bugs/slow-leader-hands-over-too-soon.md): A slow leader handed its lane over too soon
 - [slow-link-keeps-stand-ins](bugs/slow-link-keeps-stand-ins.md): A node behind a slow link kept its stand-in relays for seconds too long
 - [slow-path-never-ends](bugs/slow-path-never-ends.md): After one shortage of memory, short windows never got running totals again
 - [slow-query-pins-evicted-pages](bugs/slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed

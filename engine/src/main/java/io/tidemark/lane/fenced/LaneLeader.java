@@ -318,9 +318,11 @@ final class LaneLeader extends LaneRole {
 
   /**
    * An election that needs a slow holder's vote may time out, so such holders are replaced first.
+   * The successor needs their votes until it has heard that the change is over.
    */
   private boolean othersWouldDoBetter() {
     return lane.shared.available().isImpaired(holders.self)
+        && isSettled()
         && withoutThisNode(peer -> keepsUp(peer.node) && couldRelieve(peer.node));
   }
 
