@@ -1,6 +1,6 @@
 # The promises, checked after the fixes
 
-[The check of 0.2.0](#the-check-of-020) is the latest. The rest of this file is about the code up to 926ea8bf.
+[That of live views, mirrors and checkpoints](#live-views-mirrors-and-checkpoints) is the latest. What comes before [the check of 0.2.0](#the-check-of-020), and the table of each promise, are about the code up to 926ea8bf.
 
 The first 120 promises in [ALL-PROMISES.md](../check/ALL-PROMISES.md) were judged. **117 were kept. P38 and P42 were broken, and so was P94, which was then fixed.**
 No saved event was lost, and no final was wrong. "Kept" means only that the evidence below showed no breach. These runs do not make the faults of the README's known issues, which still stand against the promises.
@@ -266,6 +266,22 @@ Two delays looked like faults of the new code:
 - **In two of three short runs, one window was 4.7 s late** while a region was paused or cut off. In the run whose record was kept, the load had placed a hold on the victim 0.3 s before the cut.
   Another holder led the lane within 0.3 s, and kept to the hold for the 5 s that guarantees.md names. So `--timed` can fail by chance on a promise that is kept.
 - **The first `two_at_once` had a gap of 6.4 s** that began 2 s after two owners died. A separate cluster stalled in the same seconds, so the machine is the likely cause. That is not proved, and the run at ce8dbcc7 had no such gap.
+
+## Live views, mirrors and checkpoints
+
+This followed syncs in batches, spare connections, pushed streams, `/v1/totals`, added fields, live views, checkpoints, `restore --cold`, new back-pressure and sluggish nodes. It added P197 to P233, and W23 to W27.
+It is **partial.** All runs had seed 1, heaps of at most 900 MB, only the first compiler, and four busy cores for each cluster, so none had `--timed`.
+
+### What the outside check gained
+
+| Addition | How it is judged |
+|---|---|
+| Two HTTP readers and the Java client read totals. One of the two, and the client, stay in regions without owners if there are any | The order of keys and windows; the last window is the open one; finals are exact |
+| A floor for every provisional result | It counts at least the events before its `complete_before`. There had been only a ceiling, which a stale mirror would pass |
+| One view, of 5 s by 1 s, is read at any node, and its alerts are followed from node to node | Values, bounds and grades by brute force; each alert once, in order |
+| `far_blackouts`: twelve nodes at simulated distances, where near holders may put off their syncs. All lose power three times, twice with two disks of one lane | Like any other scenario |
+
+Five forgeries of a real record, of totals and of alerts, were each caught.
 
 ## Each promise
 
