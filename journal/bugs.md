@@ -301,6 +301,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [duplicate-notices-lack-founding-number](bugs/duplicate-notices-lack-founding-number.md): A replacement that met its old process took a made-up founding number
 - [duration-not-read-back](bugs/duration-not-read-back.md): Some durations were accepted, and could not be read back
 - [emptied-lane-is-founded-again](bugs/emptied-lane-is-founded-again.md): A lane whose emptied holders started first began again
+- [emptied-node-denies-a-view](bugs/emptied-node-denies-a-view.md): A node with an empty disk said that a live view did not exist
 - [emptied-nodes-ignore-removed-list](bugs/emptied-nodes-ignore-removed-list.md): Emptied nodes founded the cluster anew, though their file listed a removed node
 - [emptied-participant-is-seated-by-old-record](bugs/emptied-participant-is-seated-by-old-record.md): Nodes that were emptied after a loss took their seats from its record, and gave final zeros
 - [emptied-while-running](bugs/emptied-while-running.md): A node whose folder was emptied gave receipts for a journal that no longer existed

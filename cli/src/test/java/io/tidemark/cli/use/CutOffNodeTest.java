@@ -20,6 +20,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
@@ -59,7 +60,22 @@ class CutOffNodeTest {
       assertThat(subscribed.get()).isEqualTo(4200);
       assertThat(client.findEvent("shop", Kind.AUTHORIZATION, "a1", null, Duration.ZERO).get())
           .isPresent();
+      assertDeniesNoNewView(cutOff, healthy);
     }
+  }
+
+  private static void assertDeniesNoNewView(HttpTestClient cutOff, HttpTestClient healthy) {
+    String sql =
+        """
+        CREATE VIEW v AS SELECT key, COUNT(*) AS n
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
+        GROUP BY key, window_start, window_end
+        """;
+    assertThat(healthy.post("/v1/sql", sql).status()).isEqualTo(200);
+    for (String path : List.of("views/v/keys/shop", "views/v/alerts", "views", "fields")) {
+      assertThat(cutOff.get("/v1/" + path).problem()).as(path).isEqualTo("503 unavailable");
+    }
+    assertThat(healthy.get("/v1/views/w/keys/shop").problem()).isEqualTo("404 not-found");
   }
 
   private static String tail(LocalCluster cluster) {

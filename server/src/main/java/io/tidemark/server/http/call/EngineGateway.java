@@ -144,6 +144,18 @@ public final class EngineGateway {
     return await((service, done) -> service.confirmNewest(schema, done));
   }
 
+  /** Fails with a 503 if there may be a newer one, as on a node that is cut off or was emptied. */
+  public CompletableFuture<Schema> requireNewest(Schema schema) {
+    return confirmNewest(schema)
+        .thenApply(
+            isNewest -> {
+              if (!isNewest) {
+                throw Problem.staleSchema();
+              }
+              return schema;
+            });
+  }
+
   /** Gives this node's present schema, once that is in force on all nodes, or else nothing. */
   public CompletableFuture<Optional<Schema>> schemaInForce() {
     return await(

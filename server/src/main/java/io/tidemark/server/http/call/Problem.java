@@ -44,6 +44,11 @@ public final class Problem extends RuntimeException {
     return new Problem(404, "not-found", detail);
   }
 
+  public static Problem staleSchema() {
+    return refused(
+        Refusal.UNAVAILABLE, "This node may not know of the newest statements. Ask another node.");
+  }
+
   public static Problem tooLarge(String detail) {
     return new Problem(413, "too-large", detail);
   }
@@ -82,6 +87,10 @@ public final class Problem extends RuntimeException {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     return (cause instanceof Problem problem && problem.status == 413)
         || (cause instanceof LimitException limit && limit.kind() == LimitException.Kind.TOO_LARGE);
+  }
+
+  public int status() {
+    return status;
   }
 
   public Problem header(String name, String value) {

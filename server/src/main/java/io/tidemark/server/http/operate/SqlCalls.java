@@ -57,11 +57,15 @@ public final class SqlCalls {
   }
 
   public CompletableFuture<HttpReply> views(HttpCall call) {
-    return HttpReply.json(viewsOf(engine.layout().schema())).now();
+    return engine
+        .requireNewest(engine.layout().schema())
+        .thenApply(schema -> HttpReply.json(viewsOf(schema)));
   }
 
   public CompletableFuture<HttpReply> fields(HttpCall call) {
-    return HttpReply.json(fieldsOf(engine.layout().schema())).now();
+    return engine
+        .requireNewest(engine.layout().schema())
+        .thenApply(schema -> HttpReply.json(fieldsOf(schema)));
   }
 
   public CompletableFuture<HttpReply> run(HttpCall call) {
@@ -110,12 +114,7 @@ public final class SqlCalls {
             isNewest ->
                 isNewest
                     ? compileAndPropose(script, layout)
-                    : startOverOr(
-                        script,
-                        layout,
-                        Problem.refused(
-                            Refusal.UNAVAILABLE,
-                            "This node may not know of the newest statements. Ask another node.")));
+                    : startOverOr(script, layout, Problem.staleSchema()));
   }
 
   private CompletableFuture<Void> compileAndPropose(Script script, Layout layout) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -36,7 +37,10 @@ public final class ViewCalls {
   }
 
   public CompletableFuture<HttpReply> result(HttpCall call) {
-    ViewPlan plan = planOf(call);
+    return withPlan(call, plan -> resultOf(call, plan));
+  }
+
+  private CompletableFuture<HttpReply> resultOf(HttpCall call, ViewPlan plan) {
     ViewOutline view = plan.outline();
     ViewKey key = keyOf(call, view);
     long end =
@@ -64,11 +68,26 @@ public final class ViewCalls {
   }
 
   public CompletableFuture<HttpReply> alerts(HttpCall call) {
-    return AlertEventStream.open(engine, call, planOf(call));
+    return withPlan(call, plan -> AlertEventStream.open(engine, call, plan));
   }
 
-  private synchronized ViewPlan planOf(HttpCall call) {
+  /** A client gives up at a 400 or a 404, so those must not come from an outdated schema. */
+  private CompletableFuture<HttpReply> withPlan(
+      HttpCall call, Function<ViewPlan, CompletableFuture<HttpReply>> read) {
     Schema schema = engine.layout().schema();
+    return CompletableFuture.completedFuture(schema)
+        .thenCompose(known -> read.apply(planOf(call, known)))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof Problem problem
+                        && (problem.status() == 400 || problem.status() == 404)
+                    ? engine
+                        .requireNewest(schema)
+                        .thenCompose(newest -> CompletableFuture.failedFuture(failure))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private synchronized ViewPlan planOf(HttpCall call, Schema schema) {
     if (schema.version() != schemaVersion) {
       schemaVersion = schema.version();
       plans.clear();
