@@ -338,6 +338,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [gap-split-between-files](bugs/gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files
 - [get-calls-open-window-final](bugs/get-calls-open-window-final.md): `get` called an open window final if it had no event yet
 - [given-up-disk-stops-lane](bugs/given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
+- [given-up-folders-save-events](bugs/given-up-folders-save-events.md): Nodes that had asked to be emptied went on to save events
 - [gone-names-year-38504](bugs/gone-names-year-38504.md): `--gone` named a time in the year 38504
 - [gone-never-starts-new-cluster](bugs/gone-never-starts-new-cluster.md): With a founder that never started, `--gone` waited for ever, and `--accept-loss` named nothing
 - [gone-omits-a-lane-that-moved](bugs/gone-omits-a-lane-that-moved.md): `--gone` did not at first name a lane that had lost all its holders

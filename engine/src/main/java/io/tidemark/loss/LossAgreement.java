@@ -23,7 +23,7 @@ public final class LossAgreement {
   private static final Logger LOG = LoggerFactory.getLogger(LossAgreement.class);
 
   private static final String LOST_CHANGE =
-      "Its data folder has a change to the members that the cluster has gone on without, after an accepted loss. So the others ignore it. Stop it, move the folder away, and start it empty.";
+      "Its data folder has a change to the members or an SQL statement that the cluster has gone on without, after an accepted loss. So the others ignore it. Stop it, move the folder away, and start it empty.";
 
   private final NodeParts node;
   private final Host host;
@@ -109,10 +109,15 @@ public final class LossAgreement {
         .ifPresent(first -> host.network().send(first, word.writeTo(Calls.Kind.LEAD.message(0))));
   }
 
+  /** Present if the folder is to be emptied. Others like it could make a lane's quorum with it. */
+  public Optional<String> lostChange() {
+    return hasLostChange ? Optional.of(LOST_CHANGE) : Optional.empty();
+  }
+
   /** Why the node stands still, in words for an operator. */
   public Optional<String> blocker() {
     if (!store.isFrozen()) {
-      return Optional.empty();
+      return lostChange();
     }
     List<String> awaited =
         attempt.stream()

@@ -250,7 +250,9 @@ final class NodeHealth {
     }
     // One stray folder must not make the nodes that work without it unready.
     if (!reasons.isEmpty()) {
-      losses.conflict().ifPresent(conflict -> reasons.add(0, Kind.CONFLICT.of(conflict)));
+      Optional<String> conflict = losses.conflict();
+      reasons.removeIf(one -> conflict.equals(Optional.of(one.text())));
+      conflict.ifPresent(text -> reasons.add(0, Kind.CONFLICT.of(text)));
     }
     return reasons;
   }
