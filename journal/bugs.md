@@ -605,6 +605,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [stale-zero-beside-a-final](bugs/stale-zero-beside-a-final.md): A read gave a provisional 0 though an owner that it could reach had the final
 - [stall-exact-shard-counts-resend](bugs/stall-exact-shard-counts-resend.md): In a stall, a resend counted in the last windows that the exact shards were fed
 - [stall-preview-runs-out-of-heap](bugs/stall-preview-runs-out-of-heap.md): A stall under load can run an owner with a small heap out of memory
+- [stand-in-closed-by-its-own-margin](bugs/stand-in-closed-by-its-own-margin.md): A stand-in relay closed because of its own margin
 - [stand-in-copies-old-history-at-once](bugs/stand-in-copies-old-history-at-once.md): A new stand-in copied a lane's old history at once
 - [start-drops-synced-entries](bugs/start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
 - [state-files-never-scrubbed](bugs/state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran

@@ -100,5 +100,7 @@ The load was only about twice its capacity. A rise from 50,000 to 450,000 within
 ## What is left
 
 - One full partition slows all keys. To refuse only its events, the client would have to keep a line and a window for each partition.
+- If all routes into a node grow longer at once, it takes that for a queue. On 18 simulated nodes, 200 ms more were reported as a wait of 300 ms for 11 s, which is enough to limit intake.
+  A pause, a suspended machine, a cut-off hub and a stalled lane gave no wait above 100 ms. One slow relay, or 1% of lost packets, gave about 250 ms on a few nodes, for a tenth of a second at most.
 - Fairness among producers is whatever their windows give.
 - A queue in the links of a few relays is not seen, unless their nodes own the same partition.

@@ -42,6 +42,10 @@ final class Relay implements RowMerge.Sink {
   private final PartitionSet partitions;
   private final Consumer<Relay> onClose;
   private final long sinceMicros;
+
+  /** How much further it has read back for readers that may have drifted behind its first. */
+  private final long driftMicros;
+
   private final RowMerge shared;
   private final RelayBacklog backlog;
   private final List<OwnerFeed> feeds = new ArrayList<>();
@@ -73,6 +77,8 @@ final class Relay implements RowMerge.Sink {
     long passed = context.clock().passedMicros();
     followLayout();
     sinceMicros = passed == Micros.BEGINNING ? Micros.NEVER : startFor(firstFromMicros, passed);
+    long spread = host.layout().settings().paced(SPREAD_MICROS);
+    driftMicros = Math.max(0, firstFromMicros - spread - sinceMicros);
     shared = merge(partitions, sinceMicros, this);
   }
 
@@ -142,7 +148,7 @@ final class Relay implements RowMerge.Sink {
    */
   private boolean readsForNobody() {
     long reached = shared.newest().isKnown() ? shared.newest().micros() : sinceMicros;
-    long lookBack = host.layout().settings().paced(LOOK_BACK_MICROS);
+    long lookBack = host.layout().settings().paced(LOOK_BACK_MICROS) + driftMicros;
     return feeds.stream().allMatch(feed -> feed.request().fromMicros() - lookBack > reached);
   }
 

@@ -199,7 +199,7 @@ class FeedRoutingTest {
     int[] owners = fixture.world.layout().owners(0);
     fixture.sinks[owners[0]].stuckAt = fixture.world.nowMicros();
     fixture.world.runFor(3 * SECOND);
-    assertThat(fixture.routingOf).noneMatch(RouteFixture::isSlowed);
+    assertThat(fixture.routingOf).allMatch(RouteFixture::isFree);
 
     fixture.sinks[owners[1]].stuckAt = fixture.world.nowMicros();
     fixture.world.runFor(3 * SECOND);
@@ -207,7 +207,7 @@ class FeedRoutingTest {
 
     fixture.sinks[owners[1]].stuckAt = NEVER;
     fixture.world.runFor(SECOND);
-    assertThat(fixture.routingOf).noneMatch(RouteFixture::isSlowed);
+    assertThat(fixture.routingOf).allMatch(RouteFixture::isFree);
   }
 
   @Test
@@ -218,7 +218,7 @@ class FeedRoutingTest {
       fixture.sinks[owner].standsIn = true;
     }
     fixture.world.runFor(3 * SECOND);
-    assertThat(fixture.routingOf).noneMatch(RouteFixture::isSlowed);
+    assertThat(fixture.routingOf).allMatch(RouteFixture::isFree);
 
     Arrays.stream(fixture.sinks).forEach(sink -> sink.standsIn = false);
     fixture.world.runFor(SECOND);
@@ -236,7 +236,7 @@ class FeedRoutingTest {
     fixture.sinks[owners[0]].stuckAt = fixture.world.nowMicros();
     fixture.sinks[owners[1]].stuckAt = fixture.world.nowMicros();
     fixture.world.runFor(5 * SECOND);
-    assertThat(fixture.routingOf).noneMatch(RouteFixture::isSlowed);
+    assertThat(fixture.routingOf).allMatch(RouteFixture::isFree);
 
     fixture.sinks[owners[2]].stuckAt = fixture.world.nowMicros();
     fixture.world.runFor(2 * SECOND);

@@ -93,7 +93,7 @@ class HubFeedsTest {
       fixture.sinks[node].stuckAt = fixture.world.nowMicros();
     }
     fixture.world.runFor(3 * SECOND);
-    assertThat(fixture.routingOf).noneMatch(RouteFixture::isSlowed);
+    assertThat(fixture.routingOf).allMatch(RouteFixture::isFree);
 
     fixture.sinks[first[1]].stuckAt = fixture.world.nowMicros();
     fixture.world.runFor(3 * SECOND);
@@ -101,7 +101,7 @@ class HubFeedsTest {
 
     fixture.sinks[first[1]].stuckAt = NEVER;
     fixture.world.runFor(SECOND);
-    assertThat(fixture.routingOf).noneMatch(RouteFixture::isSlowed);
+    assertThat(fixture.routingOf).allMatch(RouteFixture::isFree);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.Gossip;
 import io.tidemark.gossip.SlowStart;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Timing;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Frontier;
@@ -101,6 +102,15 @@ final class RouteFixture {
   }
 
   static boolean isSlowed(FeedRouting routing) {
+    return routing.congestion().waitMicros() > Timing.QUEUE_MICROS && hearsOfOwners(routing);
+  }
+
+  /** No owner reports a wait, and the node's own is too short to limit its intake. */
+  static boolean isFree(FeedRouting routing) {
+    return routing.congestion().waitMicros() <= Timing.QUEUE_MICROS && !hearsOfOwners(routing);
+  }
+
+  private static boolean hearsOfOwners(FeedRouting routing) {
     return routing.congestion().waitMicros() > 0 && routing.congestion().cause().contains("owners");
   }
 
