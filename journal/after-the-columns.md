@@ -82,3 +82,6 @@ Bytes fell by a third or more, and with them went the slow receipts.
 
 The mistake was one of order. The owner was rewritten whole, with its spilling, before its inner loop was timed against the old one's, and the stages' gains were taken from profiles of a busy machine.
 Those showed routing, replication and the store losing about 450 ns, which the whole does not show. Where that went is not known. The next attempt should begin with a profile of both commits on a quiet machine.
+
+**Later, on a busy host,** 80241d10 took 3.95, 5.04 and 5.14 s per million at 2 million a second, alternately with 6.88, 6.03 and 8.22 for 926ea8bf. Receipts took 59 to 72 ms at p99, against 813 to 10,551.
+The old release was overloaded in all three runs, and resends cost it CPU, so this does not show a cheaper event.

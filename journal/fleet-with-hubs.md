@@ -61,8 +61,8 @@ Clocks were also corrected for drift, and ended within 4 ms of their reference. 
 **So the answer to the first half is: nearer, but still far off, and no better than the older release.**
 
 - **Owners were no longer the problem.** They had totals after 148 ms in us-west, 179 in London and 182 in Singapore.
-- **But subscribers had them only after 235 to 260 ms, in the hubs too.** That fits windows that come from a far hub. In each hub 8 nodes had stepped aside, which is the limit, and had stopped computing their partitions.
-  We suspect that subscribers don't find the stand-ins.
+- **But subscribers had them only after 235 to 260 ms, in the hubs too.** That fits windows that come from a far hub. In each hub 8 nodes had stepped aside, which is the limit, and we guessed that subscribers did not find their stand-ins.
+  They did, but [asked the impaired owner last](subscribers-and-stand-ins.md) although it still computed. That is mended, and gains 81 ms in the simulator. Whether it explains this run is not known.
 - **Sluggish nodes came and went:** 22 verdicts and 270 changes of holders in 90 s of calm. The takeovers and most `unavailable` refusals probably come from that.
 - **Both holders at home of two lanes were killed together** at 205 s, and started 13 s later. The slowest window from then on took 503 ms for totals and 521 for pairs.
 
