@@ -272,6 +272,21 @@ Two delays looked like faults of the new code:
 This followed syncs in batches, spare connections, pushed streams, `/v1/totals`, added fields, live views, checkpoints, `restore --cold`, new back-pressure and sluggish nodes. It added P197 to P233, and W23 to W27.
 It is **partial.** All runs had seed 1, heaps of at most 900 MB, only the first compiler, and four busy cores for each cluster, so none had `--timed`.
 
+No saved event was lost, and no final, total or alert was wrong. **One promise was broken, and then mended:** against P63, [an emptied node denied a view](bugs/emptied-node-denies-a-view.md).
+
+| Commit | `check/run` | The outside check | Outcome |
+|---|---|---|---|
+| 80241d10 | `--short` | `two_at_once`, `reconfigure`, `five_lost` | `five_lost` found that bug |
+| cd4f826e | Clauses 42, 45, 49, 56, 57, 59, 112, 113, 120, 128, 129 and 140 | `far_blackouts`, `every`, `frenzy` | `far_blackouts` found it too. The other two failed by the check's own faults, below |
+| 76287e7a, with the fix | | `far_blackouts`, `every`, `frenzy`, `cold_checkpoints` | All held |
+| f37ea136 | `--short` | `two_at_once`, `reconfigure`, `five_lost` | All held |
+
+At f37ea136 they judged 98,996 saved copies one by one, and 808,100 by their sums, through 51 power cuts. With two nodes failed at once, windows of 1 s came at most 1.2 s apart.
+In its short run, one window was 4.7 s late while a region was cut off. That is the figure that a hold caused [before](#five-holders-hubs-and-the-cold-store), but this record was not kept, so the cause is not proved.
+
+**Not run:** every long trial and the other clauses; `restore --cold`, `import`, added fields, reloading, Kafka and upgrades. Nothing was aimed at overload or sluggish nodes.
+Spare connections need a real round trip of over 10 ms, which loopback lacks, so they are not covered. Nor is [the known issue of folders that were given up](bugs/given-up-folders-save-events.md), which stands against P2 and P135.
+
 ### What the outside check gained
 
 | Addition | How it is judged |
@@ -280,8 +295,11 @@ It is **partial.** All runs had seed 1, heaps of at most 900 MB, only the first 
 | A floor for every provisional result | It counts at least the events before its `complete_before`. There had been only a ceiling, which a stale mirror would pass |
 | One view, of 5 s by 1 s, is read at any node, and its alerts are followed from node to node | Values, bounds and grades by brute force; each alert once, in order |
 | `far_blackouts`: twelve nodes at simulated distances, where near holders may put off their syncs. All lose power three times, twice with two disks of one lane | Like any other scenario |
+| `cold_checkpoints`: `cold`, with checkpoints taken among its faults | Four were audited afterwards, two on the running cluster and two on the store |
 
 Five forgeries of a real record, of totals and of alerts, were each caught.
+The new readers had two faults of their own. That of alerts sent no token, so it got none in `every`, which has TLS. That of totals asked for more windows than `frenzy`'s horizon has, and was rightly refused.
+Both were corrected with no change to what is judged, and only their author has read that.
 
 ## Each promise
 
