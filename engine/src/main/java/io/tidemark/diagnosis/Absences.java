@@ -214,8 +214,10 @@ final class Absences {
                   notBegun.isEmpty()
                       ? node -> !evidence.vouchesFor(node, lane)
                       : node -> !evidence.answered(node);
+              int[] usual = evidence.layout.holders(lane);
               return isMostly(holders(lane), lacks)
-                  || isMostly(evidence.layout.holders(lane), lacks);
+                  || isMostly(usual, lacks)
+                  || IntStream.of(usual).allMatch(lacks.or(node -> evidence.hasGap(node, lane)));
             });
   }
 

@@ -111,6 +111,16 @@ final class Evidence {
             .anyMatch(copy -> copy.lane() == lane && !copy.blank());
   }
 
+  /** Whether that node says that it lacks older entries of the lane. It may vote all the same. */
+  boolean hasGap(int node, int lane) {
+    PeerStatus status = seen.get(node);
+    // A node that has its data lacks only entries whose loss has been accepted.
+    return status != null
+        && !status.copies().hasItsData()
+        && status.copies().holdings().lanes().stream()
+            .anyMatch(copy -> copy.lane() == lane && !copy.missing().isEmpty());
+  }
+
   String name(int node) {
     return layout.cluster().name(node);
   }

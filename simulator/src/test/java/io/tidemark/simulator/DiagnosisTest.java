@@ -118,6 +118,30 @@ class DiagnosisTest {
     awaitHealth();
   }
 
+  @Test
+  void aDeadNodeMayHaveTheOnlyHistoryThoughTheOtherHoldersVoteAgain() {
+    boot(3, Map.of("horizon", "5s"));
+    world.runFor(120 * SECOND);
+    world.network().drop((from, to, message) -> message[0] == MessageTopic.HISTORY.code());
+    for (int node : List.of(0, 1)) {
+      cluster.empty(Set.of(node));
+      world.runFor(40 * SECOND);
+    }
+    crash(2);
+    world.network().heal();
+    world.runFor(12 * SECOND);
+
+    assertThat(cluster.tellAll(Set.of(2), Declaration.DRY_RUN))
+        .noneMatch(loss -> loss.history().isEmpty());
+    Diagnosis diagnosis = cluster.diagnose(0);
+    incident = diagnosis.incidents().get(0);
+    assertThat(List.of(incident.code(), incident.risk()))
+        .as("%s", diagnosis)
+        .isEqualTo(List.of("no-answer", Risk.AT_RISK));
+    startWhomItNames();
+    awaitHealth();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"adopt", "restore"})
   void allFoldersAreCopies(String verb) {
