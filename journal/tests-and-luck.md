@@ -397,7 +397,8 @@ are as before. A new case takes one entry from all three, and requires that fina
 ## A removed token, now that tokens reload
 
 `RemovedTokenTest` edited the file that three nodes share, and counted on the third to keep the token until its restart. All three now drop it within a second, so the subscription rightly ended.
-The third node is now paused until the file has been made unusable, and so keeps the token. The assertions are as before. It loses the token by a restart in one case, and by a reload in the other.
+We first paused the third node until the file had been made unusable. That failed on a busy machine, probably because a paused node that has not yet greeted the client takes no token either.
+It now runs from a file of its own. The assertions are as before. It loses the token by a restart in one case, and by a reload in the other.
 
 ## A second reading of the stalled connection
 

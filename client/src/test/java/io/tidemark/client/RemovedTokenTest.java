@@ -9,6 +9,7 @@ import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
 import io.tidemark.query.Subscription;
 import io.tidemark.result.ResultBlock;
+import io.tidemark.server.launch.NodeProcess;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClusterFile;
@@ -43,24 +44,27 @@ class RemovedTokenTest {
     try (LocalCluster cluster =
         LocalCluster.start(new LocalSpec(dir).nodes(3).perProcess(1).secure(true)).awaitReady()) {
       String token = new Credentials(dir).token(Permission.READ);
+      Path file = dir.resolve(ClusterFile.NAME);
+      String withoutToken = Files.readString(file).replace(hash(token), hash("another"));
+      // Nodes reload their file, so the last one needs its own in order to keep the token.
+      Path ownFile = Files.copy(file, dir.resolve("last.toml"));
+      cluster.kill(2);
+      Process last = startLastNode(cluster, ownFile);
       try (TidemarkClient client =
           TidemarkClient.connect(config(cluster, cluster.addresses(), token))) {
+        ClientConfig lastAlone = config(cluster, List.of(cluster.address(2)), token);
+        while (catchThrowable(() -> TidemarkClient.connect(lastAlone).close()) != null) {
+          assertThat(last.isAlive()).isTrue();
+          Thread.sleep(50);
+        }
         client.subscribe(Interest.ALL_FINALS, Position.at(now()), new Listener());
-        Path file = dir.resolve(ClusterFile.NAME);
-        String withoutToken = Files.readString(file).replace(hash(token), hash("another"));
 
-        // The nodes share the file. The last one sleeps until it is unusable, and so keeps the
-        // token.
-        cluster.pause(2);
         Files.writeString(file, withoutToken);
         for (int node = 0; node < 2; node++) {
           cluster.kill(node);
           cluster.startNode(node);
           awaitRefusal(cluster, node, token);
         }
-        Files.writeString(file, "[unusable");
-        cluster.resume(2);
-        cluster.awaitReady();
         long restarted = now();
         while (completeBefore <= restarted && !end.isDone()) {
           Thread.sleep(50);
@@ -68,14 +72,31 @@ class RemovedTokenTest {
         assertThat(end).isNotDone();
 
         if (lastNodeRestarts) {
-          cluster.kill(2);
+          last.destroyForcibly().waitFor();
         }
-        Files.writeString(file, withoutToken);
-        assertThat(cluster.startNode(2)).isEqualTo(lastNodeRestarts);
-        cluster.awaitReady();
+        Files.writeString(ownFile, withoutToken);
+        last = lastNodeRestarts ? startLastNode(cluster, ownFile) : last;
+        awaitRefusal(cluster, 2, token);
         assertThat(end).succeedsWithin(Duration.ofSeconds(60)).asString().contains("token");
+      } finally {
+        last.destroyForcibly().waitFor();
       }
     }
+  }
+
+  private static Process startLastNode(LocalCluster cluster, Path file) throws IOException {
+    return new ProcessBuilder(
+            ProcessHandle.current().info().command().orElseThrow(),
+            "-Xmx512m",
+            "-Dtidemark.tethered=true",
+            "-cp",
+            System.getProperty("java.class.path"),
+            NodeProcess.class.getName(),
+            file.toString(),
+            cluster.cluster().name(2))
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(cluster.log(2).toFile()))
+        .start();
   }
 
   private static ClientConfig config(LocalCluster cluster, List<String> addresses, String token)
