@@ -64,9 +64,11 @@ class RemovedTokenTest {
           cluster.kill(node);
           cluster.startNode(node);
           awaitRefusal(cluster, node, token);
+          cluster.awaitReady(node, Duration.ofSeconds(90));
         }
-        long restarted = now();
-        while (completeBefore <= restarted && !end.isDone()) {
+        // By then the subscriber has dialled both nodes again, and been refused.
+        long refused = now() + 5 * Micros.SECOND;
+        while (completeBefore <= refused && !end.isDone()) {
           Thread.sleep(50);
         }
         assertThat(end).isNotDone();

@@ -117,15 +117,18 @@ class BinaryProtocolTest {
   void onlyATokenThatMayReadIsToldOfViews() throws Exception {
     String sql =
         "ALTER TABLE events ADD card STRING; CREATE VIEW v AS SELECT COUNT(*) AS n FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)) GROUP BY card, window_start, window_end";
-    HttpClient.newBuilder()
-        .sslContext(cluster.sslContext())
-        .build()
-        .send(
-            HttpRequest.newBuilder(URI.create(cluster.addresses().get(0) + "/v1/sql"))
-                .header("Authorization", "Bearer " + token(Permission.ADMINISTER))
-                .POST(HttpRequest.BodyPublishers.ofString(sql))
-                .build(),
-            HttpResponse.BodyHandlers.discarding());
+    HttpClient http = HttpClient.newBuilder().sslContext(cluster.sslContext()).build();
+    HttpRequest statements =
+        HttpRequest.newBuilder(URI.create(cluster.addresses().get(0) + "/v1/sql"))
+            .header("Authorization", "Bearer " + token(Permission.ADMINISTER))
+            .header("Idempotency-Key", "once")
+            .POST(HttpRequest.BodyPublishers.ofString(sql))
+            .build();
+    HttpResponse<String> answer;
+    do {
+      answer = http.send(statements, HttpResponse.BodyHandlers.ofString());
+    } while (answer.statusCode() == 503);
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
     for (Permission right : List.of(Permission.SEND, Permission.READ)) {
       try (RawClient client = new RawClient(cluster).greet(token(right))) {
 
