@@ -1,4 +1,4 @@
-"""Faults that concern history files. These are known only by their names, which docs/history.md explains, and by their bytes."""
+"""Faults that concern history files. These are known only by their names, which docs/internals/storage.md explains, and by their bytes."""
 import hashlib
 import os
 import time

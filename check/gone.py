@@ -14,7 +14,7 @@ from rules import is_named
 
 LONGEST = 3 * PATIENCE  # seconds for one command
 BETWEEN_LOSSES = 2  # seconds; long enough for the third holder to have all that was saved, and too short for a stand-in to be called
-RECENT = 109  # seconds of a lane's past that stand-ins copy at once with the default settings, by docs/history.md
+RECENT = 109  # seconds of a lane's past that stand-ins copy at once with the default settings, by docs/internals/storage.md
 BEYOND_RECENT = 45  # seconds; that span ends at the stored windows, which lag, and stand-ins round it up to whole files
 MARGIN = 5  # seconds; how far a frontier lags, and a stamp, its pairs and a clock's error reach, in whole windows
 TIME = r"\d{4}-\d\d-\d\dT[\d:.]+Z"

@@ -1,4 +1,4 @@
-"""A reader that opens thousands of long polls and then only waits. It speaks just enough of docs/binary-protocol.md."""
+"""A reader that opens thousands of long polls and then only waits. It speaks just enough of docs/reference/binary-protocol.md."""
 import contextlib
 import socket
 import struct
@@ -10,7 +10,7 @@ from faults import PATIENCE
 from rules import is_final
 from web import SECOND, now
 
-POLLS = 3000  # on each node, all for one partition; within every limit of docs/limits.md
+POLLS = 3000  # on each node, all for one partition; within every limit of docs/reference/limits.md
 WATCHED = 30  # windows
 LONGEST_DELAY = 5 * SECOND  # the lag at which docs/alerts.yml calls finals stalled
 MAGIC, HELLO, WELCOME, ASK = b"\xb7TDM", 1, 2, 7

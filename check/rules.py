@@ -45,7 +45,7 @@ def is_named(spans, window, part):
 
 
 def promised_holders(settings, nodes):
-    """As docs/placement.md has it, for nodes that are spread evenly. The cluster's own word would prove nothing."""
+    """As docs/reference/placement.md has it, for nodes that are spread evenly. The cluster's own word would prove nothing."""
     survive = settings.get("survive", "auto")
     if survive != "auto":
         return 3 if survive == "one" else 5

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Follows docs/upgrading.md with real processes of two releases that share no peer version.
+"""Follows docs/reference/upgrading.md with real processes of two releases that share no peer version.
 
 Usage: check/upgrade.py CHECKOUT
 
@@ -107,7 +107,7 @@ def long_outage(old: Cluster, new: Cluster) -> None:
     """A producer pauses with no receipt outstanding, and sets `sent` when it first sends an event."""
     old.run("up", "--detach", "--nodes=4")
     stop(old, "london-0")
-    expect_refusal("a node that is upgraded alone says why it can't join", new, "london-0", "docs/upgrading.md")
+    expect_refusal("a node that is upgraded alone says why it can't join", new, "london-0", "docs/reference/upgrading.md")
     old.run("start", "london-0")
     old.await_whole()
 

@@ -198,7 +198,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has history that has waited over five minutes for the cold store."
-          description: The store is slow, down or full, or no second owner confirms some finals. Nothing is lost, but the disks fill. See docs/cold-store.md.
+          description: The store is slow, down or full, or no second owner confirms some finals. Nothing is lost, but the disks fill. See docs/reference/cold-store.md.
 
       - alert: TidemarkColdStoreFailing
         expr: tidemark_cold_failing == 1 or increase(tidemark_cold_errors_total[5m]) > 3
@@ -221,4 +221,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} turns away clients of {{ $labels.token }}, for lack of {{ $labels.resource }}."
-          description: tidemark_client_usage shows who holds it. See docs/limits.md.
+          description: tidemark_client_usage shows who holds it. See docs/reference/limits.md.

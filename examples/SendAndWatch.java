@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
-/** Sends an authorization and a signal, and prints their final. See docs/java-client.md. */
+/** Sends an authorization and a signal, and prints their final. See docs/reference/java-client.md. */
 public class SendAndWatch {
   public static void main(String[] addresses) throws Exception {
     try (var client = TidemarkClient.connect(new ClientConfig(List.of(addresses)))) {

@@ -4,7 +4,7 @@
 stood in for a dead owner replayed all lanes. ([The architecture](../ARCHITECTURE.md) explains these terms.) Five changes answer that, and each has its own page: [snapshots](snapshots.md), [the relays' backlog](relay-backlog.md),
 [failing over](failing-over.md), [slow start](slow-start.md) and [the usual window](the-usual-window.md). They were made in
 [a simulation that charges for work](charging-for-work.md). This page has what real machines then showed, and what is left.
-[The tables](../docs/real-machines.md) call the two runs on 400 machines A and B.
+[The tables](runs-on-separate-machines.md) call the two runs on 400 machines A and B.
 
 To find the cause of a slow window, we had each node log when it reached each stage
 (`-Dorg.slf4j.simpleLogger.log.io.tidemark.host.Milestones=debug`), and set that beside its garbage collections and its CPU in each second.

@@ -3,7 +3,7 @@
 The engine had 158 named constants for times, and about 20 more times without a name. Nearly all were a number of milliseconds, so nothing showed which
 depend on each other. A silent feed is given up after 800 ms, for example, because it is probed after 500 ms and the answer may take 300.
 
-They now follow from the eleven times in `host.Timing`, of which four are themselves derived ([the table](../docs/timing.md)). Where a constant's name said no
+They now follow from the eleven times in `host.Timing`, of which four are themselves derived ([the table](../docs/internals/timing.md)). Where a constant's name said no
 more than its base does, it was deleted. Where its name or comment explains something, it stays, as an expression.
 
 | Option | Outcome |

@@ -3,7 +3,7 @@
 **Problem.** A lane's holders were fixed. With a region down, one more failure stalled all finals: for 104 s on
 `attrition.json` at 24 nodes (not our own measurement). And a hung machine that had been replaced could wake
 beside one holder and confirm other entries, so that two nodes gave different finals.
-[docs/lane-protocol.md](../docs/lane-protocol.md) has the protocol that came of both.
+[docs/internals/lane-protocol.md](../docs/internals/lane-protocol.md) has the protocol that came of both.
 
 A lane no longer drops a holder, or runs with two: [never-shrink-a-quorum.md](never-shrink-a-quorum.md) says what has changed since, and why.
 

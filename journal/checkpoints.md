@@ -1,7 +1,7 @@
 # Checkpoints
 
 **Problem.** The audit held copies against each other, and logs against finals. A history that was rewritten on every disk, finals included, passed.
-An auditor needs something short to keep elsewhere. [The manual](../docs/audit.md#checkpoints) has what was built.
+An auditor needs something short to keep elsewhere. [The manual](../docs/reference/audit.md#checkpoints) has what was built.
 
 ## What the text holds
 

@@ -3,7 +3,7 @@
 **The problem.** A review from outside found that a stranger could stop a secure node with idle connections, that
 unfinished headers stayed open for minutes, that 300 unread streams of history filled a 2 GB heap, and that any producer
 could delay all finals with a hold. The limits that existed were for each connection, and nothing counted connections.
-[docs/limits.md](../docs/limits.md) has the limits as they are now.
+[docs/reference/limits.md](../docs/reference/limits.md) has the limits as they are now.
 
 ## Before and after
 

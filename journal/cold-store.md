@@ -1,7 +1,7 @@
 # The cold store
 
 **Problem.** Nodes kept six copies of all history: 175 bytes an event, for ever. Thirteen months at two million events a second would be most of the bill,
-and a year-old disk would take days to refill. [The manual](../docs/cold-store.md) has what was built.
+and a year-old disk would take days to refill. [The manual](../docs/reference/cold-store.md) has what was built.
 
 ## What says that an object is part of the history
 

@@ -63,7 +63,7 @@ and an audit of the folder had no mark. Two more faults were found by reasoning,
 - An emptied journal uses its positions again, so a snapshot from before the emptying is *ahead* of the mark. The mark's name now has a number that the seal knows.
 - A power cut can tear the mark, and a torn one vouches for any snapshot. Synced writes now take turns between two sectors.
 
-`mark_dir` is off by default, since only the operator knows a second device. So [the rollback check](../docs/lane-protocol.md#noticing-a-rollback) stays.
+`mark_dir` is off by default, since only the operator knows a second device. So [the rollback check](../docs/internals/lane-protocol.md#noticing-a-rollback) stays.
 
 ## A note outside the folder
 
@@ -96,7 +96,7 @@ The alarm remains if the first machine's clock was once far ahead.
 
 ## Restoring
 
-`restore` has no protocol of its own. It is [an accepted loss](../docs/accepted-loss.md) that names no member. So it need not insist that *all* folders are backups: every member must answer,
+`restore` has no protocol of its own. It is [an accepted loss](../docs/internals/accepted-loss.md) that names no member. So it need not insist that *all* folders are backups: every member must answer,
 and the best copy of each lane is kept, be it current or not. It refuses only if nothing would be given up.
 
 A backup of running nodes is no single moment, even of one folder. We tried the worst order once, on three real processes that saved 1,168,500 events in a minute:

@@ -10,7 +10,7 @@ were broken never got its damaged entry back.
 
 **Choice.** A follower that is new or far behind skips to the leader's committed entry, so a copy is a set of ranges. One
 mechanism, `HistoryTransfer`, fetches whatever a copy lacks, be it a gap or a damaged entry, and `Repair` is gone.
-[docs/history.md](../docs/history.md) has the rules.
+[docs/internals/storage.md](../docs/internals/storage.md) has the rules.
 
 ## Options
 

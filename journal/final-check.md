@@ -75,4 +75,4 @@ window was slower than the first: 0.88 and 1.06 s.
 | 648dcbd | `check/run --nodes 12 --seed 12 --only faults --wan`, on 8 shared cores | All kept; 54 million in the flood; slowest window 1.77 s, and 2.24 s with no fault |
 
 None of these found a bug in the system. Nor can they speak for millions of events a second, real power cuts
-or separate machines; for those, see [real-machines.md](../docs/real-machines.md).
+or separate machines; for those, see [real-machines.md](runs-on-separate-machines.md).

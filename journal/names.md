@@ -13,7 +13,7 @@ The engine had 940 lines of tests, because the rest needed the simulated host an
 
 We renamed about 390 classes and 2,000 members and variables in one commit, before restructuring began, so that no other work
 had to be merged across it. The test for a name was whether it needs its comment. The few words of our own that stay are in
-[the glossary](../docs/glossary.md). The contract's names, the Java client's own classes, JSON fields and file formats did not change.
+[the glossary](../docs/internals/glossary.md). The contract's names, the Java client's own classes, JSON fields and file formats did not change.
 
 A one-off program made the change with the compiler's own symbol table, because words such as `now`, `Report` and `ledger` each
 had many meanings, which a search and replace cannot tell apart. It found the times by following assignments, arguments and

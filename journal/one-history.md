@@ -6,7 +6,7 @@ from when the owner fell silent. A review from outside found that half of the la
 nodes, so none could be uploaded once or compared by hash, and a former holder could not free its disk.
 
 **Choice.** The package `history` has one format, catalog, copier, policy and scrubber. What differs between lanes and archives comes through `SeriesRules`.
-[docs/history.md](../docs/history.md) has the rules. This page replaces the choices of files in [copying-history.md](copying-history.md) and [archive-age.md](archive-age.md).
+[docs/internals/storage.md](../docs/internals/storage.md) has the rules. This page replaces the choices of files in [copying-history.md](copying-history.md) and [archive-age.md](archive-age.md).
 
 ## Options
 

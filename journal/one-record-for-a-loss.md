@@ -1,6 +1,6 @@
 # One record for an accepted loss
 
-[docs/accepted-loss.md](../docs/accepted-loss.md) has the protocol. This is why it looks as it does.
+[docs/internals/accepted-loss.md](../docs/internals/accepted-loss.md) has the protocol. This is why it looks as it does.
 
 ## The problem
 

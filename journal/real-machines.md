@@ -2,7 +2,7 @@
 
 **Problem.** One machine hides three things: what a power cut does to unsynced writes, what TCP does
 over long round trips, and a node with only a core or two. So we ran on virtual machines, with the
-round trips of `regions.json` put on their network. [docs/real-machines.md](../docs/real-machines.md)
+round trips of `regions.json` put on their network. [journal/runs-on-separate-machines.md](runs-on-separate-machines.md)
 has the results and the commands. Their traffic goes through tunnels that run on the machines' own
 cores, and their processors differ by up to a factor of two. Every figure is from a single run.
 

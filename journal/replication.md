@@ -34,7 +34,7 @@ e4a5caf removes it.
 
 ## How it works
 
-This is the protocol as it was first built. [docs/lane-protocol.md](../docs/lane-protocol.md) has the present one.
+This is the protocol as it was first built. [docs/internals/lane-protocol.md](../docs/internals/lane-protocol.md) has the present one.
 
 There are two messages. The leader streams `AppendEntries` messages. Everything else is a `HolderReport` of the sender's
 state, repeated every 150 ms, so no request is ever retried and any message may be lost.

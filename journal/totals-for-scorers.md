@@ -36,7 +36,7 @@ They now name the frontier, and the first window that they cover. A mirror that 
 
 ## Measured
 
-Beside an owner: [the table in the manual](../docs/scorers.md#figures). The machine was shared with other work, and with the probe, so the 5 ms were not shown.
+Beside an owner: [the table in the manual](../docs/reference/scorers.md#figures). The machine was shared with other work, and with the probe, so the 5 ms were not shown.
 A later run, at a load of about 40 on 32 cores, had pauses of over 100 ms even without reads. Its p99 were 10 ms for single keys in Java, 112 to 178 ms in the other interfaces,
 and 71 to 2,141 ms for 1,000 keys, with one final at 1.6 s. Their cause was not found. A quiet machine must settle it.
 

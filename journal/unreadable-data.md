@@ -44,5 +44,5 @@ A node took the word of two others: the archive that it copied from, and the hol
 
 That left a node which had run with a short `keep` without those windows for good, and a node that was added after `keep` was raised
 looking for windows that nobody has. So a start now takes back any removal that the present `keep` does not justify, and the start of
-history is [given up](../docs/history.md#what-counts-as-removed) once every member has answered that it has neither the windows nor
+history is [given up](../docs/internals/storage.md#what-counts-as-removed) once every member has answered that it has neither the windows nor
 their events. Recording that as lost history was not chosen, since lost windows give 503 and need an operator's word.

@@ -1,5 +1,5 @@
 /*
- * The lane protocol of docs/lane-protocol.md, for SPIN. model/run checks it at small bounds, and
+ * The lane protocol of docs/internals/lane-protocol.md, for SPIN. model/run checks it at small bounds, and
  * then once with each rule taken out (-DWITHOUT_...), which must break an invariant.
  *
  * A message is one atomic step in which the receiver reads the sender. What it has read stays in

@@ -1,5 +1,5 @@
 /*
- * The record of an accepted loss, as docs/accepted-loss.md describes it, for SPIN. model/run checks
+ * The record of an accepted loss, as docs/internals/accepted-loss.md describes it, for SPIN. model/run checks
  * it at small bounds, and then once with each rule taken out (-DWITHOUT_...), which must break an
  * invariant.
  *

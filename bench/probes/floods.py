@@ -2,7 +2,7 @@
 """Floods one node of a local cluster with TLS and tokens, and reports what an honest client saw meanwhile.
 
 In the project's root: bench/probes/floods.py [--port P] [FLOOD...]
-Each flood gets a new cluster of three nodes, each with a 2 GB heap and 2,048 files. docs/limits.md has the limits
+Each flood gets a new cluster of three nodes, each with a 2 GB heap and 2,048 files. docs/reference/limits.md has the limits
 that these floods run into. The exit code is 1 if the node stopped or the honest client was refused.
 """
 import argparse, contextlib, http.client, json, os, pathlib, re, resource, shutil, socket, ssl, struct, subprocess, sys, tempfile, threading, time

@@ -26,7 +26,7 @@ The same blindness has two more costs. Windows that the store has whole are call
 
 **A wrong guess.** We first suspected a cut between an event's page and its window. The cut lay 4 s later.
 
-**Fix.** After the freeze, the coordinator reads each series' newest manifest, and adds it to the reports as one more disk ([the rules](../../docs/accepted-loss.md#the-cold-store)).
+**Fix.** After the freeze, the coordinator reads each series' newest manifest, and adds it to the reports as one more disk ([the rules](../../docs/internals/accepted-loss.md#the-cold-store)).
 Our first design had four steps, and three things were wrong with it:
 
 - **Counting the stored windows was not enough.** A record had one time before which all partitions were stored, and archives reach the store up to three minutes apart. So an owner would still have computed all that its partition was ahead by.

@@ -25,12 +25,12 @@ So the foreign node counts as away, and lanes and finals go on. The lane protoco
 - A node without a number hears everyone, and takes the first that a member shows. Nothing waits for the agreement.
 - A node that has heard another number gives 503 unless it has caught up in its own lane. Its status says why, and both sides log it. No node stops, and no folder is changed, since neither side can know which one the operator wants.
 
-[The procedure](../../docs/operations.md#starting-a-new-cluster) also gives the cluster a new `id`, with which the backup is refused at its start. `init` always drew one.
+[The procedure](../../docs/operate.md#starting-a-new-cluster) also gives the cluster a new `id`, with which the backup is refused at its start. `init` always drew one.
 `up` now draws one if it is about to found a cluster on empty folders. `node` can't, since all machines must have the same.
 
 **What it left open,** all only with an old `id`. The first was run, and the others follow from the code.
 
-- Until it hears a peer, the foreign node gives the old cluster's stored finals. It can't be told from a good node that starts alone, which is [promised to serve those](../../docs/guarantees.md).
+- Until it hears a peer, the foreign node gives the old cluster's stored finals. It can't be told from a good node that starts alone, which is [promised to serve those](../../docs/reference/guarantees.md).
 - If the old cluster's members had changed, and the new one was started from the file as it was before, those changes still spread. The transport's greeting carries them before the folder is opened.
 - A backup from before the agreement, which takes about a second once all members run, or from an earlier release, has no number. It is accepted as before.
   So is any backup if the first member lost its disk at such a moment that two offers were saved, since then none is agreed.

@@ -2,7 +2,7 @@
 
 **How it showed.** Three nodes with `memory_mb=16` took 15,000 events a second under a hold of 30 s or more. All 18 look-ups of an absent event gave 503.
 
-**Found by.** It was a limit in `docs/guarantees.md`, and was then tried on real processes.
+**Found by.** It was a limit in `docs/reference/guarantees.md`, and was then tried on real processes.
 
 **Cause.** A 404 needs a [barrier](wrong-clocks-deny-saved-event.md) to come back behind all saved events. Only the exact shards' feeds counted, and those stop near the frontier when memory is short.
 

@@ -1,7 +1,7 @@
 # After an accepted loss, some finals may be given again without the lost events
 
 **How it shows.** A window has one event on all three nodes. One node is cut off, and the others save a second event, give the final, and lose their disks. After `--accept-loss` the final has only the first event.
-In three other cases a final of 7 became a final of 0, which is now fixed for reads of a key. All lie in the times that the command names, for which [the fourth assumption](../../docs/guarantees.md) ends Agreement. But a zero breaks P80.
+In three other cases a final of 7 became a final of 0, which is now fixed for reads of a key. All lie in the times that the command names, for which [the fourth assumption](../../docs/reference/guarantees.md) ends Agreement. But a zero breaks P80.
 
 **Found by.** Reading, while [lost-lane-read-as-final-zeros](lost-lane-read-as-final-zeros.md) was fixed. A tester showed that the proof below was claimed for more than it covers.
 

@@ -9,7 +9,7 @@ before the third came back. The lane did stop, but 6 of the 40 lost events, whos
 for a relay that had not read the lost entries.
 
 **Fix.** Each holder keeps the furthest committed entry that it has been told of. If it is elected and its whole log lacks that entry, it does not lead.
-It stops the lane once a quorum backs it in reports that were sent after it was told (step 21 of [the protocol](../../docs/lane-protocol.md)). Older votes prove nothing, since a later leader may have committed the entry.
+It stops the lane once a quorum backs it in reports that were sent after it was told (step 21 of [the protocol](../../docs/internals/lane-protocol.md)). Older votes prove nothing, since a later leader may have committed the entry.
 Comparing terms would not do either: a later leader also commits entries of earlier terms.
 The third holder may be elected before gossip reaches it, so the others name the entry to it when their sessions begin.
 

@@ -12,4 +12,4 @@
 
 **Cost.** A letter's header `__connect.errors.exception.class.name` names a subclass of `DataException`.
 
-**What it can't do.** A dead letter still takes a look-up and a write to Kafka, so it is slower than a saved record. A stream between those two rates needs more tasks, as [the documents](../../docs/kafka.md) now say.
+**What it can't do.** A dead letter still takes a look-up and a write to Kafka, so it is slower than a saved record. A stream between those two rates needs more tasks, as [the documents](../../docs/reference/kafka.md) now say.

@@ -1,6 +1,6 @@
 # A new stand-in copied a lane's old history at once
 
-**How it showed.** Check 82 of `check/run` (`--seed 9900 --trial gone --part 1`) failed in 4 of 5 runs. A new stand-in copied all of a lane, though [it should wait](../../docs/history.md) for `copy_delay`. Nothing is lost, and the copy is throttled.
+**How it showed.** Check 82 of `check/run` (`--seed 9900 --trial gone --part 1`) failed in 4 of 5 runs. A new stand-in copied all of a lane, though [it should wait](../../docs/internals/storage.md) for `copy_delay`. Nothing is lost, and the copy is throttled.
 
 **Found by.** The promise check.
 

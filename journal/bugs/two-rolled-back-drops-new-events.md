@@ -8,7 +8,7 @@
 **Cause.** Relays had read further than the lane now reached. Their position was only a number, so they skipped the new entries up to it.
 
 **Fix.** A node now remembers the term and frontier of the last entry that it has read of each lane, saves them every 10 s, and names them in each request. So does a hello, for a disk that comes back late. A holder whose committed entries rule that entry out
-notes a rollback in the lane's membership (step 21 of [the protocol](../../docs/lane-protocol.md)). The lane then stops, across restarts too, status says why, and the audit fails.
+notes a rollback in the lane's membership (step 21 of [the protocol](../../docs/internals/lane-protocol.md)). The lane then stops, across restarts too, status says why, and the audit fails.
 `--accept-loss` names the time, and the lane goes on from its longest copy. Relays read again from where it went back, so what was saved meanwhile counts.
 A first version missed rollbacks on six nodes or fewer, which the outside check found: there a lane's relays are its own holders, and their memory went back with them. So gossip now spreads those entries to all nodes.
 The model leaves this out: it only takes steps away, in runs that have already broken the invariants.

@@ -12,7 +12,7 @@ info:
     body, except that in a batch it makes only its own event `malformed`. A window that ended
     over a horizon before the cluster first started is a 404, and one that `keep` removed a 410.
     A call beyond a limit gets `overloaded`: 429 if its token is at its share, and 503 if the node is
-    full. docs/limits.md lists the limits, and docs/CONTRACT.md says what the results mean.
+    full. docs/reference/limits.md lists the limits, and docs/CONTRACT.md says what the results mean.
 servers: [{url: /}]
 security: [{}, {token: []}]
 

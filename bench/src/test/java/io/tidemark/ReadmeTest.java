@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class ReadmeTest {
   private static final Path ROOT = Path.of("..");
-  private static final String COOKBOOK = "docs/cookbook.md";
+  private static final String COOKBOOK = "docs/reference/cookbook.md";
   private static final int README_PORT = 7400;
 
   @TempDir private Path dir;

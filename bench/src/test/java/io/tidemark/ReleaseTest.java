@@ -75,7 +75,7 @@ class ReleaseTest {
 
   @Test
   void aMavenProjectWithAnOlderNettyGetsTheClientByTheDocumentedSnippet() throws Exception {
-    String guide = Files.readString(ROOT.resolve("docs/java-client.md"));
+    String guide = Files.readString(ROOT.resolve("docs/reference/java-client.md"));
     String snippet =
         guide.substring(guide.indexOf("<repositories>"), guide.indexOf("</dependencies>"));
     Files.writeString(

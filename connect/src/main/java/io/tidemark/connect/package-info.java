@@ -1,2 +1,2 @@
-/** Kafka Connect connectors, which {@code docs/kafka.md} describes. */
+/** Kafka Connect connectors, which {@code docs/reference/kafka.md} describes. */
 package io.tidemark.connect;

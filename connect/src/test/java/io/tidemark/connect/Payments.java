@@ -37,7 +37,7 @@ final class Payments implements AutoCloseable {
     new Thread(run).start();
   }
 
-  /** The sink of docs/kafka.md, which leaves all times at their defaults. */
+  /** The sink of docs/reference/kafka.md, which leaves all times at their defaults. */
   static Map<String, String> sink(LocalCluster cluster, String topics) {
     return Map.of(
         "connector.class", TidemarkSinkConnector.class.getName(),

@@ -9,8 +9,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads events from UTF-8 text, as docs/files.md describes. Text that starts like JSON is JSON, and
- * any other is CSV.
+ * Reads events from UTF-8 text, as docs/reference/files.md describes. Text that starts like JSON is
+ * JSON, and any other is CSV.
  *
  * <p>A fault of one row is returned. A fault of the whole input, such as a missing column, is an
  * {@link IllegalArgumentException} that says what to do.

@@ -4,7 +4,8 @@ import io.tidemark.time.Micros;
 
 /**
  * The base times from which a node's periods and timeouts are derived. They decide only when things
- * happen, and no answer depends on one. {@code docs/timing.md} lists what follows from each.
+ * happen, and no answer depends on one. {@code docs/internals/timing.md} lists what follows from
+ * each.
  *
  * <p>They are the times at a {@code pace} of 1. {@code Settings.paced} stretches one time, and a
  * {@link PacedHost} all that its user measures on the loop.

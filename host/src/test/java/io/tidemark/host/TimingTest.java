@@ -21,7 +21,7 @@ class TimingTest {
       inCode.put(field.getName(), field.getLong(null));
     }
     Map<String, Long> documented = new TreeMap<>();
-    ROW.matcher(Files.readString(Path.of("../docs/timing.md")))
+    ROW.matcher(Files.readString(Path.of("../docs/internals/timing.md")))
         .results()
         .forEach(row -> documented.put(row.group(1) + "_MICROS", Micros.parse(row.group(2))));
 

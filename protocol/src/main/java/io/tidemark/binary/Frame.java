@@ -4,9 +4,9 @@ import io.tidemark.wire.Format;
 import io.tidemark.wire.WireWriter;
 
 /**
- * The frames of the binary protocol, which {@code docs/binary-protocol.md} describes. Each is its
- * length, its type, the id of the call that it belongs to, and a body. The order is part of the
- * format.
+ * The frames of the binary protocol, which {@code docs/reference/binary-protocol.md} describes.
+ * Each is its length, its type, the id of the call that it belongs to, and a body. The order is
+ * part of the format.
  */
 public enum Frame {
   ERROR,

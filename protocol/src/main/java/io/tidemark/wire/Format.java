@@ -2,7 +2,7 @@ package io.tidemark.wire;
 
 /**
  * Every format that outlives a process, with the oldest version that this build reads and the one
- * that it writes. {@code docs/formats.md} says how to add or change one.
+ * that it writes. {@code docs/internals/formats.md} says how to add or change one.
  */
 public enum Format {
   /** The data folder as a whole. It rises in each release that adds or changes a stored format. */

@@ -293,7 +293,7 @@ class PlacementTest {
     assertThat(IntStream.of(owned).max().orElseThrow()).isLessThanOrEqualTo(2);
   }
 
-  /** In thousandths. The figures themselves are in {@code docs/placement.md}. */
+  /** In thousandths. The figures themselves are in {@code docs/reference/placement.md}. */
   @ParameterizedTest
   @CsvSource({"'', 2, 0", "'', 10, 22", "'', 20, 160", "survive=two-regions, 20, 130"})
   void fewFailuresAmongFourHundredNodesStallFinals(String settings, int failures, int most) {

@@ -1,5 +1,6 @@
 /**
- * Computes views, as docs/views.md defines them. Nothing here has a thread, a file or a clock.
+ * Computes views, as docs/reference/views.md defines them. Nothing here has a thread, a file or a
+ * clock.
  *
  * <pre>
  * rows of one key --add--> Partial --merge--> a step's Partial --> SlidingWindow --> ViewTotals

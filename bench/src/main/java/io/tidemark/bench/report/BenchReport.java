@@ -28,7 +28,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The figures of a run. {@code docs/benchmarking.md} says what each means. */
+/** The figures of a run. {@code docs/internals/benchmarking.md} says what each means. */
 public final class BenchReport {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final long MINUTE_MICROS = 60 * Micros.SECOND;

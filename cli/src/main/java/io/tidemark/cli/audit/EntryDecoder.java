@@ -12,9 +12,9 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
- * Reads an entry's events as {@code docs/saved-events.md} describes them. It shares no code with
- * the package {@code batch}: every owner reads through that, so all would agree on its mistakes.
- * One thread at a time may use an instance.
+ * Reads an entry's events as {@code docs/internals/saved-events.md} describes them. It shares no
+ * code with the package {@code batch}: every owner reads through that, so all would agree on its
+ * mistakes. One thread at a time may use an instance.
  */
 final class EntryDecoder {
   private static final int PROPOSAL = Integer.MAX_VALUE - 1;

@@ -40,7 +40,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Runs views over a file of events, and says how often each would have alerted.",
       "It needs no cluster. The file is CSV or JSON, of any age, order and size."
-          + " docs/views.md describes the SQL, and docs/files.md the file."
+          + " docs/reference/views.md describes the SQL, and docs/reference/files.md the file."
     },
     footer = {
       "%nExample:",

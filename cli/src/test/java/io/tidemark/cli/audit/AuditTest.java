@@ -125,7 +125,8 @@ class AuditTest {
   @Test
   void theDocumentedQueryRunsInDuckDb() throws Exception {
     audit().records(copy.resolve("saved.ndjson")).results(copy.resolve("results.ndjson")).run();
-    String query = Files.readString(Path.of("../docs/audit.md")).split("```sql")[1].split("```")[0];
+    String query =
+        Files.readString(Path.of("../docs/reference/audit.md")).split("```sql")[1].split("```")[0];
     long cents = 0;
     try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
         ResultSet rows =

@@ -25,7 +25,7 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
 
-/** No format's bytes change under the same version. See {@code docs/formats.md}. */
+/** No format's bytes change under the same version. See {@code docs/internals/formats.md}. */
 class FormatsTest {
   private static final Path RELEASED = Path.of("src/test/resources/formats/released");
   private static final Path UNRELEASED = RELEASED.resolveSibling("unreleased");

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs the commands in {@code docs/backups.md}, on real processes. */
+/** Runs the commands in {@code docs/reference/recovery.md}, on real processes. */
 @Tag("slow")
 @Timeout(300)
 class BackupsTest {
@@ -210,7 +210,7 @@ class BackupsTest {
   private static String stepsUnder(String heading) throws Exception {
     Matcher block =
         Pattern.compile("(?s)# " + heading + "\n.*?```sh\n(.*?)```")
-            .matcher(Files.readString(Path.of("../docs/backups.md")));
+            .matcher(Files.readString(Path.of("../docs/reference/recovery.md")));
     assertThat(block.find()).as(heading).isTrue();
     return block.group(1);
   }

@@ -26,7 +26,10 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows {@code docs/deployment.md}: {@code init}, then {@code node} on real clocks, with TLS. */
+/**
+ * Follows {@code docs/reference/deployment.md}: {@code init}, then {@code node} on real clocks,
+ * with TLS.
+ */
 @Tag("slow")
 class DeploymentTest {
   @TempDir private Path dir;

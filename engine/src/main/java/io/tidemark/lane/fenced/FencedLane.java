@@ -27,9 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node's part in one lane, as {@code docs/lane-protocol.md} describes it. The node is a voter
- * while the configuration names it, a learner while the leader invites it, and otherwise a former
- * holder that only answers hellos.
+ * One node's part in one lane, as {@code docs/internals/lane-protocol.md} describes it. The node is
+ * a voter while the configuration names it, a learner while the leader invites it, and otherwise a
+ * former holder that only answers hellos.
  *
  * <p>This class takes the messages, and applies the rules for membership and terms that hold in
  * every role. Its {@link LaneRole} does the rest.

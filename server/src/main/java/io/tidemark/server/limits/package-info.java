@@ -1,2 +1,4 @@
-/** Bounds on all that clients can make a process hold. {@code docs/limits.md} lists them. */
+/**
+ * Bounds on all that clients can make a process hold. {@code docs/reference/limits.md} lists them.
+ */
 package io.tidemark.server.limits;

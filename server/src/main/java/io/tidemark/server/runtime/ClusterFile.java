@@ -24,8 +24,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one file that describes a cluster, the same on every machine. {@code docs/deployment.md}
- * explains each key.
+ * The one file that describes a cluster, the same on every machine. {@code
+ * docs/reference/deployment.md} explains each key.
  *
  * @param id tells this cluster from another whose nodes have the same names
  * @param cluster the cluster as it was founded, which stays in the file for ever

@@ -38,7 +38,7 @@ final class ClusterFileWriter {
   }
 
   private void top(ClusterFile file) {
-    text.append("# A Tidemark cluster. docs/deployment.md explains each key.\n");
+    text.append("# A Tidemark cluster. docs/reference/deployment.md explains each key.\n");
     put("format", ClusterFile.FORMAT);
     put("id", file.id());
     if (file.simulated()) {

@@ -170,7 +170,7 @@ public record PeerHello(
                     "%s is %s here, but %s on %s"
                         .formatted(name, ours.get(name), terms.get(name), from),
                     name.equals(VERSION_TERM)
-                        ? "The two run releases that can't talk to each other. Run the same release as the others, or stop all nodes to upgrade them: see docs/upgrading.md."
+                        ? "The two run releases that can't talk to each other. Run the same release as the others, or stop all nodes to upgrade them: see docs/reference/upgrading.md."
                         : "Give this node the same cluster file as the others."
                             + Settings.adviceOn(name)))
         .findFirst()

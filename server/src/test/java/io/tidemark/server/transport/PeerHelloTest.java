@@ -22,7 +22,7 @@ class PeerHelloTest {
             .differenceFrom(PeerHello.termsOf(Cluster.standard(3, Settings.DEFAULTS)));
 
     assertThat(PeerHandshake.refusal(difference))
-        .hasMessageContainingAll("but 8 on old", "docs/upgrading.md")
+        .hasMessageContainingAll("but 8 on old", "docs/reference/upgrading.md")
         .hasMessageNotContaining("cluster file");
   }
 
