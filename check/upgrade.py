@@ -107,7 +107,9 @@ def long_outage(old: Cluster, new: Cluster) -> None:
     """A producer pauses with no receipt outstanding, and sets `sent` when it first sends an event."""
     old.run("up", "--detach", "--nodes=4")
     stop(old, "london-0")
-    expect_refusal("a node that is upgraded alone says why it can't join", new, "london-0", "docs/reference/upgrading.md")
+    expect_refusal(
+        "a node that is upgraded alone says why it can't join", new, "london-0", "docs/reference/upgrading.md"
+    )
     old.run("start", "london-0")
     old.await_whole()
 
