@@ -47,7 +47,9 @@ class ReadmeTest {
     List<String> commands =
         blocks("sh").get(0).lines().map(line -> line.replaceFirst(" +#.*", "")).toList();
     assertThat(commands).hasSize(2);
-    assertThat(Files.readAllLines(ROOT.resolve(".ci/run"))).contains(commands.get(1));
+    assertThat(Files.readAllLines(ROOT.resolve(".ci/run")))
+        .map(String::strip)
+        .contains(commands.get(1));
 
     start(commands.get(0));
     StringBuilder screen = new StringBuilder();
