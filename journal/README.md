@@ -89,6 +89,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [real-machines.md](real-machines.md) | What broke on separate machines that had not on one? |
 | [runs-on-separate-machines.md](runs-on-separate-machines.md) | What did the runs on 24 to 400 machines measure? |
 | [fleet-with-hubs.md](fleet-with-hubs.md) | What do hubs and columns take on 400 machines, and what gives out first? |
+| [soak.md](soak.md) | Does a cluster with views and a cold store last through half an hour of faults on real machines? |
 | [a-lost-region.md](a-lost-region.md) | What does a lost region cost on 400 machines now, and what is still too slow? |
 | [baseline.md](baseline.md) | How fast was the first whole version, and what has been gained since? |
 | [where-the-cpu-goes.md](where-the-cpu-goes.md) | What does an event cost, and what made it cheaper? |
