@@ -60,20 +60,30 @@ public interface Host {
 
   ClockSource clock();
 
+  RunResources resources();
+
   /** For {@link #loop} only. It differs at each start, so it can make ids for this run. */
-  RandomGenerator random();
+  default RandomGenerator random() {
+    return resources().random();
+  }
 
   /** Has a seed that differs at each start, and that cannot be guessed from {@link #random}. */
-  TableHash tableHash();
+  default TableHash tableHash() {
+    return resources().tableHash();
+  }
 
-  Counters counters();
+  default Counters counters() {
+    return resources().counters();
+  }
 
   /** Notes the time. Any thread may call it. */
   default void reached(Milestone milestone, long windowEndMicros) {
     counters().milestones().reached(milestone, windowEndMicros, loop().nowMicros());
   }
 
-  MemoryBudget memory();
+  default MemoryBudget memory() {
+    return resources().memory();
+  }
 
   /**
    * While this much waits on a link, messages that can wait or be asked for again are not added.

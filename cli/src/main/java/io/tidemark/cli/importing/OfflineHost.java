@@ -8,7 +8,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Network;
 import io.tidemark.host.ObjectStore;
-import io.tidemark.host.TableHash;
+import io.tidemark.host.RunResources;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
 import io.tidemark.node.ClusterDescription;
@@ -16,17 +16,14 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 
 /**
  * The world of shards that run without a node. All tasks and jobs run on the caller's thread, and
@@ -38,10 +35,7 @@ final class OfflineHost implements Host, Loop {
   private final ClusterDescription cluster;
   private final Disk disk;
   private final Tuning tuning;
-  private final MemoryBudget memory;
-  private final Counters counters = new Counters();
-  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-  private final TableHash tableHash = new TableHash(new SecureRandom().nextLong());
+  private final RunResources resources;
   private final Deque<Runnable> tasks = new ArrayDeque<>();
   private final TreeSet<Timer> timers =
       new TreeSet<>(Comparator.comparingLong(Timer::atMicros).thenComparingLong(Timer::number));
@@ -52,7 +46,9 @@ final class OfflineHost implements Host, Loop {
     this.cluster = cluster;
     this.disk = disk;
     tuning = Tuning.forHeap(heapBytes);
-    memory = new MemoryBudget(heapBytes / 2, heapBytes / 3, tuning);
+    resources =
+        RunResources.withSecretSeeds(
+            new Counters(), new MemoryBudget(heapBytes / 2, heapBytes / 3, tuning));
   }
 
   /** Runs tasks until only timers are left. */
@@ -145,23 +141,8 @@ final class OfflineHost implements Host, Loop {
   }
 
   @Override
-  public RandomGenerator random() {
-    return random;
-  }
-
-  @Override
-  public TableHash tableHash() {
-    return tableHash;
-  }
-
-  @Override
-  public Counters counters() {
-    return counters;
-  }
-
-  @Override
-  public MemoryBudget memory() {
-    return memory;
+  public RunResources resources() {
+    return resources;
   }
 
   @Override

@@ -3,14 +3,13 @@ package io.tidemark.server.launch;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.ClockSource;
-import io.tidemark.host.Counters;
 import io.tidemark.host.ForwardingNetwork;
 import io.tidemark.host.Host;
 import io.tidemark.host.LinkHealth;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Network;
 import io.tidemark.host.ObjectStore;
-import io.tidemark.host.TableHash;
+import io.tidemark.host.RunResources;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
 import io.tidemark.server.runtime.CurrentLayout;
@@ -22,12 +21,9 @@ import io.tidemark.server.runtime.ReadShare;
 import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.transport.PeerSetup;
 import io.tidemark.time.Loop;
-import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,12 +43,9 @@ final class ServerHost implements Host {
   private final ForwardingNetwork network;
   private final FolderDisk disk;
   private final ClockSource clock;
-  private final Counters counters;
   private final HaltHandler halt;
-  private final MemoryBudget memory;
+  private final RunResources resources;
   private final Tuning tuning;
-  private final TableHash tableHash = new TableHash(new SecureRandom().nextLong());
-  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
   private final CurrentLayout layout;
   private final Runnable restart;
@@ -78,7 +71,6 @@ final class ServerHost implements Host {
             + (security == null ? "" : " --ca " + security.authority());
 
     this.transport = transport;
-    counters = setup.counters();
     // What a stopped engine had under way fails, since it has lost its disk.
     halt =
         (reason, cause) -> {
@@ -87,11 +79,12 @@ final class ServerHost implements Host {
           }
         };
     loop = new NettyLoop(setup.thread(), halt);
-    network = new ForwardingNetwork(this, transport);
     Settings settings = layout().settings();
     long heapBytes = Runtime.getRuntime().maxMemory();
     tuning = Tuning.forHeap(heapBytes / shared.nodes());
-    memory = memory(settings, heapBytes, shared.nodes());
+    MemoryBudget memory = memory(settings, heapBytes, shared.nodes());
+    resources = RunResources.withSecretSeeds(setup.counters(), memory);
+    network = new ForwardingNetwork(this, transport);
     long memoryBudgetBytes = memory.ceilingBytes(MemoryBudget.Use.STATE);
     if (settings.memoryBytes() > memoryBudgetBytes) {
       LOG.warn(
@@ -189,23 +182,8 @@ final class ServerHost implements Host {
   }
 
   @Override
-  public RandomGenerator random() {
-    return random;
-  }
-
-  @Override
-  public TableHash tableHash() {
-    return tableHash;
-  }
-
-  @Override
-  public Counters counters() {
-    return counters;
-  }
-
-  @Override
-  public MemoryBudget memory() {
-    return memory;
+  public RunResources resources() {
+    return resources;
   }
 
   /**

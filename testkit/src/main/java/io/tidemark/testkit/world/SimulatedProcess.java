@@ -12,6 +12,7 @@ import io.tidemark.host.Milestone;
 import io.tidemark.host.Network;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.host.ReplacedException;
+import io.tidemark.host.RunResources;
 import io.tidemark.host.TableHash;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** One run of a node's process. When it dies, so do its tasks, timers and jobs. */
@@ -36,10 +36,7 @@ final class SimulatedProcess implements Host {
   private final SimulatedMachine machine;
   private final World world;
   private final SimulatedDisk disk;
-  private final SplittableRandom random;
-  private final TableHash tableHash;
-  private final MemoryBudget memory;
-  private final Counters counters = new Counters();
+  private final RunResources resources;
   private final SimulatedCpu processor;
   private final SimulatedThread loopThread;
   private final List<SimulatedThread> ownerThreads;
@@ -68,12 +65,13 @@ final class SimulatedProcess implements Host {
   SimulatedProcess(SimulatedMachine machine, boolean warm) {
     this.machine = machine;
     world = machine.world;
-    memory = new MemoryBudget(machine.memoryBytes(), machine.memoryBudget(), machine.tuning());
+    var memory = new MemoryBudget(machine.memoryBytes(), machine.memoryBudget(), machine.tuning());
     disk = machine.disk();
     layout = machine.firstLayout;
-    random = machine.random.split();
+    SplittableRandom random = machine.random.split();
     monotonicShiftMicros = random.nextLong(-1L << 40, 1L << 40);
-    tableHash = new TableHash(monotonicShiftMicros);
+    resources =
+        new RunResources(random, new TableHash(monotonicShiftMicros), new Counters(), memory);
     processor = new SimulatedCpu(this, machine, warm);
     loopThread = processor.newLoopThread();
     ownerThreads = Stream.generate(processor::newLoopThread).limit(CostModel.CORES).toList();
@@ -266,29 +264,14 @@ final class SimulatedProcess implements Host {
   }
 
   @Override
-  public RandomGenerator random() {
-    return random;
-  }
-
-  @Override
-  public TableHash tableHash() {
-    return tableHash;
-  }
-
-  @Override
-  public Counters counters() {
-    return counters;
+  public RunResources resources() {
+    return resources;
   }
 
   @Override
   public void reached(Milestone milestone, long windowEndMicros) {
     Host.super.reached(milestone, windowEndMicros);
     world.reached(self(), milestone, windowEndMicros);
-  }
-
-  @Override
-  public MemoryBudget memory() {
-    return memory;
   }
 
   @Override
