@@ -165,7 +165,7 @@ final class LateRecords {
   }
 
   private void giveUp(Late late, String doubt) {
-    deadLetters.accept(late.record(), EventsTask.reason(late.why(), doubt));
+    deadLetters.accept(late.record(), RecordSender.reason(late.why(), doubt));
   }
 
   private boolean isOverdue(Kept kept) {

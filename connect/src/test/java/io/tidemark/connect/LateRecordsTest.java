@@ -143,7 +143,7 @@ class LateRecordsTest {
 
   @Test
   void aDeadLettersReasonHasNoStackTraceForTheWorkerToPrint() {
-    assertThat(EventsTask.reason(FutureRecords.FAR_AHEAD, "").getStackTrace()).isEmpty();
+    assertThat(RecordSender.reason(FutureRecords.FAR_AHEAD, "").getStackTrace()).isEmpty();
   }
 
   @Test
