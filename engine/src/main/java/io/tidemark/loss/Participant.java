@@ -151,7 +151,7 @@ final class Participant {
 
   private List<Boundary> edgesOf(int lane) {
     boolean hasCopy = IntStream.of(node.journal().lanes()).anyMatch(written -> written == lane);
-    return hasCopy ? node.journal().log(lane).edges() : List.of();
+    return hasCopy ? node.journal().log(lane).reader().edges() : List.of();
   }
 
   Optional<String> coldProblem() {
@@ -201,6 +201,7 @@ final class Participant {
     } else {
       node.journal()
           .log(plan.lane())
+          .reader()
           .pointAt(plan.kept(), kept -> kept.ifPresentOrElse(start, fail));
     }
   }
@@ -224,6 +225,7 @@ final class Participant {
   private void readLog(Caller caller, WireReader in) {
     node.journal()
         .log(in.below(host.layout().cluster().size()))
+        .reader()
         .read(
             in.varint(),
             in.varint(),

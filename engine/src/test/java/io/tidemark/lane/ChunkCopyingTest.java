@@ -457,7 +457,7 @@ class ChunkCopyingTest {
 
   private Lane.Start seek(int node, long timeMicros) {
     List<Lane.Start> found = new ArrayList<>();
-    log(node).seek(timeMicros, found::add);
+    log(node).reader().seek(timeMicros, found::add);
     world.runUntil(() -> !found.isEmpty(), SECOND);
     return found.get(0);
   }
@@ -470,6 +470,7 @@ class ChunkCopyingTest {
       before = numbers.size();
       boolean[] done = {false};
       log(node)
+          .reader()
           .read(
               removed + before,
               LAST,

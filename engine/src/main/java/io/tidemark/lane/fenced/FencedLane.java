@@ -3,7 +3,6 @@ package io.tidemark.lane.fenced;
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
-import io.tidemark.host.ReplacedException;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Lane;
@@ -13,7 +12,6 @@ import io.tidemark.lane.fenced.VoterRecovery.Phase;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,8 +29,7 @@ import org.slf4j.LoggerFactory;
  * a voter while the configuration names it, a learner while the leader invites it, and otherwise a
  * former holder that only answers hellos.
  *
- * <p>This class takes the messages, and applies the rules for membership and terms that hold in
- * every role. Its {@link LaneRole} does the rest.
+ * <p>Its {@link LaneInbox} takes the messages, and its {@link LaneRole} acts on them.
  */
 @SuppressWarnings("ReferenceEquality") // An unchanged membership is the same object.
 final class FencedLane implements Lane {
@@ -71,11 +68,12 @@ final class FencedLane implements Lane {
   final UncommittedAppends uncommitted;
   final GoneMarks goneMarks;
   final RollbackCheck rollbackCheck;
+  final HolderDiscovery discovery;
+  final LaneInbox inbox;
   private final Host host;
   private final AwakeClock clock;
   private final int id;
   private final LaneLog log;
-  private final HolderDiscovery discovery;
   private final List<Runnable> leadListeners = new ArrayList<>();
   private final List<Runnable> holdersListeners = new ArrayList<>();
   private LaneRole role;
@@ -104,6 +102,7 @@ final class FencedLane implements Lane {
     discovery = new HolderDiscovery(shared, holders);
     rollbackCheck = new RollbackCheck(this);
     reporter = new HolderReporter(this);
+    inbox = new LaneInbox(this);
     role = new LaneRole.Starting(this);
     goneMarks = new GoneMarks(host, holders);
     uncommitted = new UncommittedAppends(clock);
@@ -114,11 +113,10 @@ final class FencedLane implements Lane {
     settleSoon();
   }
 
-  /** Unlike {@link #learn}, this keeps a membership that is ahead of the layout. */
+  /** Unlike {@link LaneInbox#learn}, this keeps a membership that is ahead of the layout. */
   private void catchUpWith(LaneMembership directory) {
     LaneMembership merged = replica.membership().merge(directory);
     if (merged != replica.membership()) {
-
       replica.save(merged);
       if (merged.configuration().term() > log.term()) {
         replica.fence(merged.configuration().term());
@@ -270,7 +268,7 @@ final class FencedLane implements Lane {
 
   @Override
   public void read(long after, int maxBytes, Consumer<List<LaneEntry>> done) {
-    log.read(after, log.committed(), maxBytes, done);
+    log.reader().read(after, log.committed(), maxBytes, done);
   }
 
   @Override
@@ -280,7 +278,7 @@ final class FencedLane implements Lane {
 
   @Override
   public Start oldest() {
-    return log.oldest();
+    return log.reader().oldest();
   }
 
   @Override
@@ -290,7 +288,7 @@ final class FencedLane implements Lane {
 
   @Override
   public void seek(long timeMicros, Consumer<Start> done) {
-    log.seek(timeMicros, done);
+    log.reader().seek(timeMicros, done);
   }
 
   /** Takes an entry that some node knows to have been committed. */
@@ -393,7 +391,7 @@ final class FencedLane implements Lane {
     }
   }
 
-  private void discover() {
+  void discover() {
     if (isAheadOfLayout()) {
       return;
     }
@@ -404,171 +402,21 @@ final class FencedLane implements Lane {
     }
   }
 
-  /** The log may know less than the directory does. */
-  private LaneHello reply(long nonce) {
-    LaneMembership known = replica.saved().membership().merge(shared.directory().get(id));
-
-    LaneHello.Copy copy = replica.saved().blank() ? shared.blankCopy() : LaneHello.Copy.PRESENT;
-    return new LaneHello(nonce, known, copy, recovery.admitted());
-  }
-
-  Optional<byte[]> incarnationNotice(int node) {
-    LaneMembership saved = replica.saved().membership();
-    return saved.incarnationOf(node).number() == 0
-        ? Optional.empty()
-        : Optional.of(reply(0).toReply(id));
-  }
-
-  void onHello(LaneMessageHeader.Kind kind, int sender, LaneHello hello) {
-    if (!learn(hello.membership())) {
-      return;
-    }
-    hello.newest().ifPresent(this::check);
-    if (kind != LaneMessageHeader.Kind.HELLO_REPLY) {
-      host.network().send(sender, reply(hello.nonce()).toReply(id), 0);
-    } else if (holders.answers(hello)) {
-      holders.peer(sender).noteHelloReply(hello);
-    }
-    if (kind == LaneMessageHeader.Kind.INVITATION) {
-      noteInvitation();
-    }
-    discover();
-    settle();
-  }
-
-  void onSessionMessage(
-      LaneMessageHeader.Kind kind, int sender, SessionHeader envelope, WireReader in) {
-    boolean nothingNew =
-        envelope.membership() == LaneMembership.NONE
-            && envelope.sender().equals(replica.membership().incarnationOf(sender));
-    if (!nothingNew && !learn(envelope.membership().with(sender, envelope.sender()))) {
-      return;
-    }
-    boolean replaced = !envelope.sender().equals(replica.membership().incarnationOf(sender));
-    if (!replaced && kind == LaneMessageHeader.Kind.APPEND) {
-      noteInvitation();
-    }
-    if (replaced || !takesPart()) {
-      // The sender is out of date. This tells it that it was replaced, or who holds the lane now.
-      host.network().send(sender, reply(0).toReply(id), 0);
-      return;
-    }
-    LanePeer peer = holders.peer(sender);
-    if (!peer.open(envelope)) {
-      settle();
-    } else if (kind == LaneMessageHeader.Kind.REPORT) {
-      onReport(peer, HolderReport.read(in));
-    } else {
-      onAppend(peer, AppendEntries.read(in));
-    }
-  }
-
-  /** Merges what another node knows of the membership. Returns false to drop its message. */
-  boolean learn(LaneMembership theirs) {
-    if (theirs.namesNodeBeyond(host.layout().cluster().size()) || isAheadOfLayout()) {
-      return false;
-    }
-    Incarnation own = holders.own();
-    Incarnation newest = own.merge(theirs.incarnationOf(host.self()));
-    if (own.number() > 0 && !newest.equals(own)) {
-      // A fence may be the work of an earlier process, so it is no reason to halt.
-      if (recovery.admitted() && !newest.isFenced()) {
-        haltAsReplaced(newest);
-        return false;
-      }
-      become(new LaneRole.Starting(this));
-      if (newest.isGone()) {
-        recovery.claimAbove(newest);
-      } else {
-        recovery.discoverAgain();
-      }
-    }
-    LaneConfiguration before = holders.configuration();
-    LaneMembership merged = replica.membership().merge(theirs);
-
-    holders.adopt(merged);
-    if (holders.configuration() != before) {
-      onForeignConfiguration(before, holders.configuration());
-    }
-    if (holders.isRolledBack() && role instanceof LaneLeader leader) {
-      leader.stepDown(0);
-    }
-    return true;
-  }
-
-  private void onForeignConfiguration(LaneConfiguration before, LaneConfiguration now) {
-    if (before.exists() && !before.voters().containsAll(now.voters())) {
-      goneMarks.noteNewVoters();
-    }
-    if (now.term() > log.term()) {
-      fence(now.term());
-    } else if (role instanceof LaneLeader leader) {
-      leader.stepDown(0);
-    }
-    tellStore();
-  }
-
-  private void haltAsReplaced(Incarnation rival) {
-    String reason =
-        rival.isGone()
-            ? "An operator has declared this node's disk lost, so this process is no longer listened to."
-            : "Another process has started under this node's name, and has replaced this one. Do not start this one again while that runs.";
-    host.halt(reason, new ReplacedException(reason));
-  }
-
-  private void onReport(LanePeer from, HolderReport report) {
-    boolean greeting = !from.hasReported();
-    if (!from.take(report)) {
-      return;
-    }
-    timeouts.heardReport(from.node, from.node == holders.ownerOf(log.term()));
-    reporter.onReport(from.node, report);
-    if (greeting && report.is(HolderReport.BLANK)) {
-      shared.store().noteFirstEnd(id, from.node, report.end().number());
-    }
-    if (report.term() == log.term()) {
-      log.noteSyncedBy(from.node, report.synced());
-    }
-    if (report.term() > log.term()) {
-      fence(report.term());
-    } else if (role instanceof LaneLeader leader) {
-      leader.onReport(from, report);
-    }
-    settle();
-    if (greeting) {
-      // That peer may be elected before gossip reaches it.
-      rollbackCheck
-          .lacking()
-          .ifPresent(
-              entry -> host.network().send(from.node, reply(0).naming(entry).toReply(id), 0));
-      reporter.send(from, reporter.announced());
-    }
-  }
-
-  private void onAppend(LanePeer from, AppendEntries append) {
-    if (!recovery.admitted() || append.term() < log.term() || holders.isRolledBack()) {
-      return;
-    }
-    if (append.term() > log.term()) {
-      fence(append.term());
-    }
-    if (role instanceof LaneFollower follower) {
-      discovery.noteLeader();
-      follower.onAppend(from, append);
-    }
-  }
-
   /** Moves to that node's next term, which is this node's vote for it. */
   void fenceFor(int successor) {
     fence(Terms.next(log.term(), successor, id));
   }
 
-  private void fence(long term) {
+  void fence(long term) {
     if (reporter.announced().is(HolderReport.LEADERLESS)) {
       timeouts.noteElection();
     }
     replica.fence(term);
     role.onNewTerm();
+  }
+
+  LaneRole role() {
+    return role;
   }
 
   <R extends LaneRole> R become(R next) {
@@ -612,7 +460,7 @@ final class FencedLane implements Lane {
     invitedUntilMicros = clock.nowMicros() + Timing.FAILOVER_MICROS;
   }
 
-  private boolean takesPart() {
+  boolean takesPart() {
     return holders.isVoter()
         || leads()
         || clock.nowMicros() < invitedUntilMicros
@@ -629,7 +477,7 @@ final class FencedLane implements Lane {
   }
 
   /** The store copies history to and from the holders, and frees a copy that is not one of them. */
-  private void tellStore() {
+  void tellStore() {
     List<Integer> nodes = holders.configuration().voters();
     if (takesPart() && !holders.isVoter()) {
       nodes = Stream.concat(nodes.stream(), Stream.of(host.self())).toList();

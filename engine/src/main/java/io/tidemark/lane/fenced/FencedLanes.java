@@ -183,13 +183,15 @@ public final class FencedLanes {
     heardSinceWord.set(from);
     switch (header.kind()) {
       case REPORT, APPEND ->
-          open(lane).onSessionMessage(header.kind(), from, SessionHeader.read(message), message);
-      case INVITATION -> open(lane).onHello(header.kind(), from, LaneHello.read(message));
+          open(lane)
+              .inbox
+              .onSessionMessage(header.kind(), from, SessionHeader.read(message), message);
+      case INVITATION -> open(lane).inbox.onHello(header.kind(), from, LaneHello.read(message));
       case HELLO -> onHello(lane, from, LaneHello.read(message));
       case HELLO_REPLY -> {
         LaneHello reply = LaneHello.read(message);
         // The lane comes first: it halts a process that has been replaced before a poll can end.
-        find(lane).ifPresent(open -> open.onHello(header.kind(), from, reply));
+        find(lane).ifPresent(open -> open.inbox.onHello(header.kind(), from, reply));
         shared.polls().take(lane, from, reply);
       }
       case EVIDENCE_REQUEST -> {
@@ -249,7 +251,7 @@ public final class FencedLanes {
   /** Any node answers a hello, but only a voter opens the lane for it. */
   private void onHello(int lane, int from, LaneHello hello) {
     if (byNumber.containsKey(lane) || hello.membership().configuration().hasVoter(host.self())) {
-      open(lane).onHello(LaneMessageHeader.Kind.HELLO, from, hello);
+      open(lane).inbox.onHello(LaneMessageHeader.Kind.HELLO, from, hello);
     } else {
       var reply =
           new LaneHello(hello.nonce(), shared.directory().get(lane), shared.blankCopy(), false);
@@ -370,7 +372,7 @@ public final class FencedLanes {
    */
   public List<byte[]> incarnationNotices(int node) {
     return byNumber.values().stream()
-        .flatMap(lane -> lane.incarnationNotice(node).stream())
+        .flatMap(lane -> lane.inbox.incarnationNotice(node).stream())
         .toList();
   }
 

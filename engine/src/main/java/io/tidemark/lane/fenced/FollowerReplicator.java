@@ -259,18 +259,22 @@ final class FollowerReplicator {
     }
     long after = sent;
     reading = true;
-    log.read(
-        after,
-        log.last(),
-        tuning.get(SizeLimit.REPLICATION_BATCH_BYTES),
-        entries -> {
-          reading = false;
-          // If there are none the first is damaged, and is being repaired.
-          if (log.term() == term && sent == after && after >= log.base() && !entries.isEmpty()) {
-            send(entries);
-            pump();
-          }
-        });
+    log.reader()
+        .read(
+            after,
+            log.last(),
+            tuning.get(SizeLimit.REPLICATION_BATCH_BYTES),
+            entries -> {
+              reading = false;
+              // If there are none the first is damaged, and is being repaired.
+              if (log.term() == term
+                  && sent == after
+                  && after >= log.base()
+                  && !entries.isEmpty()) {
+                send(entries);
+                pump();
+              }
+            });
   }
 
   /** The follower starts from the present, and its store fetches the older entries by itself. */

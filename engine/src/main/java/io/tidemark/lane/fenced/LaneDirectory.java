@@ -150,7 +150,7 @@ final class LaneDirectory {
       unsaved = true;
       // This is how a stand-in whose disk was emptied finds out that a lane misses it.
       if (lanes.find(lane).isPresent() || now.configuration().hasVoter(host.self())) {
-        lanes.open(lane).learn(now);
+        lanes.open(lane).inbox.learn(now);
       }
     }
     IntPredicate told =

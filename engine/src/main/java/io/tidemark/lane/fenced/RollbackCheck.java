@@ -104,20 +104,21 @@ final class RollbackCheck {
     }
     CommitPoint entry = entries.get(0);
     Runnable rest = () -> compareFrontiers(entries.subList(1, entries.size()), hasAll);
-    log.read(
-        entry.number() - 1,
-        entry.number(),
-        1,
-        found -> {
-          if (!hasByTerm(entry) || (found.isEmpty() && !isOnNoDisk(entry.number()))) {
-            return;
-          }
-          if (found.isEmpty() || found.get(0).frontier() == entry.frontierMicros()) {
-            lane.shared.host().loop().execute(rest);
-          } else {
-            stopForLackOf(entry);
-          }
-        });
+    log.reader()
+        .read(
+            entry.number() - 1,
+            entry.number(),
+            1,
+            found -> {
+              if (!hasByTerm(entry) || (found.isEmpty() && !isOnNoDisk(entry.number()))) {
+                return;
+              }
+              if (found.isEmpty() || found.get(0).frontier() == entry.frontierMicros()) {
+                lane.shared.host().loop().execute(rest);
+              } else {
+                stopForLackOf(entry);
+              }
+            });
   }
 
   private boolean hasByTerm(CommitPoint entry) {
@@ -281,19 +282,20 @@ final class RollbackCheck {
 
   private void stopAfter(long kept) {
     int generation = lane.holders.configuration().generation();
-    log.read(
-        kept - 1,
-        kept,
-        1,
-        entries -> {
-          long frontier = entries.isEmpty() ? Micros.BEGINNING : entries.get(0).frontier();
-          stop(generation, kept, frontier);
-        });
+    log.reader()
+        .read(
+            kept - 1,
+            kept,
+            1,
+            entries -> {
+              long frontier = entries.isEmpty() ? Micros.BEGINNING : entries.get(0).frontier();
+              stop(generation, kept, frontier);
+            });
   }
 
   private void stop(int generation, long kept, long frontierMicros) {
     LaneDoubt doubt = lane.holders.configuration().doubt();
-    lane.learn(
+    lane.inbox.learn(
         LaneMembership.NONE.with(LaneRollback.after(generation, kept, frontierMicros, doubt)));
   }
 }

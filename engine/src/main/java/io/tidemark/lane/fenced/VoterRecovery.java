@@ -61,7 +61,8 @@ final class VoterRecovery {
     setAside =
         replica
             .log
-            .committedInSetAsideData()
+            .setAside()
+            .lastCommitted()
             .map(end -> new LogPosition(end.term(), end.number()))
             .orElse(LogPosition.START);
   }
@@ -158,6 +159,7 @@ final class VoterRecovery {
     LogPosition committed = isGivenUp(setAside) ? LogPosition.START : setAside;
     return replica
         .log
+        .setAside()
         .endBeforeDamage(holders::needsNoOtherWord)
         .map(end -> new LogPosition(end.term(), end.number()))
         .filter(end -> !isGivenUp(end))

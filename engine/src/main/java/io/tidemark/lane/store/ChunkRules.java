@@ -133,7 +133,7 @@ final class ChunkRules implements SeriesRules {
       return Optional.empty();
     }
     MissingEntries span =
-        logs.apply(lane).withTimes(gaps.get(0).from(), gaps.get(gaps.size() - 1).until());
+        logs.apply(lane).reader().withTimes(gaps.get(0).from(), gaps.get(gaps.size() - 1).until());
     return Optional.of(new UnavailableEntries(lane, span, absentHolders(lane)));
   }
 

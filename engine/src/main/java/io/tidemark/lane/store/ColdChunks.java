@@ -40,7 +40,7 @@ final class ColdChunks {
     this.loop = loop;
   }
 
-  /** As {@link LaneLog#read}. */
+  /** As {@link LaneReader#read}. */
   void read(long after, long upTo, int maxBytes, Consumer<List<LaneEntry>> done) {
     worker.attempt(
         () -> first(runAfter(after, upTo, maxBytes), upTo, maxBytes),

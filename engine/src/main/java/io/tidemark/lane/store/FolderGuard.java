@@ -266,7 +266,8 @@ public final class FolderGuard {
   }
 
   private List<String> neededFiles() {
-    return !damagedPaths.isEmpty() && logs.values().stream().anyMatch(LaneLog::endsBeforeSetAside)
+    return !damagedPaths.isEmpty()
+            && logs.values().stream().anyMatch(log -> log.setAside().reachesBeyondLog())
         ? damagedPaths
         : List.of();
   }

@@ -181,7 +181,7 @@ public final class Journal {
     for (LaneLog log : logs.values()) {
       log.recover();
     }
-    tails.forEach(ofFile -> ofFile.forEach((lane, tail) -> log(lane).resume(tail)));
+    tails.forEach(ofFile -> ofFile.forEach((lane, tail) -> log(lane).setAside().resume(tail)));
     folder = new FolderGuard(host, seal, clusterFile, appender, logs);
     var salvage = new GapSalvage(host, history, maintenance, stalls::isStalled);
     tailCheck = new TailCheck(host, logs, salvage, folder);
@@ -242,7 +242,7 @@ public final class Journal {
       faults.add("Its journal can't be read.");
     }
     for (int lane : lanesInLayout()) {
-      if (log(lane).awaitsEntry()) {
+      if (log(lane).setAside().awaitsEntry()) {
         faults.add(
             "Its journal has lost entry %d of %s's lane, and no other holder has given it yet."
                 .formatted(log(lane).last() + 1, host.layout().cluster().name(lane)));
@@ -277,7 +277,7 @@ public final class Journal {
   public List<MissingEntries> missingEntries(int lane) {
     LaneLog log = log(lane);
     return log.missing().newestFirst().stream()
-        .map(gap -> log.withTimes(gap.from(), gap.until()))
+        .map(gap -> log.reader().withTimes(gap.from(), gap.until()))
         .toList();
   }
 
@@ -401,7 +401,8 @@ public final class Journal {
 
   /** What was taken back from them is synced first. One that stays is read again at a start. */
   private void deleteTornIfSettled() {
-    if (!tornPaths.isEmpty() && logs.values().stream().noneMatch(LaneLog::mayNeedSetAside)) {
+    if (!tornPaths.isEmpty()
+        && logs.values().stream().noneMatch(log -> log.setAside().mayBeNeeded())) {
       List<String> paths = tornPaths;
       tornPaths = List.of();
       Worker.Job<Void> delete =

@@ -303,7 +303,7 @@ final class LaneState {
     return membership.clone();
   }
 
-  /** As {@link LaneLog#giveUpSetAsideBelow}. */
+  /** As {@link SetAsideLog#givenUpBelowTerm}. */
   long givenUpBelowTerm() {
     return givenUpBelowTerm;
   }

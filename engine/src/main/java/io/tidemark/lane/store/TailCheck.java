@@ -72,10 +72,10 @@ final class TailCheck {
             fetch(lane, log);
           }
           log.otherHolders()
-              .filter(log::needsTermsOf)
+              .filter(log.oldTerms()::needsTermsOf)
               .forEach(node -> host.network().send(node, message(Kind.QUESTION, lane)));
           salvage.ask(lane, log);
-          if (log.hasTermsToForget() && lane < host.layout().cluster().size()) {
+          if (log.oldTerms().hasTermsToForget() && lane < host.layout().cluster().size()) {
             forgetTerms(lane, log);
           }
         });
@@ -83,16 +83,16 @@ final class TailCheck {
 
   private void forgetTerms(int lane, LaneLog log) {
     int[] usual = host.layout().holders(lane);
-    log.forgetTermsOnAllOf(usual);
+    log.oldTerms().forgetTermsOnAllOf(usual);
     for (int node : usual) {
-      if (node != host.self() && log.hasTermsToForget()) {
+      if (node != host.self() && log.oldTerms().hasTermsToForget()) {
         host.network().send(node, message(Kind.HOW_WHOLE, lane));
       }
     }
   }
 
   private void fetch(int lane, LaneLog log) {
-    if (log.awaitsEntry()) {
+    if (log.setAside().awaitsEntry()) {
       sendToHolders(log, message(Kind.FETCH, lane).varint(log.last()));
     }
   }
@@ -119,9 +119,9 @@ final class TailCheck {
       WireWriter answer = message(Kind.ANSWER, lane).bool(log.missing().isEmpty());
       host.network().send(from, answer.list(log.termEnds(), (to, end) -> end.writeTo(to)));
     } else if (kind == Kind.HOW_WHOLE) {
-      host.network().send(from, message(Kind.WHOLE, lane).varint(log.wholeUpTo()));
+      host.network().send(from, message(Kind.WHOLE, lane).varint(log.oldTerms().wholeUpTo()));
     } else if (kind == Kind.WHOLE) {
-      log.noteWholeOn(from, TermEnd.readNumber(in));
+      log.oldTerms().noteWholeOn(from, TermEnd.readNumber(in));
     } else if (kind == Kind.SALVAGE) {
       salvage.answer(from, lane, log, in);
     } else if (kind == Kind.WHICH_TERMS) {
@@ -141,10 +141,11 @@ final class TailCheck {
       if (after == log.last()) {
         long termBefore = TermEnd.readNumber(in) - 1;
         long term = TermEnd.readNumber(in) - 1;
-        log.offer(
-            from,
-            new SetAsideTail.Offer(
-                termBefore, term, in.bytes(), in.bool(), TermEnd.readNumber(in)));
+        log.setAside()
+            .offer(
+                from,
+                new SetAsideTail.Offer(
+                    termBefore, term, in.bytes(), in.bool(), TermEnd.readNumber(in)));
         if (log.last() > after) {
           fetch(lane, log);
         }
@@ -153,7 +154,7 @@ final class TailCheck {
       settle(log, in.bool(), in.list(TermEnd::read));
     } else {
       in.bool();
-      log.takeTermsOf(from, in.list(TermEnd::read));
+      log.oldTerms().takeTermsOf(from, in.list(TermEnd::read));
     }
   }
 
@@ -167,8 +168,9 @@ final class TailCheck {
           host.network().send(to, out.varint(log.last()));
         };
     if (after < log.last()) {
-      log.read(after, after + 1, 0, found -> found.forEach(entry -> reply.accept(entry.bytes())));
-    } else if (!log.mayHaveSetAside(after + 1)) {
+      log.reader()
+          .read(after, after + 1, 0, found -> found.forEach(entry -> reply.accept(entry.bytes())));
+    } else if (!log.setAside().mayHave(after + 1)) {
       reply.accept(JournalRecord.NO_BODY);
     }
   }

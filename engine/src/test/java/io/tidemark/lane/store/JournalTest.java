@@ -267,7 +267,7 @@ class JournalTest {
         .filteredOn(path -> path.endsWith(".damaged"))
         .containsExactly(segment + ".damaged");
     assertThat(log().votedFor()).isEqualTo(-1);
-    assertThat(log().committedInSetAsideData().orElseThrow().number()).isEqualTo(300);
+    assertThat(log().setAside().lastCommitted().orElseThrow().number()).isEqualTo(300);
     assertThat(readAll()).hasSize((int) log().last()).hasSizeGreaterThan(250);
   }
 
@@ -448,7 +448,7 @@ class JournalTest {
     world.machine(0).start();
 
     assertThat(readAll()).containsExactly(1L, 2L);
-    assertThat(log().endBeforeDamage(heard -> heard.test(1) && heard.test(2)))
+    assertThat(log().setAside().endBeforeDamage(heard -> heard.test(1) && heard.test(2)))
         .contains(new TermEnd(3, 3));
   }
 
@@ -470,7 +470,7 @@ class JournalTest {
     world.machine(0).start();
 
     assertThat(log().last()).isEqualTo(2);
-    assertThat(log().endBeforeDamage(heard -> true)).contains(new TermEnd(3, 1));
+    assertThat(log().setAside().endBeforeDamage(heard -> true)).contains(new TermEnd(3, 1));
     assertThat(QuarantinedSegments.lastSyncedEntries(disk()))
         .containsExactly(
             new QuarantinedSegments.SyncedEntry(FIRST_SEGMENT + ".damaged", 0, new TermEnd(3, 1)));
@@ -493,9 +493,9 @@ class JournalTest {
     world.machine(0).start();
     world.machine(1).start();
     world.runFor(2 * SECOND);
-    assertThat(log().endBeforeDamage(heard -> heard.test(1) && heard.test(2)))
+    assertThat(log().setAside().endBeforeDamage(heard -> heard.test(1) && heard.test(2)))
         .contains(new TermEnd(3, 1));
-    assertThat(log().endBeforeDamage(heard -> heard.test(1))).isEmpty();
+    assertThat(log().setAside().endBeforeDamage(heard -> heard.test(1))).isEmpty();
 
     world.machine(2).start();
     world.runFor(3 * SECOND);
@@ -510,14 +510,14 @@ class JournalTest {
   void aHeaderThatIsForgedInsideAnEntryIsNotBelievedAfterDamageElsewhere() {
     startWithAForgedHeaderAndDamageAt(5);
 
-    assertThat(log().committedInSetAsideData()).isEmpty();
+    assertThat(log().setAside().lastCommitted()).isEmpty();
   }
 
   @Test
   void aHeaderThatIsForgedInsideAnEntryIsNotBelievedOnceTheRealOneIsDamaged() {
     startWithAForgedHeaderAndDamageAt(RecordHeader.BYTES + entry(1).bytes().length + 5);
 
-    assertThat(log().committedInSetAsideData()).isEmpty();
+    assertThat(log().setAside().lastCommitted()).isEmpty();
   }
 
   @Test
@@ -534,7 +534,7 @@ class JournalTest {
     disk().corrupt(FIRST_SEGMENT, RecordHeader.BYTES - 1);
     disk().lose(SyncedMark.PATH);
     restart();
-    assertThat(log().endBeforeDamage(heard -> heard.test(1) && heard.test(2)))
+    assertThat(log().setAside().endBeforeDamage(heard -> heard.test(1) && heard.test(2)))
         .contains(new TermEnd(3, 1));
   }
 
@@ -1011,7 +1011,7 @@ class JournalTest {
     world.runFor(SECOND);
     restart();
     assertThat(disk().paths()).doesNotContain(early);
-    assertThat(log().removed()).isBetween(150L, 199L).isEqualTo(log().oldest().frontier());
+    assertThat(log().removed()).isBetween(150L, 199L).isEqualTo(log().reader().oldest().frontier());
     assertThat(readAll()).hasSize(300 - (int) log().removed());
     assertThat(log().term()).isEqualTo(7);
     assertThat(damage()).isEmpty();
@@ -1185,6 +1185,7 @@ class JournalTest {
       before = names.size();
       boolean[] done = {false};
       log()
+          .reader()
           .read(
               log().removed() + before,
               log().last(),
@@ -1200,7 +1201,7 @@ class JournalTest {
 
   private Lane.Start seek(long timeMicros) {
     List<Lane.Start> found = new ArrayList<>();
-    log().seek(timeMicros, found::add);
+    log().reader().seek(timeMicros, found::add);
     world.runUntil(() -> !found.isEmpty(), SECOND);
     return found.get(0);
   }
