@@ -1,4 +1,4 @@
-"""What members.md and the contract's rule on clock jumps promise, on quiet clusters."""
+"""What placement.md and the contract's rule on clock jumps promise, on quiet clusters."""
 import shutil
 import stat
 

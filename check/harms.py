@@ -15,7 +15,7 @@ from gone import all_serve
 from processes import exit_code
 from web import SECOND, now
 
-SCRUBBED = 2 * 2**20  # bytes of its journal that a node reads again each second, by docs/internals/lanes-on-disk.md
+SCRUBBED = 2 * 2**20  # bytes of its journal that a node reads again each second, by docs/internals/storage.md
 RESEND_AFTER = 20  # seconds; inside the horizon, and longer than relays keep events
 
 

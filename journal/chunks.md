@@ -5,7 +5,7 @@ same on two nodes, so none could be uploaded once or compared by hash. A former 
 copied later lay in a second format, and idle segments in a third. With their summaries, indexes, scrubber and copier, that was 5,700 lines.
 
 **Choice.** The journal became a write-ahead log of one segment, and committed entries go to [history files](../docs/internals/storage.md) of one lane each.
-[docs/internals/lanes-on-disk.md](../docs/internals/lanes-on-disk.md) has the rules.
+[docs/internals/storage.md](../docs/internals/storage.md#the-journal) has the rules.
 
 ## What writing twice costs
 

@@ -20,7 +20,7 @@ Only the last was built here. The first has figures from a prototype, and the ot
 | The whole entry as one block | One form | Feeds and relays would decode and encode every event, also on six nodes |
 | **Blocks that need nothing outside themselves: one for a partition with 64 events, and one for all neighbours with fewer** | Large sections pass unread. A large cluster's entry has one table. An owner gets one block for each row and step | Small sections are encoded again at both hops. A message with one event is about 15 bytes larger |
 
-[The format](../docs/internals/saved-events.md) is made of two kinds of column, which archives use too. Further choices:
+[The format](../docs/internals/formats.md#saved-events) is made of two kinds of column, which archives use too. Further choices:
 
 - **A shared prefix belongs to the column, and not to the id.** `evt_` is stored once in a block, whatever the ids look like, and an id's spelling still follows from the id alone.
   The prefix is at most 32 bytes and never a whole value, so a small block can't stand for a huge one.

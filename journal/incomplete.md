@@ -16,7 +16,7 @@ Every stream ended at the loss, and every later audit failed.
 
 ## The choice
 
-Owners compute all windows alike, from what the lanes have. [A third status](../docs/reference/incomplete.md) is put on the answers as they leave, by `owner.IncompleteFilter`, from one value.
+Owners compute all windows alike, from what the lanes have. [A third status](../docs/reference/guarantees.md#incomplete-results) is put on the answers as they leave, by `owner.IncompleteFilter`, from one value.
 The change took 655 lines out of `owner` and `route`, and put 317 in. The designs below that lost were judged on paper, and not built.
 
 The price is precision. All keys are incomplete for the whole stretch and two horizons more, even if nothing was really lost.

@@ -20,7 +20,7 @@ it raises both the rate and the size of its requests: one request of 1 MB for ea
 It does not wait for the failure detector, whose 5 s would use up most of the time. In the review's story the partition is now level
 within 7 s of the last crash, and it also recovers with the crashes 6 s apart.
 
-This is still a race, which a busier lane or quicker crashes win. So the holders now [say when it is lost](../docs/internals/storage.md#when-no-running-node-has-the-entries).
+This is still a race, which a busier lane or quicker crashes win. So the holders now [say when it is lost](../docs/internals/storage.md#filling-a-gap).
 They, and not the owners, report it, because only they know which entries are missing and that no member has offered them. Any copy may lack
 entries without harm, so they report only gaps at which they have lately turned a relay away.
 

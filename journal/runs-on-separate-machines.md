@@ -31,7 +31,7 @@ All sections below are of older releases, with three holders.
 The workload is [`everyday.json`](../workloads/README.md), with one node to a machine with two cores, 12 generators, and `--slack-ms 2`, which widens
 each clock's bound to cover its machine's own error. There were two runs, with different
 seeds and machines: A at commit 797d6cc, and B at e0fc3d2. Every result of 1.4 billion events was checked, and was right.
-Commit dee1ede is the code from before [snapshots](../docs/internals/snapshots.md). Its figures were measured from outside, and are not our own.
+Commit dee1ede is the code from before [snapshots](../docs/internals/storage.md#how-an-owner-catches-up). Its figures were measured from outside, and are not our own.
 Virginia is the region with the most load.
 
 | The median window | dee1ede | A | B | bar | |

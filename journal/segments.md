@@ -4,7 +4,7 @@
 scrubber, all of which did what the lanes' did, with other rules. The cold store and the views would each have needed them again.
 
 **Choice.** An archive is a series of [history](../docs/internals/storage.md), with one record for each window that has events. What is left of its own is
-[a page long](../docs/internals/archives.md): when to write, when to close a segment, and the recomputation as a last source. The package `owner` went from
+[a page long](../docs/internals/storage.md#history-files): when to write, when to close a segment, and the recomputation as a last source. The package `owner` went from
 10,523 to 8,924 lines with this change.
 
 ## Where pages wait until their window is final

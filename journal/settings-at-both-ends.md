@@ -67,7 +67,7 @@ of 10 ms and a size that the simulator had scaled far down. These causes are fro
 
 - Two had answers of under 10 bytes, so a subscriber got one window for each round trip, and could not catch up.
 - One had 21 KB for unconfirmed entries instead of 32 MB, which a far node's empty entries are enough to fill.
-- One had 45 KB of memory and `within=2s`. Totals [are then final only with their pairs](../docs/internals/archives.md#when-memory-is-short).
+- One had 45 KB of memory and `within=2s`. Totals [are then final only with their pairs](../docs/internals/storage.md#when-memory-is-short).
 
 ## Not tried
 

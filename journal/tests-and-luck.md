@@ -240,7 +240,7 @@ Someone who wrote none of them read the changes to existing tests, fixtures, pla
 
 **One check had gone blind.** `SimulatedCluster.historyFaults` looked for files named `*.entries` on former holders. No such file has existed since lanes became chunks, so no seed
 checked that a former holder frees its disk. It now looks for any chunk of a lane that the node does not hold. That is stricter than before, when only copied files had to go.
-Seeds that accept a loss are left out, since a node that missed the forced change [keeps its files](../docs/internals/storage.md#limits). If lanes are never freed, 7 of the first 20 seeds now fail.
+Seeds that accept a loss are left out, since a node that missed the forced change [keeps its files](../docs/internals/storage.md#history-files). If lanes are never freed, 7 of the first 20 seeds now fail.
 
 | Change | As strict? | How we know |
 |---|---|---|
@@ -292,7 +292,7 @@ used after they are closed, or left open. In 800 seeds it cut the power 2,300 ti
 | `EntryRangesTest`, and the tests of summaries, seals and packed segments | Yes. Their code is gone, and `RangesTest`, `CatalogTest` and `JournalTest` damage what replaces it | |
 | `SyncedJournal` reads a lane back as a start would | Yes. It compares every byte, on a copy of the synced files | |
 | A former holder's last entries no longer hold up `keep` | Yes. Nothing pins a segment, and the new test requires that all of the lane is freed | |
-| `OwnerStorageTest` lets reads fail only once history is open | **No.** A failed read of an archive's open file, mark or coverage now ends a start, where it used to delay only that partition. A passing error costs a restart, but a bad sector keeps the node down | Fixed: such an archive is [loaded later](../docs/internals/archives.md#a-start), and in both tests reads fail from before the start |
+| `OwnerStorageTest` lets reads fail only once history is open | **No.** A failed read of an archive's open file, mark or coverage now ends a start, where it used to delay only that partition. A passing error costs a restart, but a bad sector keeps the node down | Fixed: such an archive is [loaded later](../docs/internals/storage.md#how-an-owner-catches-up), and in both tests reads fail from before the start |
 | `OwnerStorageTest` calls `removeBefore` again after a restart | Weaker, within the guarantees: only whole segments' removal is saved, and history may outlive `keep` | |
 | `IncompleteFoldersTest` runs 130 s longer; `GoneDisksTest` drops replies, with small chunks; `StandInOwnersTest`; `ArchiveAgeTest` | Yes. They set up the same loss in whole files, and require the same. The torn mark is now tried at every byte | |
 | `MovedHistoryTest` requires a finding for each deleted chunk; no excuse for broken links | Stricter | |
@@ -330,7 +330,7 @@ Someone who wrote none of them read these changes. The outside check was not run
 |---|---|---|
 | Promise 93 pauses an owner for 30 s, and not 20 s | **In what it requires, yes. About the limit of 15 s, no** | The old check was wrong: with 5 s of feed in its sockets the owner was on the limit, where either outcome is right. Every assertion is unchanged. But the owner is now about 25 s behind, so a limit that had crept up to 24 s would pass from outside. `SnapshotTest` narrows that: it cuts the connections too, and requires a snapshot after 22 s |
 | `corrupt` and `unreadable_logs` fail if they find no file | Stricter | They damage the same files as before, since an empty file was never changed. `corrupt_finals` is content with either a closed or an open segment, so a wrong pattern for only one of the two would still go unnoticed |
-| `historyFaults` looks for any chunk on a former holder, except in seeds that accept a loss | Stricter than the check that could not fail. **In those seeds, weaker than before there were chunks** | The exception is wider than [the limit](../docs/internals/storage.md#limits) that it rests on. It excuses every lane on every node once an operator has offered to accept a loss, even if no lane was forced. It should excuse only forced lanes, and now does. Missing history is still checked in all seeds |
+| `historyFaults` looks for any chunk on a former holder, except in seeds that accept a loss | Stricter than the check that could not fail. **In those seeds, weaker than before there were chunks** | The exception is wider than [the limit](../docs/internals/storage.md#history-files) that it rests on. It excuses every lane on every node once an operator has offered to accept a loss, even if no lane was forced. It should excuse only forced lanes, and now does. Missing history is still checked in all seeds |
 | `RealRunTest` requires that the bytes for each event are a number | The same | A null was read as 0, and failed the next assertion. Only the message is better |
 
 ## The last changes to the outside check
@@ -389,7 +389,7 @@ No seed had failed, and CI still runs all of them, since the slow test beside it
 
 `UnreadableLogsTest` garbled 500 bytes at a quarter of each holder's journal, and required a full repair. It began to fail, and we suspected a loss through the new batching of writes. That guess was wrong.
 The journals had been 72, 81 and 77 KB long, so their quarters lay in different entries. They are now 83, 81 and 82 KB, and three entries were destroyed on all three holders. They had no events, but nothing
-was left to show that, so finals waited, as [lanes-on-disk.md](../docs/internals/lanes-on-disk.md) says they do. We tried 60 sets of places: the 12 that took one entry from every holder waited, and the other 48 were repaired.
+was left to show that, so finals waited, as [lanes-on-disk.md](../docs/internals/storage.md#the-journal) says they do. We tried 60 sets of places: the 12 that took one entry from every holder waited, and the other 48 were repaired.
 
 So the test was wrong, and now aims by entry. Two holders lose the same entries, and the third's damage begins right after the last copies, with each holder as the third in turn. The amount of damage, the times and the assertions
 are as before. A new case takes one entry from all three, and requires that finals wait. The code from before the batching passes all four cases too.

@@ -36,7 +36,7 @@ They now name the frontier, and the first window that they cover. A mirror that 
 
 ## Measured
 
-Beside an owner: [the table in the manual](../docs/reference/scorers.md#figures). The machine was shared with other work, and with the probe, so the 5 ms were not shown.
+Beside an owner: [the table in the manual](#on-three-nodes). The machine was shared with other work, and with the probe, so the 5 ms were not shown.
 A later run, at a load of about 40 on 32 cores, had pauses of over 100 ms even without reads. Its p99 were 10 ms for single keys in Java, 112 to 178 ms in the other interfaces,
 and 71 to 2,141 ms for 1,000 keys, with one final at 1.6 s. Their cause was not found. A quiet machine must settle it.
 
@@ -48,3 +48,16 @@ Answers were 172 ms stale at the median, and 231 at most. Finals took 202 ms, ag
 Two earlier runs had chosen regions with owners by mistake, so the probe now says which kind it reads.
 
 The bytes that a copy costs between regions were not measured.
+
+## On three nodes
+
+Three nodes on four shared cores take 170,000 events a second, 140,000 of them on one key. Keys are read as often as they have events.
+The CPU is what the nodes use beyond that load. `bench/probes/scorers none java:200000 http:200000:1000` measures such rows, after some phases to warm up.
+
+| Interface | Keys in a read | Keys a second | Keys a second for each core | Median, ms | p99, ms |
+|---|---|---|---|---|---|
+| Java | 1 | 200,000 | 640,000 | 0.2 | 9.5 |
+| Java | 1,000 | 200,000 | 550,000 | 1.3 | 8.4 |
+| HTTP | 1,000 | 200,000 | 300,000 | 2.8 | 20 |
+| HTTP | 1 | 5,000 | 20,000 | 0.2 | 6.9 |
+| Binary | 1 | 10,000 | 250,000, in a flood | 0.2 | 6.4 |

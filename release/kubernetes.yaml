@@ -1,4 +1,4 @@
-# Four nodes in one region. docs/reference/kubernetes.md has the steps, and makes the ConfigMap and the Secret.
+# Four nodes in one region. docs/reference/deployment.md has the steps, and makes the ConfigMap and the Secret.
 apiVersion: v1
 kind: Service
 metadata:

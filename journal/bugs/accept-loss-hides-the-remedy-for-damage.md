@@ -4,7 +4,7 @@
 
 **Found by.** A tester, on real processes.
 
-**Cause.** The wait is meant: the files that were set aside may have saved events, and [the operator must move them away](../../docs/operate.md#a-disk-is-damaged). The command did not say so.
+**Cause.** The wait is meant: the files that were set aside may have saved events, and [the operator must move them away](../../docs/operate.md#a-disk-hangs-or-is-damaged). The command did not say so.
 
 **Fix.** While finals stall and no lane is left to be forced, the command names that section.
 

@@ -25,7 +25,7 @@ So the foreign node counts as away, and lanes and finals go on. The lane protoco
 - A node without a number hears everyone, and takes the first that a member shows. Nothing waits for the agreement.
 - A node that has heard another number gives 503 unless it has caught up in its own lane. Its status says why, and both sides log it. No node stops, and no folder is changed, since neither side can know which one the operator wants.
 
-[The procedure](../../docs/operate.md#starting-a-new-cluster) also gives the cluster a new `id`, with which the backup is refused at its start. `init` always drew one.
+[The procedure](../../docs/reference/recovery.md#starting-a-new-cluster) also gives the cluster a new `id`, with which the backup is refused at its start. `init` always drew one.
 `up` now draws one if it is about to found a cluster on empty folders. `node` can't, since all machines must have the same.
 
 **What it left open,** all only with an old `id`. The first was run, and the others follow from the code.

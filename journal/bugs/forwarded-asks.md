@@ -6,7 +6,7 @@
 
 **Cause.** Only the node that the client talked to charged for an ask. The owner limited their number, and not their bytes. A key that is not UTF-8 also took more than was charged.
 
-**Fix.** `QueryTransport` charges each query from another node to its token, and answers `unavailable` beyond [a limit](../../docs/reference/limits.md#on-an-owner). Both nodes weigh the decoded names.
+**Fix.** `QueryTransport` charges each query from another node to its token, and answers `unavailable` beyond [a limit](../../docs/reference/limits.md#taking-turns). Both nodes weigh the decoded names.
 A query that is withdrawn while its shard is paused now leaves the shard's queue at once.
 
 **Test.** `ForwardedAsksTest.anOwnerHoldsOnlySoManyBytesForOneTokenAndLeavesRoomForOthers`.

@@ -24,7 +24,7 @@ A stall of the whole cluster does not keep it from that, and later windows don't
 It showed in a simulated cluster of nine, whose last holder lacked a quarter of a second. Now a group whose frontier a lane has kept still for 5 seconds owes nothing beyond it.
 `ReplayStallsTest.ownersThatStartInAStallWithLittleMemoryAreReadyThoughOthersGotFurther` failed without that, and `ReadinessTest` has a case too.
 
-**Limits.** If most pages of such a window have a signal, its time still grows with the square, as [archives.md](../../docs/internals/archives.md) says.
+**Limits.** If most pages of such a window have a signal, its time still grows with the square, as [archives.md](../../docs/internals/storage.md#history-files) says.
 The wait ends at the frontier, so it does not cover a window that closed within about `max_uncertainty` of where a hold or a stall keeps that frontier.
 Nor does it cover what lies beyond a frontier at which a lane or a silent relay has kept the node for 5 seconds.
 What a node tells other owners, and its `owner_caught_up`, still mean only that it answers.

@@ -10,7 +10,7 @@ It was also seen on three real nodes whose folders were copied and adopted, and 
 **Cause.** A block snapshot brings back the files' change times too. So every node that can be heard has the very disk that it would have if the event had never been sent, and then finals must go on.
 
 **Fix.** Only something that was not reverted can tell the two cases apart. By default that is [a note outside the folder](../copied-folders.md#a-note-outside-the-folder), and `adopt` marks an original that it can see.
-If the note goes back too, or is not later than the snapshot, only `mark_dir` helps. [The guarantees](../../docs/reference/guarantees.md#what-no-design-can-do) say so.
+If the note goes back too, or is not later than the snapshot, only `mark_dir` helps. [The guarantees](../../docs/reference/guarantees.md#what-remains-impossible) say so.
 
 **Tests.** `CopiedFoldersTest.adoptedNodesThatStartOnTheirOriginalsGiveNoFinalZeros`, `FolderGuardTest`, and `BackupsTest` on real processes.
 These revert whole machines, and are expected to fail: the two `BARE_SNAPSHOT` cases in `CopiedFoldersTest`, and `JournalDamageTest.norToSuchASnapshotWithoutMarkDir`.

@@ -1,6 +1,6 @@
 # A stall under load can run an owner with a small heap out of memory
 
-**Fixed** by [one budget for the node](../../docs/reference/memory.md), and by [an owner without previews](../owner-on-columns.md). `StallTest` and `OwnerMemoryTest` hold it to that. The rest is about the six causes that were mended before.
+**Fixed** by [one budget for the node](../../docs/reference/limits.md#a-nodes-memory), and by [an owner without previews](../owner-on-columns.md). `StallTest` and `OwnerMemoryTest` hold it to that. The rest is about the six causes that were mended before.
 
 **How it showed.** Six nodes with `-Xmx96m` and the default `memory_mb` took about 25,000 events a second. Two holders of a lane were killed.
 13 to 23 s later two of the four others ended with `OutOfMemoryError`, in three runs of three. Larger heaps were not tried.

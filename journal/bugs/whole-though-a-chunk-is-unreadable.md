@@ -9,7 +9,7 @@ A source also threw a whole excerpt away for one failed read.
 
 **Fix.** Every reader tells the catalog what the disk refused. Until the scrubber has read that range, the node is not `whole`, and its inventory calls the range *doubtful*:
 nobody frees a copy on its word, and nobody gives the range up. After 20 failures in a row, over 10 s in which the disk answered other calls, the file is renamed and becomes a gap.
-Its readable blocks are copied back, and it is deleted only once all of its range has been replaced. [The steps](../../docs/internals/storage.md#what-a-disk-cant-read).
+Its readable blocks are copied back, and it is deleted only once all of its range has been replaced. [The steps](../../docs/internals/storage.md#damage).
 
 Renaming a fetched copy over the file was the other option. It can't mend a file that has a different bad sector on each node, and needs a second way of copying.
 

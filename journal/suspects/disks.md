@@ -13,7 +13,7 @@
 | A header that is forged inside an event is believed after damage | fixed | [forged-header-stops-lane](../bugs/forged-header-stops-lane.md) |
 | A skip drops acknowledged entries of a term that the leader has forgotten, and a former holder can't learn of them | fixed | [old-terms-are-forgotten](../bugs/old-terms-are-forgotten.md) |
 | A backup that is copied into the files of a running node goes unnoticed | dismissed | It is damage like any other, which the scrubbers find. In `ReturningDisksTest.aBackupThatIsCopiedIntoTheFilesOfARunningNodeIsMended`, an event that is then saved on that disk and one other outlives a power cut and the other's loss |
-| A damaged entry waits for ever for a holder that is gone | dismissed | That disk may have had the entry, so the lane must wait, and status says why. `--accept-loss` does not end the wait, but taking `*.damaged` away does, as [the guide](../../docs/operate.md#a-disk-is-damaged) says: `JournalDamageTest.aDamagedEntryWaitsForAHolderThatIsGoneUntilItsFileIsTakenAway` |
+| A damaged entry waits for ever for a holder that is gone | dismissed | That disk may have had the entry, so the lane must wait, and status says why. `--accept-loss` does not end the wait, but taking `*.damaged` away does, as [the guide](../../docs/operate.md#a-disk-hangs-or-is-damaged) says: `JournalDamageTest.aDamagedEntryWaitsForAHolderThatIsGoneUntilItsFileIsTakenAway` |
 | One disk with older history keeps the nodes from being `whole`, and no command ends that | dismissed | They do lack history that `keep` asks for, and `--accept-loss` ends it: `RaisedKeepTest.aStretchThatAllHaveRemovedIsLackedUntilItsLossIsAccepted`. The documents now say so |
 | Of two `*.damaged` files, only one gives its entries back | already fixed | `LaneLog` keeps a tail for each file, and tries all whenever the log grows. By reading |
 | A journal that was cut short gives no floor | already fixed | [damage-in-the-last-write](../bugs/damage-in-the-last-write.md) |

@@ -12,8 +12,8 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
- * Reads an entry's events as {@code docs/internals/saved-events.md} describes them. It shares no
- * code with the package {@code batch}: every owner reads through that, so all would agree on its
+ * Reads an entry's events as {@code docs/internals/formats.md} describes them. It shares no code
+ * with the package {@code batch}: every owner reads through that, so all would agree on its
  * mistakes. One thread at a time may use an instance.
  */
 final class EntryDecoder {

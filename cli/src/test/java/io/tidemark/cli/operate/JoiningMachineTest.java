@@ -23,10 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Follows {@code docs/reference/members.md} for real machines, on a secure cluster whose file stays
- * old.
- */
+/** Follows {@code docs/operate.md} for real machines, on a secure cluster whose file stays old. */
 @Tag("slow")
 @Timeout(300)
 class JoiningMachineTest {

@@ -38,7 +38,7 @@ class ReplayCommandTest {
                 "--rows=" + rows))
         .isZero();
 
-    assertThat(Files.readString(Path.of("../docs/reference/views.md"))).contains(out.toString());
+    assertThat(Files.readString(Path.of("../docs/use.md"))).contains(out.toString());
     assertThat(out.toString()).containsPattern("card_testing +1 +1 +1 +1 +0 +0");
     assertThat(Files.readAllLines(rows)).hasSize(23 + 6);
     assertThat(Files.readAllLines(alerts).get(0).replace('"', '\''))
