@@ -27,6 +27,7 @@ Every boundary in a file is the forger's word. These would have passed a check t
 | Drop the oldest entries, leave the true hash behind as `keep` does, and give it an early reach | Only the reach of an entry that was hashed counts. A search by time therefore starts one entry early |
 | Add a record of a loss, make a hole, and go on after it with the true hash. All before the hole is then free | A hole passes only if the checkpoint has a line for it, with the hash before it |
 | Break the chain where one `--part` ends and the next begins | Each part must come to the very hash from which the next will start, and read one entry more |
+| Rename or swap two fields, or change a view, in `members/layout` or the store's description. Events have fields by position, so no lane's hash changes | The line `statements` has the number and the hash of the scripts before the frontier ([the bug](bugs/checkpoint-omits-field-names.md)) |
 | Add a member with old events | A lane that the checkpoint does not have may have no event before its frontier |
 
 ## Wrong guesses

@@ -3,12 +3,16 @@ package io.tidemark.cli.audit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Hash;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Format;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLDecoder;
@@ -25,7 +29,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Commits to every event that a cluster had saved before a frontier.
+ * Commits to every event that a cluster had saved before a frontier, and to its fields and views.
  *
  * <p>A lane's hashes form a chain, so the hash after one entry commits to all before it. A lane's
  * <em>mark</em> is its first entry that has reached the frontier. Anyone can find the marks again,
@@ -42,7 +46,8 @@ record Checkpoint(
     String digest,
     List<String> groups,
     List<ChainEnd> ends,
-    long removedReachMicros) {
+    long removedReachMicros,
+    Statements statements) {
   static final int GROUPS = 16;
 
   private static final String TITLE = "tidemark-checkpoint";
@@ -76,6 +81,27 @@ record Checkpoint(
     }
   }
 
+  /**
+   * The first so many scripts of SQL that the cluster accepted. Events have their fields by
+   * position, so only these say what each is called, and what the views were.
+   */
+  record Statements(int count, String hash) {
+    static final Statements NONE = of(List.of());
+
+    static Statements of(List<Proposal> accepted) {
+      WireWriter out = new WireWriter().list(accepted, (to, one) -> one.writeTo(to));
+      return new Statements(accepted.size(), Hash.of(out.array(), 0, out.size()).toString());
+    }
+
+    /** No event before the frontier has a field that a later one adds. */
+    static List<Proposal> before(long frontierMicros, Layout layout) {
+      return layout.history().stream()
+          .filter(one -> one.change() instanceof MemberChange.Define)
+          .takeWhile(one -> one.timeMicros() < frontierMicros)
+          .toList();
+    }
+  }
+
   /** {@code marks} are the boundaries after those of the lanes that were open at the frontier. */
   static Checkpoint of(
       String clusterId,
@@ -83,7 +109,8 @@ record Checkpoint(
       long frontierMicros,
       SortedMap<Integer, Boundary> marks,
       List<ChainEnd> ends,
-      long removedReachMicros) {
+      long removedReachMicros,
+      Statements statements) {
     List<String> texts = new ArrayList<>();
     marks.forEach(
         (lane, mark) -> {
@@ -104,14 +131,16 @@ record Checkpoint(
             .map(String::valueOf)
             .collect(Collectors.joining(" ", "", "\n"));
     String rest =
-        new Checkpoint(clusterId, frontierMicros, "", groups, ends, removedReachMicros).toText();
+        new Checkpoint(clusterId, frontierMicros, "", groups, ends, removedReachMicros, statements)
+            .toText();
     return new Checkpoint(
         clusterId,
         frontierMicros,
         sha256(rest + rules + String.join("", texts)),
         groups,
         ends,
-        removedReachMicros);
+        removedReachMicros,
+        statements);
   }
 
   String toText() {
@@ -123,6 +152,9 @@ record Checkpoint(
                 "frontier " + frontierMicros,
                 "sha256 " + digest,
                 "lanes " + String.join(" ", groups)));
+    if (statements.count() > 0) {
+      lines.add("statements " + statements.count() + " " + statements.hash());
+    }
     ends.forEach(end -> lines.add(end.toLine()));
     if (removedReachMicros > Micros.BEGINNING) {
       lines.add("removed " + removedReachMicros);
@@ -163,6 +195,14 @@ record Checkpoint(
     long frontierMicros = Long.parseLong(take(lines, "frontier", 1)[1]);
     String digest = take(lines, "sha256", 1)[1];
     List<String> groups = Arrays.stream(take(lines, "lanes", -1)).skip(1).toList();
+    Statements statements = Statements.NONE;
+    if (!lines.isEmpty() && lines.element()[0].equals("statements")) {
+      String[] words = take(lines, "statements", 2);
+      statements = new Statements(Integer.parseInt(words[1]), words[2]);
+      if (statements.count() < 1) {
+        throw new IllegalArgumentException("Its line 'statements' counts none.");
+      }
+    }
 
     List<ChainEnd> ends = new ArrayList<>();
     long removedReachMicros = Micros.BEGINNING;
@@ -181,7 +221,8 @@ record Checkpoint(
               Long.parseLong(words[words.length - 2]),
               words[words.length - 1]));
     }
-    return new Checkpoint(cluster, frontierMicros, digest, groups, ends, removedReachMicros);
+    return new Checkpoint(
+        cluster, frontierMicros, digest, groups, ends, removedReachMicros, statements);
   }
 
   /** The next line, which must have that name and so many values, or any number for -1. */

@@ -1,5 +1,7 @@
 package io.tidemark.cli.audit;
 
+import io.tidemark.cli.audit.Checkpoint.Statements;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Range;
 import io.tidemark.lane.MissingEntries;
@@ -88,6 +90,7 @@ final class CheckpointCheck {
               .formatted(checkpoint.clusterId(), source.clusterId()));
       return;
     }
+    compareStatements();
     if (checkpoint.removedReachMicros() >= fromMicros) {
       reportRemoved("a removed member's lane", checkpoint.removedReachMicros());
     }
@@ -111,7 +114,8 @@ final class CheckpointCheck {
               checkpoint.frontierMicros(),
               marks,
               checkpoint.ends(),
-              checkpoint.removedReachMicros()));
+              checkpoint.removedReachMicros(),
+              checkpoint.statements()));
     }
   }
 
@@ -121,6 +125,20 @@ final class CheckpointCheck {
         ? "The logs match the checkpoint, which covers the events before %d."
             .formatted(checkpoint.frontierMicros())
         : "This part's share of the hashes is sound. The logs match the checkpoint only if all parts pass.";
+  }
+
+  /** The checkpoint's source may have had an entry a moment before it had a statement in it. */
+  private void compareStatements() {
+    List<Proposal> stated = Statements.before(checkpoint.frontierMicros(), source.layout());
+    int covered = Math.min(checkpoint.statements().count(), stated.size());
+    if (!Statements.of(stated.subList(0, covered)).equals(checkpoint.statements())) {
+      findings.checkpointMismatch("the fields or the views are not those that it commits to");
+    }
+    for (Proposal other : stated.subList(covered, stated.size())) {
+      findings.note(
+          "The checkpoint does not vouch for the statements of %d: %s."
+              .formatted(other.timeMicros(), other.change().describe(source.layout().cluster())));
+    }
   }
 
   private void compare(Checkpoint found) {

@@ -1,5 +1,6 @@
 package io.tidemark.cli.audit;
 
+import io.tidemark.cli.audit.Checkpoint.Statements;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
@@ -57,7 +58,8 @@ final class CheckpointMaker {
                   frontierMicros,
                   marks,
                   ends.stream().flatMap(List::stream).toList(),
-                  removedReachMicros.get()))
+                  removedReachMicros.get(),
+                  Statements.of(Statements.before(frontierMicros, source.layout()))))
           : Optional.empty();
     }
   }

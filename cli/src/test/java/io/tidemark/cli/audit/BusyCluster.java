@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.ColdUrl;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
@@ -17,6 +18,7 @@ import io.tidemark.node.Node;
 import io.tidemark.server.cold.ObjectStores;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.views.sql.SqlChange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -107,6 +109,16 @@ final class BusyCluster {
 
   void propose(int node, MemberChange change) {
     world.machine(node).host().loop().execute(() -> nodes.get(node).propose(change, outcome -> {}));
+  }
+
+  /** Returns once the cluster has accepted the statements. */
+  void run(String sql) {
+    Layout before = world.layout();
+    propose(
+        0,
+        SqlChange.compile(sql, before.schema(), before.settings(), world.nowMicros())
+            .orElseThrow());
+    await(() -> world.layout().schema().version() > before.schema().version());
   }
 
   /** Has the first node keep a hold that far back, once so much time has passed. */

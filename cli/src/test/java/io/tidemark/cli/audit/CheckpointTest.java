@@ -110,7 +110,8 @@ class CheckpointTest {
         made.frontierMicros(),
         marks,
         List.of(new Checkpoint.ChainEnd(closed, marks.get(0), Micros.NEVER)),
-        Micros.BEGINNING);
+        Micros.BEGINNING,
+        made.statements());
   }
 
   @Test

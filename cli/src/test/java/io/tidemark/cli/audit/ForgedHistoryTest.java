@@ -4,6 +4,10 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalog;
@@ -15,12 +19,14 @@ import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.lane.store.StoredEntry;
+import io.tidemark.membership.ChangesForger;
 import io.tidemark.node.ClusterDescription;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
+import io.tidemark.views.sql.SqlChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -171,6 +177,42 @@ class ForgedHistoryTest {
     }
   }
 
+  @Test
+  void fieldsCannotBeRenamedOrSwappedNorAViewChanged(@TempDir Path folder) throws IOException {
+    String script =
+        "ALTER TABLE events ADD %s STRING; ALTER TABLE events ADD %s STRING; CREATE VIEW v AS SELECT COUNT(*) AS n FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)) GROUP BY key, window_start, window_end HAVING COUNT(*) > %d";
+    BusyCluster named = new BusyCluster(3, Map.of("horizon", "1s", "partitions", "1"));
+    named.world.runFor(5 * SECOND);
+    named.run(script.formatted("payer", "payee", 5));
+    named.world.runFor(2 * SECOND);
+    Checkpoint made = named.checkpoint(folder);
+    named.run("ALTER TABLE events ADD later STRING; DROP VIEW v");
+    named.world.runFor(2 * SECOND);
+    assertThat(named.prepareAudit(folder).checkpoint(made).run().findings()).isEmpty();
+
+    Layout founding = new Layout(named.world.layout().founding());
+    Proposal real = named.world.layout().history().get(0);
+    long clockMicros = ((MemberChange.Define) real.change()).clockMicros();
+    List<Layout> layouts = new ArrayList<>(List.of(founding));
+    for (String text :
+        List.of(
+            script.formatted("payer", "payee", 5),
+            script.formatted("payee", "payer", 5),
+            script.formatted("payer", "till", 5),
+            script.formatted("payer", "payee", 6))) {
+      var change = SqlChange.compile(text, Schema.EMPTY, founding.settings(), clockMicros);
+      layouts.add(founding.after(new Proposal(real.timeMicros(), real.id(), change.orElseThrow())));
+    }
+    for (Layout stated : layouts) {
+      for (int node = 0; node < 3; node++) {
+        FileTamperer.export(ChangesForger.diskWith(stated), folder.resolve("node-" + node));
+      }
+      assertThat(new Audit(DataFolders.find(List.of(folder))).checkpoint(made).run().findings())
+          .hasSize(stated.history().contains(real) ? 0 : 1)
+          .allMatch(one -> one.detail().contains("the fields or the views"));
+    }
+  }
+
   /** The hash that is left behind is genuine, but its times say that nothing was lost. */
   @Test
   void eventsCannotBeDroppedInTheNameOfKeep(@TempDir Path folder) throws IOException {
@@ -194,7 +236,14 @@ class ForgedHistoryTest {
                     lane,
                     SeriesKind.LANE.origin().after(new HistoryRecord(0, lane, lane, new byte[1]))));
     Checkpoint large =
-        Checkpoint.of("prod", Settings.DEFAULTS, START, marks, List.of(), Micros.BEGINNING);
+        Checkpoint.of(
+            "prod",
+            Settings.DEFAULTS,
+            START,
+            marks,
+            List.of(),
+            Micros.BEGINNING,
+            Checkpoint.Statements.NONE);
 
     assertThat(large.toText()).hasSizeLessThan(250);
     assertThat(large.digest())

@@ -1,0 +1,13 @@
+# A forger could swap `payer` and `payee`, and the checkpoint still held
+
+**Found by.** Reading. Checkpoints and fields were built side by side.
+
+**Cause.** A statement is saved in a lane, so its bytes were hashed. But the audit and its exports take the names from the list of accepted changes, a separate file that nothing tied to those hashes.
+
+| Option | Verdict |
+|---|---|
+| Judge the lanes' proposals again in the audit | `keep` and `--from` leave out the entry that named a field long ago |
+| Hash all statements before the frontier | A source may have an entry a moment before it has the statement in it. Such a checkpoint would never hold again |
+| **Print their number and their hash** | One more line. A statement before the frontier that it does not cover gets a note |
+
+**Test.** `ForgedHistoryTest.fieldsCannotBeRenamedOrSwappedNorAViewChanged`.
