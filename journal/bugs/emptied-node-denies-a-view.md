@@ -9,4 +9,14 @@ By the same code, a node that was cut off denied a view that had been made meanw
 
 **Fix.** A 400 or a 404 about a view, and both lists, now need that confirmation, and are 503 without it. Answers need none, so old finals can still be read in a stall. `CutOffNodeTest` has the case.
 
-**What remains.** The Java client asks most holders of one lane for the schema, but after 2.5 s it settles for any one. If a new client reaches only an emptied node, `view` and `field` can still say that there is none.
+**The same cause, outside HTTP.** That fix mended one interface. A search for every place that calls a name unknown found these:
+
+| Where | It went by | Now |
+|---|---|---|
+| The Java client's `view`, `field` and `views`, and so the Kafka source of alerts | Most holders of one lane, or any one after 2.5 s. Even most may have been emptied | The frame `CONFIRM`, which asks the same `SchemaLease` as HTTP. If no node is sure, `UnavailableException` |
+| The same in a callback, and `send` of an event with another client's field | The client's own layout | The same |
+| The Kafka sink | An answer up to 3 s old. After one record with a typing error, one with a field that had just been added became a dead letter, unless the announcement came first | A confirmation that was asked for after the record was polled: one for each batch that has an unknown member |
+| `tidemark send` | Its seed's layout at the start, however long its pipe ran | One for each read of the input that has an unknown member |
+| The answer to a statement | Every node having it in memory. After a power cut of all, they could vouch for the older schema until the lanes had brought it again | Every node having saved it |
+
+`UnsureSchemaTest` and `AddedFieldTest` have the first four on real processes. The last was found by reading, and was not reproduced.

@@ -36,7 +36,7 @@ final class Answers {
 
   static <T extends Answer> T expect(Class<T> type, Answer answer) {
     if (answer instanceof Answer.Unavailable unavailable) {
-      throw new TidemarkException(unavailable.detail());
+      throw new UnavailableException(unavailable.detail());
     }
     if (answer instanceof Answer.Invalid invalid) {
       throw new TidemarkException(invalid.detail());

@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.binary.ClusterDirectory;
+import io.tidemark.binary.Confirmation;
 import io.tidemark.binary.Frame;
 import io.tidemark.binary.Welcome;
 import io.tidemark.cluster.Cluster;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -194,37 +196,20 @@ final class ClusterMetadata {
     }
   }
 
-  /**
-   * Asks those nodes for the layout. It is done when most have answered, or after some seconds, and
-   * fails if none has.
-   */
-  CompletableFuture<Layout> askNow(int[] nodes) {
-    CompletableFuture<Layout> newest = new CompletableFuture<>();
-    int[] answers = {0};
-    for (int node : nodes) {
-      describe(forReading(node).connection())
-          .thenRun(
-              () -> {
-                if (2 * ++answers[0] > nodes.length) {
-                  newest.complete(layout);
-                }
-              });
-    }
-    loop.schedule(
-        REFRESH_PERIOD_MICROS / 2,
-        () -> {
-          if (answers[0] > 0) {
-            newest.complete(layout);
-          } else {
-            newest.completeExceptionally(
-                new TidemarkException("No node has said which fields and views the cluster has."));
-          }
-        });
-    return newest;
+  /** Learns what that node knows, and gives whether it is sure to have all statements. */
+  CompletableFuture<Boolean> confirm(int node) {
+    return forReading(node)
+        .connection()
+        .call(Frame.CONFIRM, new WireWriter().varint(recency()), Confirmation::read)
+        .thenApply(
+            reply -> {
+              Optional.ofNullable(reply.newer()).ifPresent(this::adopt);
+              return reply.isSure();
+            });
   }
 
-  private CompletableFuture<Void> describe(NodeConnection connection) {
-    return connection
+  private void describe(NodeConnection connection) {
+    connection
         .call(Frame.DESCRIBE, new WireWriter(), ClusterDirectory::read)
         .thenAccept(this::adopt);
   }

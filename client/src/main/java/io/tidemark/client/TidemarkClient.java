@@ -11,6 +11,7 @@ import io.tidemark.event.AddedField;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
@@ -61,6 +62,7 @@ public final class TidemarkClient implements AutoCloseable {
   private final ClientLoop loop;
   private final ClusterMetadata nodes;
   private final BatchProducer producer;
+  private final SchemaFetcher schemas;
 
   private final long lingerMicros;
   private final Map<Destination, EventAccumulator> batchers = new ConcurrentHashMap<>();
@@ -79,6 +81,7 @@ public final class TidemarkClient implements AutoCloseable {
     this.loop = loop;
     this.nodes = new ClusterMetadata(loop, config, seed);
     this.producer = new BatchProducer(loop, nodes, config);
+    this.schemas = new SchemaFetcher(loop, nodes);
 
     this.lingerMicros = config.linger.toNanos() / 1000;
     this.reads = newReads();
@@ -131,19 +134,20 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
-   * The cluster's fields and views, asked for now. {@link #layout} has them too, but may be a
-   * moment behind.
+   * The cluster's fields and views, with every statement that was answered before this call. {@link
+   * #layout} has them too, but may be behind. It fails with an {@link UnavailableException} if no
+   * node is sure within 5 s.
    */
   public CompletableFuture<Schema> fetchSchema() {
-    return onLoop(() -> nodes.askNow(layout().holders(homeNode()))).thenApply(Layout::schema);
+    return onLoop(schemas::fetch);
   }
 
   /**
    * A field that {@code ALTER TABLE} has added, for {@link Event#with} and {@link Event#get}. If
-   * this client has not heard of it, it blocks to ask the cluster, unless called on the client's
-   * own thread.
+   * this client has not heard of it, it blocks to ask the cluster.
    *
-   * @throws TidemarkException if there is no such field, or no node answers
+   * @throws UnavailableException if no node is sure, or it would block the client's own thread
+   * @throws TidemarkException if there is no such field
    */
   public AddedField field(String name) {
     return layout()
@@ -166,12 +170,21 @@ public final class TidemarkClient implements AutoCloseable {
 
   /**
    * A reader of the results and alerts of the view that has this name now. It blocks to ask the
-   * cluster, unless called on the client's own thread, so keep the reader.
+   * cluster, so keep the reader. If no node is sure, or on the client's own thread, it takes the
+   * view that this client last heard of.
    *
-   * @throws TidemarkException if there is no such view, or no node answers
+   * @throws UnavailableException if it has then heard of none
+   * @throws TidemarkException if there is no such view
    */
   public ViewReader view(String name) {
-    return ViewOutline.find(newestSchema(), name)
+    require(nodes.rights().mayRead(), "read");
+    Schema newest;
+    try {
+      newest = newestSchema();
+    } catch (UnavailableException unsure) {
+      return view(ViewOutline.find(layout().schema(), name).orElseThrow(() -> unsure));
+    }
+    return ViewOutline.find(newest, name)
         .map(this::view)
         .orElseThrow(
             () ->
@@ -185,8 +198,13 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   private Schema newestSchema() {
+    CompletableFuture<Schema> newest = fetchSchema();
+    if (loop.isCurrent()) {
+      throw new UnavailableException(
+          "This client has not heard of that name, and a callback can't wait for the cluster. Try again from another thread.");
+    }
     try {
-      return loop.isCurrent() ? layout().schema() : fetchSchema().join();
+      return newest.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof TidemarkException failure ? failure : e;
     }
@@ -222,9 +240,21 @@ public final class TidemarkClient implements AutoCloseable {
   private CompletableFuture<Receipt> send(Destination destination, Event event) {
     require(nodes.rights().maySend(), "send");
     Objects.checkIndex(destination.node(), layout().cluster().size());
-    return batchers
-        .computeIfAbsent(destination, to -> new EventAccumulator(producer, to, lingerMicros))
-        .add(event);
+    EventAccumulator batcher =
+        batchers.computeIfAbsent(
+            destination, to -> new EventAccumulator(producer, to, lingerMicros));
+    if (!layout().schema().covers(event)) {
+      // Its field may be from another client, which has heard more.
+      try {
+        newestSchema();
+      } catch (UnavailableException unsure) {
+        return CompletableFuture.completedFuture(
+            new Receipt.Refused(
+                Refusal.UNAVAILABLE,
+                "The event has a field that this client has not heard of. Try again."));
+      }
+    }
+    return batcher.add(event);
   }
 
   /**

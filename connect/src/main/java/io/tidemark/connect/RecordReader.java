@@ -5,20 +5,17 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
 import java.util.List;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
 
 /**
- * Reads records under the cluster's newest fields, so that none is refused for a field that was
- * added while the task's client was out of touch.
+ * Reads one batch of records, which Kafka has already delivered. It refuses an unknown member only
+ * by a schema that the cluster has confirmed since then, which so has every field that was added
+ * before any of them was written.
  */
 final class RecordReader {
-  /** In between, the nodes that answered announce any change. */
-  private static final long ASK_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-  private long askedNanos = System.nanoTime() - ASK_AGAIN_NANOS;
+  private boolean isConfirmed;
 
   /**
    * @throws DataException for the dead-letter topic if the record is no event
@@ -29,7 +26,7 @@ final class RecordReader {
     try {
       return EventRecords.toEvent(record, layout.settings(), layout.schema(), ignored, time);
     } catch (EventRecords.UnknownMember unknown) {
-      if (System.nanoTime() - askedNanos < ASK_AGAIN_NANOS) {
+      if (isConfirmed) {
         throw new DataException(unknown.getMessage());
       }
     }
@@ -39,7 +36,7 @@ final class RecordReader {
       throw new RetriableException(
           "A record has an unknown member, and no node says whether that field has been added.", e);
     }
-    askedNanos = System.nanoTime();
+    isConfirmed = true;
     return read(record, client, ignored, time);
   }
 }

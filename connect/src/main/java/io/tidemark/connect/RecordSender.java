@@ -53,7 +53,6 @@ final class RecordSender {
     }
   }
 
-  private final RecordReader reader = new RecordReader();
   private final TidemarkClient client;
   private final FutureRecords future;
   private final List<String> ignored;
@@ -97,6 +96,7 @@ final class RecordSender {
    */
   Map<TopicPartition, List<Long>> deliver(
       Collection<SinkRecord> records, Set<TopicPartition> assigned, Runnable whileWaiting) {
+    RecordReader reader = new RecordReader();
     List<Parsed> parsed = new ArrayList<>();
     List<DeadLetter> malformed = new ArrayList<>();
     for (SinkRecord record : records) {

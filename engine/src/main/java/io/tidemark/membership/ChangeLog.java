@@ -120,6 +120,11 @@ public final class ChangeLog {
     return saved.knownBeforeMicros();
   }
 
+  /** That of the layout on this node's disk. */
+  public int savedVersion() {
+    return saved.layout().version();
+  }
+
   /** No lane that the host's layout does not count can hold anything earlier than this. */
   public long lanesKnownBeforeMicros() {
     return knownBeforeMicros == Micros.BEGINNING || !differing.isEmpty()

@@ -217,6 +217,7 @@ final class NodeHealth {
     boolean atWork = !store.isStalled();
     return new ReplicaStatus(
         layout.version(),
+        changes.savedVersion(),
         lanes.all().stream().map(lane -> ReplicaStatus.HeldLane.of(lane, atWork)).toList(),
         atWork ? owner.caughtUpPartitions() : List.of(),
         Stream.concat(notReady().stream(), warnings.stream()).toList(),

@@ -14,6 +14,7 @@ import java.util.Map;
 /**
  * What one node holds and computes, and what it still lacks.
  *
+ * @param savedLayoutVersion that of the layout with which it would start after a crash
  * @param partitions those whose finals it gives now; none while its disk hangs
  * @param symptoms why it is not ready, and in a survey also what else it finds wrong
  * @param missing the history that it should hold and does not, in words
@@ -21,6 +22,7 @@ import java.util.Map;
  */
 public record ReplicaStatus(
     int layoutVersion,
+    int savedLayoutVersion,
     List<HeldLane> lanes,
     List<Integer> partitions,
     List<Symptom> symptoms,
@@ -100,6 +102,7 @@ public record ReplicaStatus(
 
   WireWriter writeTo(WireWriter out) {
     out.varint(layoutVersion)
+        .varint(savedLayoutVersion)
         .list(lanes, (to, copy) -> copy.writeTo(to))
         .list(partitions, (to, partition) -> to.varint(partition))
         .list(someOfEachKind(), (to, symptom) -> symptom.writeTo(to))
@@ -110,6 +113,7 @@ public record ReplicaStatus(
 
   static ReplicaStatus read(WireReader in) {
     return new ReplicaStatus(
+        in.natural(),
         in.natural(),
         in.list(HeldLane::read),
         in.list(WireReader::natural),

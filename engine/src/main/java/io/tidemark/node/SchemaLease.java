@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 /**
  * Makes statements take effect on all nodes before they are answered, without waiting for a node
  * that is down. A node relies on its schema only while it has judged all changes up to a few
- * seconds ago: its lease. So an answer need only wait until each other node has the change, or has
- * lost its lease.
+ * seconds ago: its lease. So an answer need only wait until each other node has saved the change,
+ * or has lost its lease.
  *
  * <p>Only refusals rest on this: no saved event and no result does. Use it on the node's loop.
  */
@@ -105,7 +105,7 @@ final class SchemaLease {
     survey.all(
         seen -> {
           seen.stream()
-              .filter(one -> one.copies().layoutVersion() >= layout.version())
+              .filter(one -> one.copies().savedLayoutVersion() >= layout.version())
               .forEach(one -> having.add(one.node()));
           if (haveBegun(layout.schema())
               && IntStream.of(host.layout().members()).allMatch(having::contains)) {

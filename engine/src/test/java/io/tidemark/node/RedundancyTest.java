@@ -110,6 +110,7 @@ class RedundancyTest {
     var waiting =
         new ReplicaStatus(
             0,
+            0,
             List.of(
                 new ReplicaStatus.HeldLane(
                     0, false, false, IntStream.of(holders).boxed().toList(), 9, 0, 0)),
@@ -151,7 +152,8 @@ class RedundancyTest {
     for (long frontier : List.of(9L, Micros.NEVER)) {
       var copy = new ReplicaStatus.HeldLane(0, true, false, holders, 9, frontier, 0);
       var copies =
-          new ReplicaStatus(1, List.of(copy), List.of(), List.of(), List.of(), true, Holdings.NONE);
+          new ReplicaStatus(
+              1, 1, List.of(copy), List.of(), List.of(), List.of(), true, Holdings.NONE);
       var last = new PeerStatus(holders.get(1), 0, null, null, 0, 0, copies, List.of());
 
       assertThat(new Redundancy(leaving, List.of(last)).stalls().contains(stall))
@@ -213,7 +215,7 @@ class RedundancyTest {
         new Stamp(0, 0),
         0,
         0,
-        new ReplicaStatus(0, lanes, partitions, List.of(), List.of(), true, Holdings.NONE),
+        new ReplicaStatus(0, 0, lanes, partitions, List.of(), List.of(), true, Holdings.NONE),
         List.of());
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.input;
 import io.tidemark.event.Event;
 import io.tidemark.event.Field;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +38,15 @@ final class ColumnMap {
   private final Map<String, Integer> cellByHeader = new HashMap<>();
   private final Map<String, String> renamed;
   private final Set<String> ignored;
-  private final int[] cellByMember;
-  private final @Nullable String[] constants;
-  private final boolean[] seen;
+  private List<Field> fields;
+  private Supplier<List<Field>> newestFields = List::of;
+  private int[] cellByMember;
+  private @Nullable String[] constants;
+  private boolean[] seen;
   private final Set<String> unknown = new LinkedHashSet<>();
 
   ColumnMap(InputMapping mapping, List<Field> fields) {
+    this.fields = fields;
     fields.forEach(field -> members.add(fold(field.name())));
     renamed = byMember("--column", mapping.headers());
     Map<String, String> given = byMember("--value", mapping.constants());
@@ -65,10 +70,39 @@ final class ColumnMap {
           renamed.containsKey(name)
               || !(member == TIME || given.containsKey(name) || ignored.contains(name));
       String header = fold(renamed.getOrDefault(name, name));
-      cellByMember[member] =
-          read ? cellByHeader.computeIfAbsent(header, unused -> cellByHeader.size()) : IGNORED;
+      cellByMember[member] = read ? cellFor(header) : IGNORED;
     }
     seen = new boolean[cellByHeader.size()];
+  }
+
+  List<Field> fields() {
+    return fields;
+  }
+
+  void follow(Supplier<List<Field>> newest) {
+    newestFields = newest;
+  }
+
+  /** Gives cells to the fields that have been added meanwhile. Returns whether there are any. */
+  boolean learnFields() {
+    List<Field> newest = newestFields.get();
+    if (newest.size() <= fields.size() || !newest.subList(0, fields.size()).equals(fields)) {
+      return false;
+    }
+    cellByMember = Arrays.copyOf(cellByMember, FIRST_FIELD + newest.size());
+    constants = Arrays.copyOf(constants, cellByMember.length);
+    for (Field field : newest.subList(fields.size(), newest.size())) {
+      String name = fold(field.name());
+      cellByMember[members.size()] = ignored.contains(name) ? IGNORED : cellFor(name);
+      members.add(name);
+    }
+    seen = Arrays.copyOf(seen, cellByHeader.size());
+    fields = newest;
+    return true;
+  }
+
+  private int cellFor(String header) {
+    return cellByHeader.computeIfAbsent(header, unused -> cellByHeader.size());
   }
 
   @Nullable String[] newCells() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ public final class EventReader {
       Set<Mode> modes)
       throws IOException {
     columns = new ColumnMap(mapping, fields);
-    converter = new RowConverter(columns, mapping, settings, fields);
+    converter = new RowConverter(columns, mapping, settings);
     live = modes.contains(Mode.LIVE);
     boolean unknownIsFault = modes.contains(Mode.REFUSE_UNKNOWN_COLUMNS);
     LineReader in = new LineReader(bytes);
@@ -80,6 +81,14 @@ public final class EventReader {
    */
   public EventReader laterPart(InputStream part, long rowsBefore) throws IOException {
     return new EventReader(this, part, rowsBefore);
+  }
+
+  /**
+   * Has a JSON member that is not known make it ask for the fields, since more may have been added.
+   * It is not for a reader with {@linkplain #laterPart later parts}.
+   */
+  public void follow(Supplier<List<Field>> newestFields) {
+    columns.follow(newestFields);
   }
 
   /** Null at the end. Unless the input is live, broken syntax is its last row. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ final class JsonSource implements RawRow.Source {
   private final boolean byLine;
 
   /** For each cell, the number of the last object that gave it. */
-  private final long[] givenIn;
+  private long[] givenIn;
 
   private long objects;
   private @Nullable JsonParser parser;
@@ -105,6 +106,12 @@ final class JsonSource implements RawRow.Source {
     for (String name; (name = json.nextFieldName()) != null; json.skipChildren()) {
       JsonToken value = json.nextToken();
       int cell = cellOf(name);
+      if (cell == ColumnMap.UNKNOWN && columns.learnFields()) {
+        cellByName.clear();
+        cell = cellOf(name);
+        cells = Arrays.copyOf(cells, columns.newCells().length);
+        givenIn = Arrays.copyOf(givenIn, cells.length);
+      }
       if (cell == ColumnMap.UNKNOWN && unknownIsFault) {
         fault = ColumnMap.unknownFault(List.of(name));
       } else if (cell >= 0 && givenIn[cell] == objects) {

@@ -24,13 +24,11 @@ final class RowConverter {
   private final ColumnMap columns;
   private final InputMapping mapping;
   private final Settings settings;
-  private final List<Field> fields;
 
-  RowConverter(ColumnMap columns, InputMapping mapping, Settings settings, List<Field> fields) {
+  RowConverter(ColumnMap columns, InputMapping mapping, Settings settings) {
     this.columns = columns;
     this.mapping = mapping;
     this.settings = settings;
-    this.fields = fields;
   }
 
   /** {@code number} counts the rows from 1. */
@@ -80,6 +78,7 @@ final class RowConverter {
   }
 
   private Event withFields(Event event, RawRow row) throws BadCell {
+    List<Field> fields = columns.fields();
     if (fields.isEmpty()) {
       return event;
     }

@@ -35,6 +35,7 @@ final class BinaryRequests implements FuzzTarget {
     List<byte[]> seeds = new ArrayList<>();
     seeds.add(call(Frame.SUBMIT, new WireWriter().raw(SeedSamples.events(soon))));
     seeds.add(call(Frame.DESCRIBE, new WireWriter()));
+    seeds.add(call(Frame.CONFIRM, new WireWriter().varint(0)));
     seeds.add(call(Frame.CANCEL, new WireWriter()));
     seeds.add(call(Frame.HOLD, new WireWriter().string("h").int64(soon).bool(false)));
     seeds.add(call(Frame.FIND_HOLD, new WireWriter().string("h")));

@@ -39,7 +39,10 @@ public enum Frame {
   /** A {@link #FOLLOW} gets one of these or many. */
   PUSH,
   /** From a client, with no reply: the fields that it means by the positions in events. */
-  FIELDS;
+  FIELDS,
+  /** Asks for the directory only if the node is sure that it has every answered statement. */
+  CONFIRM,
+  CONFIRMED;
 
   /** A client's first four bytes, high byte first. Neither HTTP nor TLS can start this way. */
   public static final int MAGIC = 0xB754444D;

@@ -7,7 +7,6 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
-import io.tidemark.event.Refusal;
 import io.tidemark.input.InputFile;
 import io.tidemark.input.InputMapping;
 import io.tidemark.input.InputRow;
@@ -92,7 +91,7 @@ public final class SendCommand implements Callable<Integer> {
   private boolean sendFile(
       InputStream in, InputMapping mapping, TidemarkClient client, SendReport report)
       throws IOException {
-    var rows = new SendableRows(in, mapping, client.layout(), false);
+    var rows = new SendableRows(in, mapping, client, false);
     try (ScratchFolder scratch = input.newScratchFolder()) {
       var checked = new CheckedFile(scratch.path());
       var progress = new ProgressLogger(options.err());
@@ -122,7 +121,7 @@ public final class SendCommand implements Callable<Integer> {
       InputStream in, InputMapping mapping, TidemarkClient client, SendReport report)
       throws IOException {
     Settings settings = client.layout().settings();
-    var rows = new SendableRows(in, mapping, client.layout(), true);
+    var rows = new SendableRows(in, mapping, client, true);
     var recent = new RecentIds(2 * settings.horizonMicros());
     Rows asTheyCome =
         () -> {
@@ -190,7 +189,7 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   private static CompletableFuture<Receipt> malformed(String fault) {
-    return CompletableFuture.completedFuture(new Receipt.Refused(Refusal.MALFORMED, fault));
+    return CompletableFuture.completedFuture(SendableRows.refusalFor(fault));
   }
 
   private CompletableFuture<Receipt> send(TidemarkClient client, Event event) {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
-import io.tidemark.event.Refusal;
 import io.tidemark.input.EventReader;
 import io.tidemark.input.InputRow;
 import io.tidemark.server.http.ingest.ReceiptJson;
@@ -42,7 +41,7 @@ final class SendReport {
   }
 
   void addMalformed(InputRow.Faulty row) {
-    add(row, new Receipt.Refused(Refusal.MALFORMED, row.fault()));
+    add(row, SendableRows.refusalFor(row.fault()));
   }
 
   /** Ends the check of a file, whose bad rows have been added. Returns whether it may be sent. */

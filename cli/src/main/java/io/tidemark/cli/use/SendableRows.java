@@ -1,8 +1,9 @@
 package io.tidemark.cli.use;
 
-import io.tidemark.cluster.Layout;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.Field;
 import io.tidemark.event.Names;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
@@ -13,34 +14,59 @@ import io.tidemark.input.InputRow;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An input's rows. Those that no node of this cluster would take are faulty. */
 final class SendableRows {
+  /** The fault of a row that may be sound. */
+  private static final String UNSURE =
+      "No node is sure which fields the cluster has, so an unknown column may be one. Try again.";
+
   private final EventReader reader;
+  private final ConfirmedFields fields;
   private final Settings settings;
   private final boolean live;
 
-  SendableRows(InputStream in, InputMapping mapping, Layout layout, boolean live)
+  SendableRows(InputStream in, InputMapping mapping, TidemarkClient client, boolean live)
       throws IOException {
-    this.settings = layout.settings();
+    this.settings = client.layout().settings();
     this.live = live;
+    fields = new ConfirmedFields(client);
     Set<Mode> modes =
         live ? Set.of(Mode.REFUSE_UNKNOWN_COLUMNS, Mode.LIVE) : Set.of(Mode.REFUSE_UNKNOWN_COLUMNS);
+    InputStream begun = live ? awaitFirstByte(fields.watch(in)) : in;
+    List<Field> known = fields.get();
+    String doubt = fields.takeDoubt() ? "\n" + UNSURE : "";
     try {
-      reader = new EventReader(in, mapping, settings, layout.schema().fields(), modes);
+      reader = new EventReader(begun, mapping, settings, known, modes);
     } catch (IllegalArgumentException e) {
-      throw nothingSent(e);
+      throw nothingSent(e, doubt);
     }
+    reader.follow(fields::get);
+  }
+
+  /** A pipe's header may name fields that were added while the pipe was silent. */
+  private static InputStream awaitFirstByte(InputStream in) throws IOException {
+    InputStream buffered = new BufferedInputStream(in);
+    buffered.mark(1);
+    if (buffered.read() >= 0) {
+      buffered.reset();
+    }
+    return buffered;
   }
 
   /** Null after the last. */
   @Nullable InputRow next() throws IOException {
     InputRow row = reader.next();
+    if (fields.takeDoubt() && row instanceof InputRow.Faulty) {
+      return new InputRow.Faulty(row.line(), row.id(), UNSURE);
+    }
     if (!(row instanceof InputRow.Sound sound)) {
       return row;
     }
@@ -48,6 +74,11 @@ final class SendableRows {
     Optional<String> fault =
         Names.faultOf(sound.event()).or(() -> live ? Optional.empty() : timeFault(sound.event()));
     return fault.isEmpty() ? row : new InputRow.Faulty(row.line(), row.id(), fault.get());
+  }
+
+  static Receipt refusalFor(String fault) {
+    return new Receipt.Refused(
+        fault.equals(UNSURE) ? Refusal.UNAVAILABLE : Refusal.MALFORMED, fault);
   }
 
   /** What a node would answer, if the event's own time is over a horizon from the present. */
@@ -78,12 +109,12 @@ final class SendableRows {
     try {
       reader.requireNamedColumns();
     } catch (IllegalArgumentException e) {
-      throw nothingSent(e);
+      throw nothingSent(e, "");
     }
   }
 
-  private static SetupException nothingSent(IllegalArgumentException cause) {
-    return new SetupException(cause.getMessage() + "\nNothing was sent.", cause);
+  private static SetupException nothingSent(IllegalArgumentException cause, String more) {
+    return new SetupException(cause.getMessage() + more + "\nNothing was sent.", cause);
   }
 
   /** What every node would refuse, whatever its clock says. */

@@ -1,0 +1,22 @@
+package io.tidemark.binary;
+
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reply to {@link Frame#CONFIRM}.
+ *
+ * @param isSure whether the node has every statement that was answered before it was asked
+ * @param newer null if the client knows as much as the node
+ */
+public record Confirmation(boolean isSure, @Nullable ClusterDirectory newer) {
+  public WireWriter write(WireWriter out) {
+    out.bool(isSure).bool(newer != null);
+    return newer == null ? out : newer.write(out);
+  }
+
+  public static Confirmation read(WireReader in) {
+    return new Confirmation(in.bool(), in.bool() ? ClusterDirectory.read(in) : null);
+  }
+}
