@@ -95,7 +95,7 @@ groups:
           description: Take no other disk away until it is whole. `tidemark members list` says what is being copied.
 
       - alert: TidemarkNodeNotReady
-        expr: tidemark_ready == 0 unless tidemark_spared == 1
+        expr: tidemark_ready == 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -55,6 +55,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [partition-state.md](partition-state.md) | What may queries read of a partition, and who checks the order of its marks? |
 | [copied-folders.md](copied-folders.md) | How does a node know that its data folder is a copy, and what does it do then? |
 | [sluggish-nodes.md](sluggish-nodes.md) | Why was every window late on 400 machines, and how do finals stop waiting for the slowest few? |
+| [calm-without-churn.md](calm-without-churn.md) | Why did a calm cluster of 400 machines move work about and refuse events, and when is a node worth replacing? |
 | [subscribers-and-stand-ins.md](subscribers-and-stand-ins.md) | Why did subscribers in a hub wait for a far one while an owner was impaired? |
 | [impaired-nodes.md](impaired-nodes.md) | When is a node that still answers replaced, and when must it not be? |
 | [disks-in-trouble.md](disks-in-trouble.md) | What does a node do when its disk fails a call, hangs or stays full? |

@@ -73,6 +73,8 @@ On 96 nodes the last seven of 24 windows took 187 and 159 ms at the median. The 
 
 ## What is left
 
+[A later change](calm-without-churn.md) made the verdict much rarer, and left the node its own lane.
+
 - **This mends the median, and not the p99.** From the onset it takes 5 to 9 s to the verdict, 3 s to move the lanes, and 3 s for a snapshot. Those windows are as late as before, up to 760 ms in the simulator.
   If a machine turns sluggish every few seconds, as on our 400, many windows are among them. Then only room on the hubs' machines helps.
 - A machine just under the threshold stays. That is probably why seed 3 keeps 18 ms.

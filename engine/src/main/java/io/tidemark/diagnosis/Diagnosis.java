@@ -77,8 +77,7 @@ public record Diagnosis(String summary, boolean stalled, List<Incident> incident
 
   private static Optional<Incident> catchingUp(
       Evidence evidence, Commands commands, Collection<PeerStatus> survey) {
-    List<Integer> nodes =
-        evidence.answering(one -> !one.copies().ready() && !one.copies().has(Kind.SLUGGISH));
+    List<Integer> nodes = evidence.answering(one -> !one.copies().ready());
     return survey.stream()
         .filter(one -> nodes.contains(one.node()))
         .findFirst()
@@ -123,8 +122,7 @@ public record Diagnosis(String summary, boolean stalled, List<Incident> incident
     int nodes = evidence.layout.members().length;
     int spared = evidence.with(Kind.SLUGGISH).size();
     if (spared > 0) {
-      return "%d nodes ready, and %d spared as sluggish, which is routine"
-          .formatted(nodes - spared, spared);
+      return "all %d nodes ready; %d spared as sluggish, which is routine".formatted(nodes, spared);
     }
     return nodes == 1 ? "ready" : "all " + nodes + " nodes ready";
   }

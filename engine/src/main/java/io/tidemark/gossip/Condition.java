@@ -9,11 +9,17 @@ import io.tidemark.wire.WireWriter;
  * @param loopLevel how late its loop is, as a level of {@link RecentDelays}
  * @param diskLevel the same for the time of its journal's writes
  * @param impairment the trouble for which it has asked to be replaced, if any
+ * @param spared whether it is impaired, but keeps its own lane
  */
 record Condition(
-    int loopLevel, int diskLevel, boolean diskFull, Strain strain, Trouble impairment) {
+    int loopLevel,
+    int diskLevel,
+    boolean diskFull,
+    Strain strain,
+    Trouble impairment,
+    boolean spared) {
   /** Gossip leaves out the nodes of which this is true. */
-  static final Condition WELL = new Condition(0, 0, false, Strain.NONE, Trouble.NONE);
+  static final Condition WELL = new Condition(0, 0, false, Strain.NONE, Trouble.NONE, false);
 
   static Condition read(WireReader in) {
     return new Condition(
@@ -21,12 +27,13 @@ record Condition(
         in.below(RecentDelays.LEVELS),
         in.bool(),
         Strain.read(in),
-        in.oneOf(Trouble.values()));
+        in.oneOf(Trouble.values()),
+        in.bool());
   }
 
   void writeTo(WireWriter out) {
     strain.writeTo(out.varint(loopLevel).varint(diskLevel).bool(diskFull));
-    out.int8(impairment.ordinal());
+    out.int8(impairment.ordinal()).bool(spared);
   }
 
   boolean isImpaired() {

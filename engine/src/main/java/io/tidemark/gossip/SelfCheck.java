@@ -23,19 +23,26 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  *        in trouble, and clearly worse than all but a few
- * well  -------------------------------------------------->  impaired
- *   ^                                                           |
- *   '---- {@link SlowStart} <-- for a while no worse than most, ---'
- *                          or too many nodes are out
+ * well  -------------------------------------------------->  out
+ *  ^ |                                                       | ^
+ *  | | sluggish for long                          recovered  | | in trouble
+ *  | '------------------------>  spared  <-------------------' |
+ *  '--- {@link SlowStart} <--------' '-------------------------'
+ *       for a while no worse than most
  * </pre>
  *
- * <p>So trouble that many nodes share, such as overload, impairs none of them.
+ * <p>So trouble that many nodes share, such as overload, impairs none of them. A <i>spared</i> node
+ * keeps its own lane, so its clients notice nothing. Where no node can be spared, one that has
+ * recovered is well at once, and so is any if too many are out.
  */
 public final class SelfCheck {
   private static final Logger LOG = LoggerFactory.getLogger(SelfCheck.class);
 
   /** A delay from this level on is trouble. */
   private static final int TROUBLE_LEVEL = RecentDelays.levelOf(Timing.HEARTBEAT_MICROS);
+
+  /** A node whose usual wait is this long gives up its own lane too. */
+  private static final int GRAVE_WAIT_MILLIS = (int) (Timing.HEARTBEAT_MICROS / Micros.MILLI);
 
   /** Another node is clearly better by this many levels, which is a factor of over four. */
   private static final int CLEAR_MARGIN = 3;
@@ -72,6 +79,8 @@ public final class SelfCheck {
   private long doubtedSinceMicros = Micros.NEVER;
 
   private Trouble impairment = Trouble.NONE;
+  private boolean spared;
+  private long sparedAtMicros = Micros.BEGINNING;
   private int impairments;
   private long forgivenAtMicros;
 
@@ -115,6 +124,12 @@ public final class SelfCheck {
     return impairment != Trouble.NONE;
   }
 
+  /** Whether this node is spared, or may still be taking back what it gave up then. */
+  public boolean wasLatelySpared() {
+    return host.loop().nowMicros() - sparedAtMicros
+        < host.layout().settings().paced(Timing.GIVE_UP_MICROS);
+  }
+
   /**
    * Whether more disks are full than the cluster can do without. They then keep their lanes, and an
    * event in any of those would use up the room that the frontiers of all of them need. A node that
@@ -143,6 +158,7 @@ public final class SelfCheck {
       considerSteppingAside(now);
     }
     detector.setCondition(host.self(), reported);
+    sparedAtMicros = spared ? now : sparedAtMicros;
   }
 
   private void considerSteppingAside(long nowMicros) {
@@ -156,15 +172,20 @@ public final class SelfCheck {
             .findFirst()
             .orElseGet(() -> isSluggish(nowMicros) ? Trouble.SLUGGISH : Trouble.NONE);
     if (hasLasted(found != Trouble.NONE, Timing.SILENCE_MICROS, nowMicros)) {
-      long forgiven = (nowMicros - forgivenAtMicros) / BACKOFF_DECAY_MICROS;
-      impairments = (int) Math.min(Math.max(0, impairments - forgiven) + 1, MAX_DOUBLINGS + 1);
-      host.counters().add(Counter.IMPAIRMENTS, 1);
-      setImpairment(causeOf(found), nowMicros);
-      LOG.warn(
-          "{}, unlike most nodes'. Work usually waits {} ms here, so other nodes take it over.",
-          impairment.description(),
-          usualWaitMicros() / Micros.MILLI);
+      stepAside(found, nowMicros);
     }
+  }
+
+  private void stepAside(Trouble symptom, long nowMicros) {
+    long forgiven = (nowMicros - forgivenAtMicros) / BACKOFF_DECAY_MICROS;
+    impairments = (int) Math.min(Math.max(0, impairments - forgiven) + 1, MAX_DOUBLINGS + 1);
+    host.counters().add(Counter.IMPAIRMENTS, 1);
+    setImpairment(causeOf(symptom), nowMicros);
+    spared = symptom == Trouble.SLUGGISH && strain.waitMillis() < GRAVE_WAIT_MILLIS;
+    LOG.warn(
+        "{}, unlike most nodes'. Work usually waits {} ms here, so other nodes take it over.",
+        impairment.description(),
+        usualWaitMicros() / Micros.MILLI);
   }
 
   private boolean isSluggish(long nowMicros) {
@@ -184,22 +205,40 @@ public final class SelfCheck {
   }
 
   /** It takes less to stay impaired than to become so, or a node at the limit would come and go. */
-  private void considerReturning(long nowMicros) {
+  private Trouble graveTrouble() {
     Condition own = condition(JUDGED_SHARE);
+    int halvings = spared ? 0 : 1;
+    boolean waitsLong = strain.waitMillis() >= GRAVE_WAIT_MILLIS >> halvings;
+    return Stream.concat(Stream.of(impairment), troubles())
+        .filter(kind -> own.level(kind) >= TROUBLE_LEVEL - halvings && isWorseThanMost(own, kind))
+        .findFirst()
+        .orElseGet(() -> waitsLong && strain.isStillSluggish() ? Trouble.SLUGGISH : Trouble.NONE);
+  }
+
+  private void considerReturning(long nowMicros) {
+    Trouble grave = graveTrouble();
     Trouble left =
-        Stream.concat(Stream.of(impairment), troubles())
-            .filter(kind -> own.level(kind) >= TROUBLE_LEVEL - 1 && isWorseThanMost(own, kind))
-            .findFirst()
-            .orElseGet(() -> strain.isStillSluggish() ? Trouble.SLUGGISH : Trouble.NONE);
-    boolean isNeeded = !hasRoomWithout(node -> detector.isAway(node) || staysOutFirst(node));
-    if (isNeeded || hasLasted(left == Trouble.NONE, returnWaitMicros(), nowMicros)) {
-      LOG.info(
-          isNeeded
-              ? "Too many nodes are out, so this one takes its work back."
-              : "This node is no worse off than most any more, and takes its work back.");
+        grave == Trouble.NONE && spared && strain.isStillSluggish() ? Trouble.SLUGGISH : grave;
+    if (!hasRoomWithout(node -> detector.isAway(node) || staysOutFirst(node))) {
+      LOG.info("Too many nodes are out, so this one takes its work back.");
       setImpairment(Trouble.NONE, nowMicros);
+    } else if (hasLasted(left == Trouble.NONE, returnWaitMicros(), nowMicros)) {
+      recover(nowMicros);
+    } else if (spared && grave != Trouble.NONE) {
+      stepAside(grave, nowMicros);
     } else if (left != Trouble.NONE) {
       impairment = causeOf(left);
+    }
+  }
+
+  private void recover(long nowMicros) {
+    if (spared || impairment == Trouble.DISK_FULL || strain.spares() == 0) {
+      LOG.info("This node is no worse off than most any more, and takes its work back.");
+      setImpairment(Trouble.NONE, nowMicros);
+    } else {
+      LOG.info("This node has recovered, and takes events again. Its other work follows later.");
+      setImpairment(causeOf(Trouble.SLUGGISH), nowMicros);
+      spared = true;
     }
   }
 
@@ -216,13 +255,14 @@ public final class SelfCheck {
   }
 
   private long returnWaitMicros() {
-    int factor = impairment != Trouble.DISK_FULL && strain.spares() > 0 ? SPARE_WAIT_FACTOR : 1;
+    int factor = spared && strain.spares() > 0 ? SPARE_WAIT_FACTOR : 1;
     long firstMicros = factor * (2 * host.layout().settings().returnMicros() / 5);
     return Math.min(Timing.BACKGROUND_MICROS, firstMicros << (impairments - 1));
   }
 
   private void setImpairment(Trouble trouble, long nowMicros) {
     impairment = trouble;
+    spared = false;
     forgivenAtMicros = nowMicros;
     doubtedSinceMicros = Micros.NEVER;
   }
@@ -235,7 +275,7 @@ public final class SelfCheck {
   /** A new process is late while it warms up, and a node must run its lane in order to join. */
   private boolean mayJudge(Trouble kind, long nowMicros) {
     Settings settings = host.layout().settings();
-    long warmUpMicros = (kind == Trouble.SLUGGISH ? 6 : 2) * settings.returnMicros();
+    long warmUpMicros = 2 * settings.returnMicros();
     return host.layout().state(host.self()) != MemberState.JOINING
         && (kind == Trouble.DISK_FULL
             || nowMicros - startedAtMicros > settings.paced(warmUpMicros));
@@ -277,7 +317,8 @@ public final class SelfCheck {
         disk.levelFor(share),
         diskFull.getAsBoolean(),
         strain.own(),
-        impairment);
+        impairment,
+        spared);
   }
 
   private static boolean has(Condition condition, Trouble kind) {

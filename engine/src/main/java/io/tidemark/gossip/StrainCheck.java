@@ -1,6 +1,7 @@
 package io.tidemark.gossip;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
@@ -22,6 +23,15 @@ final class StrainCheck {
   /** A shorter wait is not worth moving any work. */
   static final int SLUGGISH_MILLIS = 10;
 
+  /**
+   * Most spells are over before any work could have moved. So a node steps aside only once its
+   * waits, one for each second, add up to this. See journal/calm-without-churn.md.
+   */
+  private static final int WORTH_MOVING_MILLIS = 300;
+
+  /** Each prompt second takes this off the sum. */
+  private static final int FORGIVEN_MILLIS = SLUGGISH_MILLIS / 2;
+
   /** A neighbour is prompt if its wait is shorter by this factor. */
   private static final double PROMPT_FACTOR = 2.5;
 
@@ -39,11 +49,13 @@ final class StrainCheck {
   private final UsualWait writes = new UsualWait();
   private final Load ownerLoad;
   private final Load laneLoad;
+  private final long startedAtMicros;
   private long roundAtMicros;
   private long waitingSinceMicros = Micros.NEVER;
   private long maintainedAtMicros = Micros.BEGINNING;
   private long snapshotBytes;
   private long copiedAtMicros = Micros.BEGINNING;
+  private int waitedMillis;
   private Strain own = Strain.NONE;
 
   /** A rate that rises quickly and falls slowly, since a node suffers on after a flood. */
@@ -74,7 +86,8 @@ final class StrainCheck {
     this.detector = detector;
     ownerLoad = new Load(() -> host.counters().get(Counter.EVENT_BYTES_COMPUTED));
     laneLoad = new Load(journalBytes);
-    roundAtMicros = host.loop().nowMicros();
+    startedAtMicros = host.loop().nowMicros();
+    roundAtMicros = startedAtMicros;
   }
 
   void noteWrite(long delayMicros) {
@@ -93,6 +106,8 @@ final class StrainCheck {
     int wait = waitMillis();
     waitingSinceMicros =
         wait < SLUGGISH_MILLIS ? Micros.NEVER : Math.min(waitingSinceMicros, nowMicros);
+    int counted = wait < SLUGGISH_MILLIS || hasExcuse() ? -FORGIVEN_MILLIS : wait;
+    waitedMillis = Math.max(0, Math.min(WORTH_MOVING_MILLIS, waitedMillis + counted));
     // Gossip need not carry a wait that is prompt beside any sluggish node's.
     own =
         new Strain(
@@ -121,24 +136,35 @@ final class StrainCheck {
 
   /**
    * How many nodes this one's region can do without. None for a while after a planned stop or a
-   * change of placement, since an operator then waits for every node to be whole.
+   * change of placement, since an operator then waits for every node to be whole. Nor outside the
+   * hubs, where finals wait only for a node's own lane.
    */
   int spares() {
     return host.loop().nowMicros() - maintainedAtMicros < Timing.BACKGROUND_MICROS
+            || IntStream.of(region()).allMatch(node -> host.layout().partitionsOf(node).length == 0)
         ? 0
         : region().length / NODES_PER_SPARE;
   }
 
   /**
-   * Whether two thirds of its neighbours are known to be prompt, and it is among the worst of the
-   * rest. A flooded lane or a catch-up is no reason, since that would do the same to the next node.
+   * Whether two thirds of its neighbours are known to be prompt, it is among the worst of the rest,
+   * and that is likely to last.
    */
   boolean isSluggish() {
     return own.waitMillis() >= SLUGGISH_MILLIS
+        && (waitedMillis == WORTH_MOVING_MILLIS || hasHeavyPartitions(false))
         && neighbours().filter(node -> isOut(node) || goesFirst(node)).count() < spares()
         && 3 * neighbours().filter(this::isPrompt).count() >= 2 * neighbours().count()
-        && !hasHeavyLanes()
-        && roundAtMicros - copiedAtMicros > host.layout().settings().paced(CATCH_UP_MICROS);
+        && !hasExcuse();
+  }
+
+  /** Warming up, a flooded lane, a catch-up or shared load would do the same to the next node. */
+  private boolean hasExcuse() {
+    Settings settings = host.layout().settings();
+    return roundAtMicros - startedAtMicros <= settings.paced(6 * settings.returnMicros())
+        || hasHeavyLanes()
+        || roundAtMicros - copiedAtMicros <= settings.paced(CATCH_UP_MICROS)
+        || waitMillis() < PROMPT_FACTOR * median(neighbours(), Strain::waitMillis);
   }
 
   /** It takes less to stay out than to step aside, or a node at the limit would come and go. */

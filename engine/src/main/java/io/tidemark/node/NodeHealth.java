@@ -220,10 +220,17 @@ final class NodeHealth {
         changes.savedVersion(),
         lanes.all().stream().map(lane -> ReplicaStatus.HeldLane.of(lane, atWork)).toList(),
         atWork ? owner.caughtUpPartitions() : List.of(),
-        Stream.concat(notReady().stream(), warnings.stream()).toList(),
+        Stream.of(notReady(), spared(), warnings).flatMap(List::stream).toList(),
         notWhole(),
         hasItsData(),
         losses.holdings());
+  }
+
+  private List<Symptom> spared() {
+    String text = failureDetector.impairment(host.self()).description();
+    return failureDetector.isSpared(host.self())
+        ? List.of(Kind.SLUGGISH.of(text + ", or did until lately, so others do some of its work."))
+        : List.of();
   }
 
   private List<Symptom> notReady() {
@@ -272,9 +279,8 @@ final class NodeHealth {
     Trouble impairment = failureDetector.impairment(host.self());
     if (store.diskFull()) {
       reasons.add(Kind.DISK_FULL.of(Trouble.DISK_FULL.description() + "."));
-    } else if (impairment != Trouble.NONE) {
-      Kind worst = store.isStalled() ? Kind.DISK_HUNG : Kind.IMPAIRED;
-      Kind kind = impairment == Trouble.SLUGGISH ? Kind.SLUGGISH : worst;
+    } else if (failureDetector.givesUp(host.self(), host.self())) {
+      Kind kind = store.isStalled() ? Kind.DISK_HUNG : Kind.IMPAIRED;
       reasons.add(
           0,
           kind.of(impairment.description() + ", or was until lately, so other nodes do its work."));
@@ -343,11 +349,12 @@ final class NodeHealth {
   }
 
   /**
-   * Whether the lane is on its way to or from this node, and does not count on it. Most nodes have
-   * such a lane at the same moment, and load balancers would drop them all.
+   * Whether the lane is on its way to or from this node, and does not count on it. In a change of
+   * placement most nodes have such a lane at the same moment, and load balancers would drop them
+   * all.
    */
   private boolean isMoving(Lane lane) {
-    return host.layout().movingFrom().isPresent()
+    return (host.layout().movingFrom().isPresent() || selfCheck.wasLatelySpared())
         && lane.id() != host.self()
         && IntStream.of(lane.holders()).noneMatch(holder -> holder == host.self());
   }

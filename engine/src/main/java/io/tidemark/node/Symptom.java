@@ -36,7 +36,7 @@ public record Symptom(Kind kind, String text, String subject, List<Integer> node
     DISK_HUNG(true),
     IMPAIRED(true),
     /** Its region does better without it for now, which is routine. */
-    SLUGGISH(true),
+    SLUGGISH(false),
     /** What passes by itself, unless something else is wrong. */
     CATCHING_UP(true),
     /** The nodes are the homes of some lanes that its frontier waits for. */

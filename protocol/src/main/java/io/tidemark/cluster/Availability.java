@@ -24,6 +24,11 @@ public interface Availability {
     return false;
   }
 
+  /** Whether a node is impaired, and that lane is among what it wants to be rid of. */
+  default boolean givesUp(int node, int lane) {
+    return isImpaired(node);
+  }
+
   /** Whether the node that judges is impaired, and that other one is clearly better off. */
   default boolean couldRelieve(int node) {
     return false;

@@ -44,6 +44,8 @@ enum MeasuredFault {
   /** The same, and one machine in each region is half as fast and loses half of its time. */
   SLUGGISH,
   ALL_SLUGGISH,
+  /** Nothing fails, but all machines also lose time to other tenants, as in a busy cloud. */
+  NOISY_NEIGHBOURS,
   /** The disk has 200 MB free. */
   NEARLY_FULL_DISK,
   /** The process dies, and starts again with an empty disk. */
@@ -127,6 +129,13 @@ enum MeasuredFault {
       case COLLECTIONS, SLUGGISH, ALL_SLUGGISH -> {
         return makeSluggish(world, troubled(world, victim).toList());
       }
+      case NOISY_NEIGHBOURS -> {
+        List<Hiccups> hiccups =
+            world.machines().stream()
+                .flatMap(one -> Stream.of(Hiccups.collections(one), Hiccups.neighbours(one)))
+                .toList();
+        return () -> hiccups.forEach(Hiccups::cancel);
+      }
       case NEARLY_FULL_DISK -> {
         machine.disk().fill(NEARLY_FULL_BYTES);
         return machine.disk()::repair;
@@ -205,7 +214,7 @@ enum MeasuredFault {
       case KILL, SHUTDOWN, POWER_CUT, PAUSE, SLOW, STARVED, WIPE, ROLLBACK -> node == victim;
       case SLOW_DISK, SLOW_QUORUM, ALL_DISKS_SLOW, ALL_STARVED, NEARLY_FULL_DISK -> false;
       case CLOCK_JUMP, CLOCK_FREEZE, CLOCK_DRIFT, CLOCK_WIDEN -> false;
-      case COLLECTIONS, SLUGGISH, ALL_SLUGGISH -> false;
+      case COLLECTIONS, SLUGGISH, ALL_SLUGGISH, NOISY_NEIGHBOURS -> false;
       case REGION_CUT, GRADUAL_CUT -> isNear;
       case PACKET_LOSS, REGION_KILL, ATTRITION, ADD_NODES, NO_PRODUCERS -> false;
     };

@@ -37,6 +37,8 @@ final class MeasuredPhase {
       long holderChanges,
       long detours,
       long overloaded,
+      long unavailable,
+      long impairments,
       long messages,
       long[][] byNode) {
     static Reading of(SimulatedCluster nodes) {
@@ -47,6 +49,8 @@ final class MeasuredPhase {
           nodes.count(counters -> counters.get(Counter.LANE_HOLDER_CHANGES)),
           nodes.count(counters -> counters.get(Counter.FEED_FAILOVERS)),
           nodes.count(counters -> counters.get(Refusal.OVERLOADED)),
+          nodes.count(counters -> counters.get(Refusal.UNAVAILABLE)),
+          nodes.count(counters -> counters.get(Counter.IMPAIRMENTS)),
           IntStream.range(0, nodes.size())
               .mapToLong(node -> world.network().traffic(node).messages())
               .sum(),
@@ -125,6 +129,8 @@ final class MeasuredPhase {
     figures.put("holder_changes", (double) after.holderChanges - before.holderChanges);
     figures.put("detours", (double) after.detours - before.detours);
     figures.put("overloaded", (double) eventWeight * (after.overloaded - before.overloaded));
+    figures.put("unavailable", (double) eventWeight * (after.unavailable - before.unavailable));
+    figures.put("impairments", (double) after.impairments - before.impairments);
     figures.put("messages_s", (after.messages - before.messages) / seconds() / after.byNode.length);
     figures.put("peers_max", (double) mostPeers);
     if (used(MachineUsage.CPU_NANOS).sum() > 0) {

@@ -259,7 +259,7 @@ class DiagnosisTest {
 
     Diagnosis diagnosis = cluster.diagnose(0);
     assertThat(diagnosis.incidents()).isEmpty();
-    assertThat(diagnosis.summary()).startsWith("23 nodes ready, and 1 spared");
+    assertThat(diagnosis.summary()).startsWith("all 24 nodes ready; 1 spared");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.event.Refusal;
 import io.tidemark.gossip.Trouble;
 import io.tidemark.host.Counter;
 import io.tidemark.host.SizeLimit;
@@ -26,6 +27,9 @@ import org.junit.jupiter.api.Test;
 class SluggishNodesTest {
   private static final int VICTIM = 21;
 
+  /** By then a node that is slowed down has stepped aside. */
+  private static final long VERDICT_MICROS = 28 * SECOND;
+
   private final BareCluster cluster =
       new BareCluster(IntStream.range(0, 24).map(node -> node % 3).toArray());
   private final World world = cluster.world;
@@ -39,9 +43,11 @@ class SluggishNodesTest {
   @Test
   void aSluggishNodeIsReplacedAndStaysOutThoughItLooksWellWithoutWork() {
     Cancellable cure = slowDown(VICTIM);
-    world.runFor(10 * SECOND);
+    long takeovers = count(Counter.LANE_TAKEOVERS);
+    world.loop().every(100 * MILLI, this::assertReadyAndTakingEvents);
+    world.runFor(VERDICT_MICROS);
     assertThat(impaired()).isEqualTo(Map.of("node-" + VICTIM, Trouble.SLUGGISH));
-    assertThat(copies(VICTIM).lanes()).noneMatch(ReplicaStatus.HeldLane::votes);
+    assertThat(lanesOf(VICTIM)).containsExactly(VICTIM);
     assertThat(computing(world.layout().partitionsOf(VICTIM)[0])).hasSize(4);
 
     cure.cancel();
@@ -49,13 +55,46 @@ class SluggishNodesTest {
     assertThat(impaired()).hasSize(1);
     cluster.awaitWhole();
     assertThat(impairments()).isOne();
+    assertThat(count(Counter.LANE_TAKEOVERS)).isEqualTo(takeovers);
+  }
+
+  @Test
+  void shortSpellsMoveNoWork() {
+    long holderChanges = count(Counter.LANE_HOLDER_CHANGES);
+    for (int spell = 0; spell < 2; spell++) {
+      Cancellable cure = slowDown(VICTIM);
+      world.runFor(10 * SECOND);
+      assertThat(cluster.node(VICTIM).status().usualWaitMicros()).isGreaterThan(10 * MILLI);
+      cure.cancel();
+      world.runFor(VERDICT_MICROS);
+    }
+    assertThat(impairments()).isZero();
+    assertThat(count(Counter.LANE_HOLDER_CHANGES)).isEqualTo(holderChanges);
+  }
+
+  @Test
+  void aSparedNodeGivesUpItsOwnLaneOnlyWhileItIsStarved() {
+    Cancellable cure = slowDown(VICTIM);
+    world.runFor(VERDICT_MICROS);
+    cure.cancel();
+
+    cure = world.machine(VICTIM).starve(200 * MILLI, 20 * MILLI);
+    world.runFor(10 * SECOND);
+    assertThat(impaired()).isEqualTo(Map.of("node-" + VICTIM, Trouble.STARVED));
+    assertThat(lanesOf(VICTIM)).isEmpty();
+    assertThat(copies(VICTIM).ready()).isFalse();
+
+    cure.cancel();
+    world.runFor(15 * SECOND);
+    assertThat(lanesOf(VICTIM)).containsExactly(VICTIM);
+    assertThat(copies(VICTIM).notReady()).isEmpty();
   }
 
   @Test
   void onlyTheWorstOfARegionStepsAsideAndAPlannedRestartBringsItBack() {
     slowDown(VICTIM - 3);
     world.machine(VICTIM).starve(71 * MILLI, 10 * MILLI);
-    world.runFor(12 * SECOND);
+    world.runFor(VERDICT_MICROS);
     assertThat(impaired()).containsOnlyKeys("node-" + VICTIM);
 
     cluster.on(1, node -> node.shutDown(() -> {}));
@@ -69,7 +108,7 @@ class SluggishNodesTest {
   @Test
   void aSluggishNodeMakesRoomForOneWhoseDiskIsFull() {
     slowDown(3);
-    world.runFor(10 * SECOND);
+    world.runFor(VERDICT_MICROS);
     assertThat(impaired()).containsOnlyKeys("node-3");
 
     IntStream.of(7, 8, 9, 21, 22, 23).forEach(node -> world.machine(node).disk().fill(200 << 20));
@@ -82,14 +121,14 @@ class SluggishNodesTest {
   void neitherAWholeSluggishRegionNorCollectionsMoveAnyWork() {
     IntStream.of(world.layout().nodesIn(0)).forEach(this::slowDown);
     IntStream.of(world.layout().nodesIn(1)).mapToObj(world::machine).forEach(Hiccups::collections);
-    world.runFor(20 * SECOND);
+    world.runFor(VERDICT_MICROS);
 
     assertThat(cluster.node(0).status().usualWaitMicros()).isGreaterThan(10 * MILLI);
     assertThat(impairments()).isZero();
   }
 
   @Test
-  void theOwnerOfAHotKeyGivesUpItsLanesButNotTheKey() {
+  void theOwnerOfAHotKeyGivesUpOtherLanesButNotTheKey() {
     int partition = world.layout().partitionOf("hot");
     int owner = world.layout().owners(partition)[0];
     flood(cluster.running(), 2, event -> "hot");
@@ -97,7 +136,7 @@ class SluggishNodesTest {
     world.runFor(15 * SECOND);
 
     assertThat(impaired()).isEqualTo(Map.of("node-" + owner, Trouble.BUSY));
-    assertThat(copies(owner).lanes()).noneMatch(ReplicaStatus.HeldLane::votes);
+    assertThat(lanesOf(owner)).containsExactly(owner);
     assertThat(computing(partition)).hasSize(3).contains(owner);
     assertThat(cluster.node(0).querySender().isImpaired(owner)).isFalse();
   }
@@ -106,7 +145,7 @@ class SluggishNodesTest {
   void theHomeOfAFloodedLaneKeepsIt() {
     flood(List.of(VICTIM), 2_500, event -> "merchant-" + event);
     slowDown(VICTIM);
-    world.runFor(10 * SECOND);
+    world.runFor(VERDICT_MICROS);
 
     assertThat(cluster.node(VICTIM).status().usualWaitMicros()).isGreaterThan(10 * MILLI);
     assertThat(impairments()).isZero();
@@ -116,10 +155,10 @@ class SluggishNodesTest {
   void aNodeThatHasJustCopiedASnapshotGetsTimeToCatchUp() {
     world.machine(VICTIM).host().counters().add(Counter.SNAPSHOT_BYTES_COPIED, 1);
     slowDown(VICTIM);
-    world.runFor(18 * SECOND);
+    world.runFor(VERDICT_MICROS);
     assertThat(impairments()).isZero();
 
-    world.runFor(7 * SECOND);
+    world.runFor(VERDICT_MICROS);
     assertThat(impairments()).isOne();
   }
 
@@ -162,9 +201,28 @@ class SluggishNodesTest {
         .toList();
   }
 
+  private void assertReadyAndTakingEvents() {
+    cluster
+        .running()
+        .forEach(node -> assertThat(copies(node).notReady()).as("node %d", node).isEmpty());
+    assertThat(world.machine(VICTIM).host().counters().get(Refusal.UNAVAILABLE)).isZero();
+    send(VICTIM, 1, event -> "merchant");
+  }
+
+  private List<Integer> lanesOf(int node) {
+    return copies(node).lanes().stream()
+        .filter(ReplicaStatus.HeldLane::votes)
+        .map(ReplicaStatus.HeldLane::lane)
+        .toList();
+  }
+
   private long impairments() {
+    return count(Counter.IMPAIRMENTS);
+  }
+
+  private long count(Counter counter) {
     return world.machines().stream()
-        .mapToLong(machine -> machine.host().counters().get(Counter.IMPAIRMENTS))
+        .mapToLong(machine -> machine.host().counters().get(counter))
         .sum();
   }
 }

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
       "%nExamples:",
       "  tidemark status --dir /tmp/six",
       "  tidemark status --url https://10.0.0.7:7400 --ca tls/ca.pem --json",
-      "%nExits with 0 if every node is ready, or spared as sluggish; 3 if not; " + ExitCodes.USUAL
+      "%nExits with 0 if every node is ready; 3 if not; " + ExitCodes.USUAL
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final String ROW = "%-16s %-16s %-28s %11s %10s  %s%n";
@@ -49,9 +49,7 @@ public final class StatusCommand implements Callable<Integer> {
       printNodes(worthListing(nodes, diagnosis));
       DiagnosisText.print(diagnosis, options);
     }
-    return nodes.valueStream().allMatch(node -> isReady(node) || isSpared(node))
-        ? ExitCodes.OK
-        : ExitCodes.NO;
+    return nodes.valueStream().allMatch(StatusCommand::isReady) ? ExitCodes.OK : ExitCodes.NO;
   }
 
   /** Of a large cluster, only a few of the nodes where some cause lies. */
@@ -131,7 +129,7 @@ public final class StatusCommand implements Callable<Integer> {
     } else if (!node.at("/clock/trusted").asBoolean()) {
       return "clock untrusted";
     }
-    return isReady(node) ? "ready" : isSpared(node) ? "spared" : "not ready";
+    return !isReady(node) ? "not ready" : isSpared(node) ? "spared" : "ready";
   }
 
   private static String describeClock(JsonNode clock) {

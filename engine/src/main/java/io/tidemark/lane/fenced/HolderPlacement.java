@@ -153,7 +153,7 @@ final class HolderPlacement {
    * hands the lane over, and is then replaced by its successor.
    */
   private boolean asksToBeReplaced(int node) {
-    return node != holders.self && (isStopping(node) || available.isImpaired(node));
+    return node != holders.self && (isStopping(node) || available.givesUp(node, holders.lane));
   }
 
   private boolean isStopping(int node) {

@@ -165,7 +165,7 @@ final class LaneLeader extends LaneRole {
             && holders.isVoter()
             && !configuration.isJoint()
             && !lane.reporter.hints(HolderReport.STOPPING)
-            && !lane.shared.available().isImpaired(holders.self);
+            && !lane.shared.available().givesUp(holders.self, holders.lane);
     spareTime.share(stays, configuration, replicators.values());
   }
 
@@ -321,7 +321,7 @@ final class LaneLeader extends LaneRole {
    * The successor needs their votes until it has heard that the change is over.
    */
   private boolean othersWouldDoBetter() {
-    return lane.shared.available().isImpaired(holders.self)
+    return lane.shared.available().givesUp(holders.self, holders.lane)
         && isSettled()
         && withoutThisNode(peer -> keepsUp(peer.node) && couldRelieve(peer.node));
   }

@@ -19,6 +19,7 @@ import io.tidemark.host.Milestone;
 import io.tidemark.liveview.ViewOwner;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.node.ReplicaStatus;
+import io.tidemark.node.Symptom;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
@@ -219,8 +220,8 @@ public final class Metrics {
         s -> s.impaired().containsKey(s.node()) ? 1 : 0);
     gauge(
         "spared",
-        "1 if this node is impaired only because it is sluggish, which is routine.",
-        s -> s.impaired().get(s.node()) == Trouble.SLUGGISH ? 1 : 0);
+        "1 if this node is impaired so mildly that it takes events, which is routine.",
+        s -> s.copies().has(Symptom.Kind.SLUGGISH) ? 1 : 0);
     gauge(
         "cold_lag_seconds",
         "How long the oldest history on this disk has been waiting for the cold store. 0 without one.",
