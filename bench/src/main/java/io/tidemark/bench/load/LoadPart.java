@@ -7,6 +7,11 @@ import io.tidemark.bench.workload.Workload;
  * go first to its share of that region's nodes. A run on one machine has six, one in each region.
  */
 public record LoadPart(int index, int count) {
+  /**
+   * In a region with so many parts the subscriber sends nothing, so results wait behind no load.
+   */
+  private static final int PARTS_FOR_A_LONE_SUBSCRIBER = 3;
+
   public LoadPart {
     if (count < Workload.REGIONS || index < 0 || index >= count) {
       throw new IllegalArgumentException(
@@ -21,8 +26,9 @@ public record LoadPart(int index, int count) {
 
   public boolean sendsTo(int node) {
     int partsInRegion = (count - region() + Workload.REGIONS - 1) / Workload.REGIONS;
+    int first = partsInRegion >= PARTS_FOR_A_LONE_SUBSCRIBER ? 1 : 0;
     return node % Workload.REGIONS == region()
-        && node / Workload.REGIONS % partsInRegion == index / Workload.REGIONS;
+        && first + node / Workload.REGIONS % (partsInRegion - first) == index / Workload.REGIONS;
   }
 
   /** The first part of each region is its subscriber. */

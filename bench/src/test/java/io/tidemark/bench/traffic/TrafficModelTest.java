@@ -82,6 +82,12 @@ class TrafficModelTest {
   }
 
   @Test
+  void aSubscriberSendsNothingIfItsRegionHasTwoOtherParts() {
+    assertThat(IntStream.range(0, 50).filter(new LoadPart(2, 15)::sendsTo)).isEmpty();
+    assertThat(IntStream.range(0, 50).filter(new LoadPart(3, 15)::sendsTo)).hasSize(4);
+  }
+
+  @Test
   void sharesAreThoseOfTheFile() {
     TrafficModel traffic =
         WorkloadFixtures.traffic(
