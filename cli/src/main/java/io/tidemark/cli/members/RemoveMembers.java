@@ -97,7 +97,11 @@ public final class RemoveMembers {
                               + ": "
                               + pending.get(0).path("work").path(0).asText("It does not answer.")));
         });
-    waiting.say("Removed " + String.join(", ", names) + ". Their data folders can be deleted.");
+    waiting.say(
+        "Removed %s. %s can be deleted."
+            .formatted(
+                String.join(", ", names),
+                names.size() == 1 ? "Its data folder" : "Their data folders"));
   }
 
   private ObjectNode named() {

@@ -75,6 +75,11 @@ public final class CertificateAuthority {
 
   /** Needs {@code ca.key}, which nodes never do. */
   public static CertificateAuthority load(SecurityConfig security) throws IOException {
+    if (Files.notExists(security.key("ca"))) {
+      throw new SetupException(
+          "A new certificate needs the authority's key. Put it back as %s, and run this again."
+              .formatted(security.key("ca")));
+    }
     List<X509Certificate> trusted = trustedBy(security);
     PrivateKey key =
         new JcaPEMKeyConverter().getPrivateKey(read(security.key("ca"), PrivateKeyInfo.class));

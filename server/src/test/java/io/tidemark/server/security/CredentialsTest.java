@@ -80,6 +80,9 @@ class CredentialsTest {
         .isEqualTo(authorityKeyIn(own.certificate("a")));
     Files.writeString(own.authority(), foreign);
     assertThatThrownBy(() -> CertificateAuthority.load(own)).hasMessageContaining("belongs to no");
+
+    Files.delete(own.key("ca"));
+    assertThatThrownBy(() -> CertificateAuthority.load(own)).hasMessageContaining("Put it back");
   }
 
   private static byte[] authorityKeyIn(Path certificate) throws Exception {
