@@ -88,6 +88,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [starting-nodes.md](starting-nodes.md) | How are hundreds of nodes started and stopped on one machine? |
 | [four-hundred-on-one-machine.md](four-hundred-on-one-machine.md) | How do 400 nodes fit on 32 cores and one disk? |
 | [real-machines.md](real-machines.md) | What broke on separate machines that had not on one? |
+| [manual.md](manual.md) | How were the documents made fit for a stranger, and what was left long? |
 | [model-searches.md](model-searches.md) | What has SPIN searched, and which rules has it shown to be needed? |
 | [runs-on-separate-machines.md](runs-on-separate-machines.md) | What did the runs on 24 to 400 machines measure? |
 | [fleet-with-hubs.md](fleet-with-hubs.md) | What do hubs and columns take on 400 machines, and what gives out first? |
