@@ -5,3 +5,5 @@ So no node would be whole for as long as `keep`, and windows that needed the lan
 
 A node now gives up a gap at a series' start if no node offers any of it, and the store's manifest says that `keep` has passed it.
 The simulator's `keep` is seconds, which hid this until seed 831 of `simulate --cold --disasters`. `ColdSyncTest` covers it.
+
+That missed a store whose first kept position is a hole: the gap then reaches beyond the removal, and none of it was given up. The removed part now is.

@@ -57,10 +57,10 @@ record ColdReview(
     Optional<Span> removed =
         coverage
             .gapAt(coverage.removed().position())
-            .filter(gap -> gap.end().position() <= manifest.removed().position())
             .filter(gap -> Ranges.of(gap.range()).without(unoffered).isEmpty());
     if (removed.isPresent()) {
-      catalog.removeBefore(removed.get().end());
+      // The gap goes further if the store begins with a hole.
+      catalog.removeBefore(removed.get().end().orEarlier(manifest.removed()));
     }
   }
 

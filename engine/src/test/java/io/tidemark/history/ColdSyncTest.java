@@ -198,19 +198,41 @@ class ColdSyncTest {
     leaveOldEntries();
     holders().forEach(node -> node.history.removeBefore(SeriesKind.LANE, 170 * SECOND));
     cluster.runSeconds(30);
+
+    beginWithNewDisks();
+
+    for (TestNode node : holders()) {
+      assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.NONE);
+      assertReadable(node.lane(), 160, 200);
+    }
+  }
+
+  @Test
+  void soTheyDoIfTheStoreGoesOnWithAHole() throws IOException {
+    appendEverywhere(100);
+    for (TestNode node : holders()) {
+      node.lane().skipTo(boundary(140));
+    }
+    leaveOldEntries();
+    holders().forEach(node -> node.history.removeBefore(SeriesKind.LANE, 110 * SECOND));
+    cluster.runSeconds(30);
+    assertThat(stored(LANE).coverage().removed()).isEqualTo(boundary(100));
+
+    beginWithNewDisks();
+
+    assertThat(holders())
+        .map(node -> node.lane().coverage().gaps())
+        .containsOnly(Ranges.of(100, 140));
+  }
+
+  private void beginWithNewDisks() throws IOException {
     for (int node : cluster.proper) {
       cluster.world.machine(node).kill();
       cluster.world.machine(node).disk().wipe();
       cluster.world.machine(node).start();
       cluster.node(node).lane().skipTo(boundary(200));
     }
-
     cluster.runSeconds(10);
-
-    for (TestNode node : holders()) {
-      assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.NONE);
-      assertReadable(node.lane(), 160, 200);
-    }
   }
 
   @Test
