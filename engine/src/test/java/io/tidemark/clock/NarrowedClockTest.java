@@ -100,6 +100,26 @@ class NarrowedClockTest {
   }
 
   @Test
+  void aSilentWitnessCountsAsWrongOnlyAfterTooManyWereAndUntilNoneIs() {
+    build(24, "1");
+    lie(6, 90 * MILLI);
+    boot();
+    world.machine(18).kill();
+    world.runFor(7 * SECOND);
+    assertHoldsTheTruth(0);
+
+    lie(12, 90 * MILLI);
+    world.runFor(2 * SECOND);
+    world.machine(12).setClock(0, WIDE, 0);
+    world.runFor(7 * SECOND);
+    assertThat(clocks[0].trusted().earliest()).isGreaterThan(world.nowMicros());
+
+    makeExact(6);
+    world.runFor(2 * SECOND);
+    assertHoldsTheTruth(0);
+  }
+
+  @Test
   void asManyLiarsAsAreAllowedForHarmNobodyHoweverTheyLie() {
     for (int faults = 1; faults <= 3; faults++) {
       for (long error : new long[] {-90 * MILLI, -3 * MILLI, 3 * MILLI, 90 * MILLI}) {
