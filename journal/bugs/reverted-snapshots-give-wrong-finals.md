@@ -12,5 +12,14 @@ It was also seen on three real nodes whose folders were copied and adopted, and 
 **Fix.** Only something that was not reverted can tell the two cases apart. By default that is [a note outside the folder](../copied-folders.md#a-note-outside-the-folder), and `adopt` marks an original that it can see.
 If the note goes back too, or is not later than the snapshot, only `mark_dir` helps. [The guarantees](../../docs/reference/guarantees.md#what-remains-impossible) say so.
 
+We looked again for a default that would catch the rest:
+
+| Witness | Verdict |
+|---|---|
+| Other members | Used. A restarted quorum now [hears most of them first](given-up-folders-save-events.md). In the failing cases none that answers knows, and waiting for the last breaks Progress |
+| The time since the last write, or a new boot id | The same after a power cut |
+| The hypervisor's generation id, or the volume's serial number | Not built or tried. Neither need change when a volume is reverted in place, and a false alarm on most machines stops the cluster. They might catch a restore to new volumes |
+| The cold store | It is unset by default, and minutes behind |
+
 **Tests.** `CopiedFoldersTest.adoptedNodesThatStartOnTheirOriginalsGiveNoFinalZeros`, `FolderGuardTest`, and `BackupsTest` on real processes.
 These revert whole machines, and are expected to fail: the two `BARE_SNAPSHOT` cases in `CopiedFoldersTest`, and `JournalDamageTest.norToSuchASnapshotWithoutMarkDir`.

@@ -1,5 +1,7 @@
 package io.tidemark.loss;
 
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.fenced.LaneEnding;
@@ -48,6 +50,9 @@ final class Attempt {
   private final Set<Integer> asked = new HashSet<>();
   private Step step = Step.FREEZING;
 
+  /** With all changes that were reported. A record that is adopted may have lost some of them. */
+  private Layout reported;
+
   Attempt(
       NodeParts node,
       LossRecords records,
@@ -59,6 +64,7 @@ final class Attempt {
     this.ballot = ballot;
     this.inForce = inForce;
     host = node.host();
+    reported = host.layout();
     this.calls = calls.group(this::end);
     coldReads = new ColdReads(host);
   }
@@ -94,7 +100,11 @@ final class Attempt {
   /** The nodes without whose answers it can't go on. */
   IntStream awaited() {
     return step == Step.FREEZING
-        ? ballot.word().participants(host.layout()).filter(member -> !reports.containsKey(member))
+        ? ballot
+            .word()
+            .participants(host.layout())
+            .filter(recordsLayout()::isMember)
+            .filter(member -> !reports.containsKey(member))
         : calls.awaited().filter(reports::containsKey);
   }
 
@@ -108,7 +118,8 @@ final class Attempt {
     if (step != Step.FREEZING) {
       return;
     }
-    if (!host.layout().fits(report.changes().accepted())) {
+    List<Proposal> changes = report.changes().accepted();
+    if (!host.layout().fits(changes) || !reported.fits(changes)) {
       LOG.error(
           "No loss can be recorded while {} has another list of members.",
           host.layout().cluster().name(member));
@@ -116,24 +127,41 @@ final class Attempt {
       return;
     }
     reports.put(member, report);
-    // The change may bring members that have not been asked.
-    node.changes().learn(report.changes().accepted(), Micros.BEGINNING);
+    reported = reported.upTo(changes);
     start();
     planOnceAllAreFrozen();
+  }
+
+  /** A record that any node has saved may be in force on one that is lost now. */
+  private Optional<LossRecord> savedRecord() {
+    return reports.values().stream()
+        .flatMap(report -> report.vote().stream())
+        .max(Comparator.comparing(Ballot.Vote::ballot, Ballot.ORDER))
+        .map(Ballot.Vote::record);
+  }
+
+  /** The layout that the record will have, going by the reports so far. */
+  private Layout recordsLayout() {
+    List<Proposal> changes =
+        savedRecord().map(saved -> saved.changes().accepted()).orElse(reported.history());
+    return host.layout().fits(changes) ? host.layout().upTo(changes) : host.layout();
   }
 
   private void planOnceAllAreFrozen() {
     if (step != Step.FREEZING || awaited().findAny().isPresent()) {
       return;
     }
-    // A record that any node has saved may be in force on one that is lost now.
-    Optional<Ballot.Vote> saved =
-        reports.values().stream()
-            .flatMap(report -> report.vote().stream())
-            .max(Comparator.comparing(Ballot.Vote::ballot, Ballot.ORDER));
+    // The changes may bring members that have not been asked.
+    node.changes().learn(recordsLayout().history(), Micros.BEGINNING);
+    reports.keySet().removeIf(member -> !host.layout().isMember(member));
+    start();
+    if (awaited().findAny().isPresent()) {
+      return;
+    }
+    Optional<LossRecord> saved = savedRecord();
     long passedMicros = node.clock().passedMicros();
     if (saved.isPresent()) {
-      save(saved.get().record());
+      save(saved.get());
     } else if (passedMicros == Micros.BEGINNING
         || 2 * reports.size() <= host.layout().holdersPerLane()) {
       host.loop().schedule(Timing.RETRY_MICROS, this::planOnceAllAreFrozen);
@@ -173,14 +201,22 @@ final class Attempt {
       gather(new LossPlan(host.layout(), records, ballot, reports, cold, passedMicros));
     } else {
       step = Step.FREEZING;
-      reports.keySet().removeIf(member -> !host.layout().isMember(member));
       start();
       planOnceAllAreFrozen();
     }
   }
 
+  /** Each node must first know every lane and member that the plan names. */
   private void gather(LossPlan plan) {
     step = Step.GATHERING;
+    List<Proposal> changes = host.layout().history();
+    askAll(
+        Calls.Kind.LEARN,
+        out -> out.list(changes, (to, one) -> one.writeTo(to)),
+        () -> gatherEndings(plan));
+  }
+
+  private void gatherEndings(LossPlan plan) {
     List<LaneEnding> gathered = new ArrayList<>();
     Runnable saveIfComplete =
         () -> {
@@ -209,18 +245,29 @@ final class Attempt {
 
   private void save(LossRecord record) {
     step = Step.SAVING;
-    Set<Integer> saved = new HashSet<>();
+    // Not this node's own changes: it may have come back since the record was made.
+    var notice = new RecordsNotice(records.with(record), record.changes().accepted());
+    askAll(
+        Calls.Kind.SAVE,
+        record::writeTo,
+        () -> {
+          end();
+          inForce.accept(notice);
+        });
+  }
+
+  private void askAll(Calls.Kind kind, Consumer<WireWriter> body, Runnable done) {
+    Set<Integer> answered = new HashSet<>();
     for (int member : reports.keySet()) {
       calls.ask(
           member,
-          Calls.Kind.SAVE,
-          out -> record.writeTo(token(out, member)),
+          kind,
+          out -> body.accept(token(out, member)),
           nothing -> member,
-          saver -> {
-            saved.add(saver);
-            if (saved.equals(reports.keySet())) {
-              end();
-              inForce.accept(new RecordsNotice(records.with(record), host.layout().history()));
+          one -> {
+            answered.add(one);
+            if (answered.equals(reports.keySet())) {
+              done.run();
             }
           });
     }

@@ -34,7 +34,9 @@ final class Calls {
     READ_LOG,
     SAVE,
     ANSWER,
-    REFUSAL;
+    REFUSAL,
+    /** Brings a frozen node the changes with which a new record is being made. */
+    LEARN;
 
     WireWriter message(long id) {
       return MessageTopic.LOSS.message().varint(ordinal()).int64(id);

@@ -67,15 +67,23 @@ public final class EpochGate implements Network {
 
   /** Whether the node may take a message whose sender is in that epoch. */
   public boolean admits(int from, MessageTopic topic, int theirEpoch) {
-    if (theirEpoch == epoch) {
-      return !store.isFrozen() || OPEN_WHILE_FROZEN.contains(topic);
+    if (theirEpoch != epoch) {
+      tell(from, new RecordsNotice(store.records(), host.layout().history()));
+      return topic == MessageTopic.LOSS_RECORDS;
     }
+    if (store.missed().isPresent() && topic != MessageTopic.LOSS_RECORDS) {
+      // The sender has missed them too, and may reach no node that has installed them.
+      tell(from, store.missed().get());
+    }
+    return !store.isFrozen() || OPEN_WHILE_FROZEN.contains(topic);
+  }
+
+  private void tell(int node, RecordsNotice notice) {
     long nowMicros = host.loop().nowMicros();
-    if (from < host.layout().cluster().size()
-        && nowMicros - toldAtMicros.getOrDefault(from, Micros.BEGINNING) >= Timing.RETRY_MICROS) {
-      toldAtMicros.put(from, nowMicros);
-      send(from, new RecordsNotice(store.records(), host.layout().history()).toMessage());
+    if (node < host.layout().cluster().size()
+        && nowMicros - toldAtMicros.getOrDefault(node, Micros.BEGINNING) >= Timing.RETRY_MICROS) {
+      toldAtMicros.put(node, nowMicros);
+      send(node, notice.toMessage());
     }
-    return topic == MessageTopic.LOSS_RECORDS;
   }
 }

@@ -25,6 +25,9 @@ public final class LossAgreement {
   private static final String LOST_CHANGE =
       "Its data folder has a change to the members or an SQL statement that the cluster has gone on without, after an accepted loss. So the others ignore it. Stop it, move the folder away, and start it empty.";
 
+  private static final String REPLACED =
+      "An operator has accepted the loss of this node's disk while it ran, so this process is no longer listened to.";
+
   private final NodeParts node;
   private final Host host;
   private final LossStore store;
@@ -36,7 +39,7 @@ public final class LossAgreement {
 
   private Optional<Attempt> attempt = Optional.empty();
   private int highestRound;
-  private boolean hasLostChange;
+  private boolean isExiting;
 
   public LossAgreement(NodeParts node, LossStore store) {
     this.node = node;
@@ -51,6 +54,7 @@ public final class LossAgreement {
         node.progress().columnStored(column, record.storedBeforeMicros());
       }
     }
+    store.missed().ifPresent(notice -> host.loop().execute(() -> take(notice)));
   }
 
   public LossRecords records() {
@@ -73,16 +77,11 @@ public final class LossAgreement {
   }
 
   /**
-   * Once this node has reported, only the participants' changes to the members are sure to be in
-   * the record. {@code peer} is negative if it is not known here.
+   * A frozen node takes changes only from its coordinator's request. A peer may have one that is
+   * lost according to a record which some participant has saved already.
    */
-  public boolean takesChangesFrom(int peer) {
-    return !store.isInstalling()
-        && store
-            .frozen()
-            .map(
-                own -> own.ballot().word().participants(host.layout()).anyMatch(one -> one == peer))
-            .orElse(true);
+  public boolean takesChangesFromPeers() {
+    return !store.isInstalling() && store.frozen().isEmpty();
   }
 
   /** For a survey. */
@@ -90,7 +89,7 @@ public final class LossAgreement {
     List<StoredLane> lanes =
         IntStream.of(node.journal().lanes())
             .filter(lane -> lane < host.layout().cluster().size())
-            .mapToObj(node.lanes()::stored)
+            .mapToObj(participant::copyOf)
             .toList();
     boolean archivesMatter = !records().lostEntries().isEmpty();
     return new Holdings(
@@ -109,15 +108,17 @@ public final class LossAgreement {
         .ifPresent(first -> host.network().send(first, word.writeTo(Calls.Kind.LEAD.message(0))));
   }
 
-  /** Present if the folder is to be emptied. Others like it could make a lane's quorum with it. */
-  public Optional<String> lostChange() {
-    return hasLostChange ? Optional.of(LOST_CHANGE) : Optional.empty();
+  /** Present if the node knows that the cluster has gone on without its folder. */
+  public Optional<String> givenUp() {
+    return store
+        .missed()
+        .map(notice -> notice.includes(host.layout().history()) ? REPLACED : LOST_CHANGE);
   }
 
   /** Why the node stands still, in words for an operator. */
   public Optional<String> blocker() {
-    if (!store.isFrozen()) {
-      return lostChange();
+    if (!store.isFrozen() || store.missed().isPresent()) {
+      return givenUp();
     }
     List<String> awaited =
         attempt.stream()
@@ -138,8 +139,8 @@ public final class LossAgreement {
 
   /** Names the running nodes that this one ignores for their records, in words for an operator. */
   public Optional<String> conflict() {
-    if (hasLostChange) {
-      return Optional.of(LOST_CHANGE);
+    if (store.missed().isPresent()) {
+      return givenUp();
     }
     long sinceMicros = host.loop().nowMicros() - Timing.GIVE_UP_MICROS;
     List<Integer> others =
@@ -181,7 +182,8 @@ public final class LossAgreement {
                   .word());
         }
       }
-      case FREEZE, GATHER, READ_OWNER, READ_LOG, SAVE -> participant.onRequest(from, kind, id, in);
+      case FREEZE, LEARN, GATHER, READ_OWNER, READ_LOG, SAVE ->
+          participant.onRequest(from, kind, id, in);
       case ANSWER -> calls.onAnswer(id, in);
       case REFUSAL -> {
         highestRound = Math.max(highestRound, Ballot.readRound(in));
@@ -221,30 +223,46 @@ public final class LossAgreement {
   /** Takes a message of {@link MessageTopic#LOSS_RECORDS}, from any epoch. */
   public void receiveRecords(int from, WireReader in) {
     RecordsNotice notice = RecordsNotice.read(in);
-    LossRecords theirs = notice.records();
-    if (!records().fits(theirs) && conflictAtMicros.put(from, host.loop().nowMicros()) == null) {
+    if (!records().fits(notice.records())
+        && conflictAtMicros.put(from, host.loop().nowMicros()) == null) {
       LOG.error("{}", describeConflictWith(List.of(from)));
     }
-    LossRecords merged = records().merge(theirs);
-    if (merged.equals(records()) || store.isInstalling()) {
+    take(notice);
+  }
+
+  private void take(RecordsNotice notice) {
+    LossRecords merged = records().merge(notice.records());
+    if (merged.equals(records()) || store.isInstalling() || isExiting) {
+      return;
+    }
+    boolean isLater = merged.agreed().size() > records().agreed().size();
+    // A layout can't shrink. The sender may only lag, so each notice is judged afresh.
+    boolean hasLostChange = isLater && !notice.includes(host.layout().history());
+    if (hasLostChange && store.missed().isPresent()) {
       return;
     }
     attempt.ifPresent(Attempt::end);
-    boolean hasMissedOne = merged.agreed().size() > records().agreed().size() && !store.isFrozen();
-    if (hasMissedOne && Objects.requireNonNull(node.lanes().get(host.self())).caughtUp()) {
+    if (isLater
+        && !store.isFrozen()
+        && Objects.requireNonNull(node.lanes().get(host.self())).caughtUp()) {
       // A restart would make it its node's newest process, and stop the one that has replaced it.
-      String reason =
-          "An operator has accepted the loss of this node's disk while it ran, so this process is no longer listened to.";
-      host.halt(reason, new ReplacedException(reason));
-    } else if (merged.agreed().size() > records().agreed().size()
-        && !notice.includes(host.layout().history())) {
-      // A layout can't shrink. The sender may only lag, so the next notice is judged afresh.
-      if (!hasLostChange) {
-        LOG.error("{}", LOST_CHANGE);
-      }
-      hasLostChange = true;
+      isExiting = true;
+      store.noteMissed(notice);
+      exitOnceSaved(host.loop().nowMicros() + Timing.SILENCE_MICROS);
+    } else if (hasLostChange) {
+      LOG.error("{}", LOST_CHANGE);
+      store.noteMissed(notice);
     } else {
       store.adopt(merged, lane -> node.lanes().stored(lane).generation());
+    }
+  }
+
+  /** The disk may have been given up because it takes no writes. */
+  private void exitOnceSaved(long deadlineMicros) {
+    if (store.isSaved() || host.loop().nowMicros() >= deadlineMicros) {
+      host.halt(REPLACED, new ReplacedException(REPLACED));
+    } else {
+      host.loop().schedule(Timing.TICK_MICROS, () -> exitOnceSaved(deadlineMicros));
     }
   }
 }

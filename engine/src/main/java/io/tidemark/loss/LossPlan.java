@@ -100,7 +100,10 @@ final class LossPlan {
     ownedEverywhere = owned.inAll(layout.partitions());
     standingAlone = remains.standingAlone();
     changes =
-        reports.values().stream().map(Report::changes).reduce(cold.changes(), KnownChanges::with);
+        reports.values().stream()
+            .map(Report::changes)
+            .reduce(cold.changes(), KnownChanges::with)
+            .with(new KnownChanges(layout.history(), Micros.BEGINNING, List.of()));
 
     Settings settings = layout.settings();
     storedBeforeMicros =

@@ -22,12 +22,18 @@ import java.util.TreeMap;
  *    |                                      (the engine restarts)     ^
  *    '------------------ it hears of a record that it has missed -----'
  * </pre>
+ *
+ * @param missed later records that are in force, and that the node has heard of but not installed
  */
-record LossState(LossRecords records, Stage stage) {
+record LossState(LossRecords records, Stage stage, Optional<RecordsNotice> missed) {
   static final String FOLDER = "losses";
 
   static final StateFile<LossState> FILE =
       new StateFile<>(FOLDER + "/records", Format.LOSSES_FILE, LossState::read, LossState::writeTo);
+
+  LossState with(Stage next) {
+    return new LossState(records, next, missed);
+  }
 
   sealed interface Stage {}
 
@@ -58,7 +64,9 @@ record LossState(LossRecords records, Stage stage) {
     return saved.isPresent()
         ? saved.get()
         : new LossState(
-            new LossRecords(InheritedLosses.savedOn(disk, settings), List.of()), new Running());
+            new LossRecords(InheritedLosses.savedOn(disk, settings), List.of()),
+            new Running(),
+            Optional.empty());
   }
 
   static String stagedPath(long recordId, int lane) {
@@ -79,7 +87,8 @@ record LossState(LossRecords records, Stage stage) {
             yield new Installing(kept, Micros.read(in), in.bool());
           }
         };
-    return new LossState(records, stage);
+    return new LossState(
+        records, stage, in.bool() ? Optional.of(RecordsNotice.read(in)) : Optional.empty());
   }
 
   private void writeTo(WireWriter out) {
@@ -96,5 +105,7 @@ record LossState(LossRecords records, Stage stage) {
     } else {
       out.varint(0);
     }
+    out.bool(missed.isPresent());
+    missed.ifPresent(notice -> notice.writeTo(out));
   }
 }

@@ -77,8 +77,9 @@ public final class LossStore {
 
   /** Whether the node's lanes and feeds must stand still. */
   public boolean isFrozen() {
-    return !(state.stage() instanceof LossState.Running
-        && saved.stage() instanceof LossState.Running);
+    return state.missed().isPresent()
+        || !(state.stage() instanceof LossState.Running
+            && saved.stage() instanceof LossState.Running);
   }
 
   /** What this start must do to the lanes' logs while it opens the journal. */
@@ -131,7 +132,7 @@ public final class LossStore {
           "This disk had entries or windows that the cluster has gone on without. They are kept in {} until you delete it, and 'tidemark audit --given-up FILE' exports their events.",
           givenUpFolder());
     }
-    journal.sync(() -> change(new LossState(records, new LossState.Running())));
+    journal.sync(() -> change(state.with(new LossState.Running())));
   }
 
   /**
@@ -143,7 +144,7 @@ public final class LossStore {
         state.stage() instanceof LossState.Installing was
             ? new LossState.Installing(was.keptByLane(), was.archivesUntilMicros(), false)
             : new LossState.Running();
-    state = new LossState(records, stage);
+    state = state.with(stage);
     LossState.FILE.write(host.disk(), state);
     saved = state;
   }
@@ -168,6 +169,15 @@ public final class LossStore {
         : Optional.empty();
   }
 
+  /** As {@link LossState#missed}. The node stands still until it installs a record. */
+  Optional<RecordsNotice> missed() {
+    return state.missed();
+  }
+
+  void noteMissed(RecordsNotice notice) {
+    change(new LossState(records, state.stage(), Optional.of(notice)));
+  }
+
   /** Whether a restart would find every change so far. */
   boolean isSaved() {
     return saver.isSaved();
@@ -180,13 +190,13 @@ public final class LossStore {
     }
     Optional<Ballot.Vote> vote = frozen().flatMap(LossState.Frozen::vote);
     long disk = frozen().map(LossState.Frozen::disk).orElseGet(host.random()::nextLong);
-    change(new LossState(records, new LossState.Frozen(disk, ballot, vote)));
+    change(state.with(new LossState.Frozen(disk, ballot, vote)));
   }
 
   void vote(LossRecord record) {
     LossState.Frozen was = frozen().orElseThrow();
     var vote = Optional.of(new Ballot.Vote(was.ballot(), record));
-    change(new LossState(records, new LossState.Frozen(was.disk(), was.ballot(), vote)));
+    change(state.with(new LossState.Frozen(was.disk(), was.ballot(), vote)));
   }
 
   /**
@@ -216,7 +226,7 @@ public final class LossStore {
     var installing =
         new LossState.Installing(
             keptByLane, tookPart ? Micros.NEVER : archivesUntilMicros, tookPart);
-    change(new LossState(newer, installing));
+    change(new LossState(newer, installing, Optional.empty()));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tidemark.loss;
 
 import io.tidemark.batch.SavedBatch;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.history.Boundary;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
@@ -89,6 +90,9 @@ final class Participant {
     Optional<Promise> promise = current.filter(one -> one.token == token && !one.broken);
     if (promise.isEmpty()) {
       refuse(caller);
+    } else if (kind == Calls.Kind.LEARN) {
+      node.changes().learn(in.list(Proposal::read), Micros.BEGINNING);
+      answer(caller, out -> {});
     } else if (kind == Calls.Kind.GATHER) {
       gather(caller, promise.get(), in);
     } else if (kind == Calls.Kind.READ_OWNER) {
@@ -120,9 +124,15 @@ final class Participant {
   /** With what this node knows of the lanes that it does not hold. */
   Holdings holdings() {
     List<StoredLane> lanes =
-        IntStream.range(0, host.layout().cluster().size()).mapToObj(node.lanes()::stored).toList();
+        IntStream.range(0, host.layout().cluster().size()).mapToObj(this::copyOf).toList();
     return new Holdings(
         store.frozen().isPresent(), lanes, PartitionTimes.archivedIn(node.history()));
+  }
+
+  /** A folder that the cluster has gone on without lacks what its node has acknowledged since. */
+  StoredLane copyOf(int lane) {
+    StoredLane copy = node.lanes().stored(lane);
+    return store.missed().isPresent() ? copy.asBackup() : copy;
   }
 
   private void report(Caller caller, Promise promise) {

@@ -17,9 +17,11 @@ public record RecordsNotice(LossRecords records, List<Proposal> changes) {
   }
 
   public WireWriter toMessage() {
-    return records
-        .writeTo(MessageTopic.LOSS_RECORDS.message())
-        .list(changes, (to, one) -> one.writeTo(to));
+    return writeTo(MessageTopic.LOSS_RECORDS.message());
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    return records.writeTo(out).list(changes, (to, one) -> one.writeTo(to));
   }
 
   /** Whether the cluster still has all those changes. A loss may have taken the last ones. */

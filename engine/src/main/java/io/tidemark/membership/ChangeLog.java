@@ -2,7 +2,6 @@ package io.tidemark.membership;
 
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
@@ -104,7 +103,7 @@ public final class ChangeLog {
     onAdoption = listener;
   }
 
-  /** A frozen node accepts no statement, since the coming record may make it void. */
+  /** A frozen node accepts no change, since the coming record may lack it or make it void. */
   public void heedLosses(LostStatements recorded, BooleanSupplier frozen) {
     lost = recorded;
     isFrozen = frozen;
@@ -152,7 +151,7 @@ public final class ChangeLog {
       return;
     }
     while (!undecided.isEmpty() && undecided.first().timeMicros() < untilMicros) {
-      if (isFrozen.getAsBoolean() && undecided.first().change() instanceof MemberChange.Define) {
+      if (isFrozen.getAsBoolean()) {
         return;
       }
       Proposal next = undecided.pollFirst();

@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
@@ -11,7 +12,8 @@ import java.util.stream.IntStream;
 /**
  * Asks every member which committed entries of a lane it knows of. Any one of them may be the only
  * one that knows, but finals must go on without a dead node. So each is waited for until it counts
- * as away.
+ * as away. But most must answer, or the few that do may all be folders that the cluster has gone on
+ * without.
  */
 final class EvidencePoll {
   /** So many members are asked in each round trip, since each costs a connection. */
@@ -69,12 +71,35 @@ final class EvidencePoll {
     }
   }
 
-  /** The members that it still waits for. One that is joining may never have been started. */
+  /** The members that it still waits for. */
   IntStream awaited() {
     return unheard()
         .filter(node -> ageMicros() < LEAST_WAIT_MICROS || shared.available().isAvailable(node))
-        .filter(node -> host.layout().state(node) != MemberState.JOINING)
-        .filter(node -> !shared.stillGone().test(node) && !holders.isGone(node));
+        .filter(this::counts);
+  }
+
+  /**
+   * Most members have answered, or all but as many regions as the cluster must survive. Half will
+   * do if the lane had replaced a silent one, since they were failing before this start.
+   */
+  boolean hasHeardMost() {
+    Layout layout = host.layout();
+    int[] silent = unheard().filter(this::counts).toArray();
+    long heard = IntStream.of(layout.members()).filter(this::counts).count() - silent.length;
+    boolean hasReplacedOne =
+        IntStream.of(layout.holders(holders.lane))
+            .anyMatch(node -> !answered.get(node) && !holders.configuration().hasVoter(node));
+    return heard > silent.length
+        || (heard == silent.length && hasReplacedOne)
+        || IntStream.of(silent).map(layout.cluster()::region).distinct().count()
+            <= layout.placement().survive().regions();
+  }
+
+  /** One that is joining may never have been started. */
+  private boolean counts(int node) {
+    return host.layout().state(node) != MemberState.JOINING
+        && !shared.stillGone().test(node)
+        && !holders.isGone(node);
   }
 
   private IntStream unheard() {

@@ -135,10 +135,12 @@ final class RollbackCheck {
 
   /**
    * For a node that has been elected. If the lane may have gone back, only other nodes can tell. So
-   * those that run get a moment to answer before anything is committed.
+   * nothing is committed before most have answered, and the others have had a moment.
    */
   boolean awaitsEvidence() {
-    return mayHaveGoneBack() && !hasHeardAll() && poll.orElseThrow().ageMicros() < PATIENCE_MICROS;
+    return mayHaveGoneBack()
+        && ((!hasHeardAll() && poll.orElseThrow().ageMicros() < PATIENCE_MICROS)
+            || !poll.orElseThrow().hasHeardMost());
   }
 
   /** For a node that begins to lead: the doubt that it inherits, or else its own. */
@@ -175,6 +177,12 @@ final class RollbackCheck {
 
   /** Whom the frontier waits for, in words for an operator. */
   Optional<String> blocker() {
+    if (poll.filter(open -> !lane.leads() && mayHaveGoneBack() && !open.hasHeardMost())
+        .isPresent()) {
+      return Optional.of(
+          "Most holders of %s's lane have restarted, so it saves nothing until most members have answered. Start the silent ones, or declare them gone."
+              .formatted(lane.name()));
+    }
     return poll.filter(open -> lane.leads() && lane.holders.configuration().doubt().exists())
         .flatMap(open -> open.awaited().boxed().findFirst())
         .map(

@@ -88,6 +88,22 @@ public record StoredLane(
     return out.list(missing, (to, entries) -> entries.writeTo(to));
   }
 
+  /** The same entries, in a folder that is known to be old. */
+  public StoredLane asBackup() {
+    return new StoredLane(
+        lane,
+        membership,
+        true,
+        true,
+        term,
+        removed,
+        committed,
+        frontierMicros,
+        last,
+        setAside,
+        missing);
+  }
+
   /** How many accepted losses have ended the lane, as far as this node knows. */
   public int generation() {
     return membership.configuration().generation();

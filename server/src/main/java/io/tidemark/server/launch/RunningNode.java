@@ -258,7 +258,7 @@ final class RunningNode implements NodeContext {
     engine = null;
     network.deliverTo((from, message) -> {});
     network.reportLostConnectionsTo(peer -> {});
-    network.showLayoutsTo(setup.layout()::adopt, peer -> true);
+    network.showLayoutsTo(setup.layout()::adopt, () -> true);
     network.tellDuplicates(peer -> List.of());
   }
 
@@ -349,7 +349,7 @@ final class RunningNode implements NodeContext {
       network.reportLostConnectionsTo(node::connectionLost);
       network.greetAs(node::identity, node::lossCount);
       network.reportGreetingsTo(node::greetedBy);
-      network.showLayoutsTo(node::learn, node::takesChangesFrom);
+      network.showLayoutsTo(node::learn, node::takesChangesFromPeers);
       network.tellDuplicates(node::incarnationNotices);
       engine = node;
       FolderPlaces.add(entry.data());

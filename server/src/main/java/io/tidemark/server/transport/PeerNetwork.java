@@ -26,13 +26,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +59,7 @@ public final class PeerNetwork implements Network {
   private Receiver receiver = (from, message) -> {};
   private IntConsumer onConnectionLost = peer -> {};
   private Consumer<Layout> learner;
-  private Predicate<String> takesLayoutOf = peer -> true;
+  private BooleanSupplier takesLayouts = () -> true;
   private IntSupplier losses = () -> 0;
   private IntSupplier identity = () -> SavedIdentity.NONE;
   private ObjIntConsumer<String> onGreeting = (peer, theirs) -> {};
@@ -127,8 +127,8 @@ public final class PeerNetwork implements Network {
   }
 
   /** Who takes a newer layout that a peer shows. Until this is called, it is adopted directly. */
-  public void showLayoutsTo(Consumer<Layout> engine, Predicate<String> ofPeer) {
-    takesLayoutOf = ofPeer;
+  public void showLayoutsTo(Consumer<Layout> engine, BooleanSupplier onlyIf) {
+    takesLayouts = onlyIf;
     learner = engine;
   }
 
@@ -292,7 +292,7 @@ public final class PeerNetwork implements Network {
 
   /** A disk from before an accepted loss may have a change that was lost with it. */
   void learn(PeerHello sender, byte[] history) {
-    if (sender.losses() < losses() || !takesLayoutOf.test(sender.from())) {
+    if (sender.losses() < losses() || !takesLayouts.getAsBoolean()) {
       return;
     }
     Layout newer = PeerHello.withHistory(setup.layout().get(), history);

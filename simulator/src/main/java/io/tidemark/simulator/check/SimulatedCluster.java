@@ -459,7 +459,7 @@ public final class SimulatedCluster {
     int theirLosses = nodes.containsKey(caller) ? process(caller).lossCount() : 0;
     if ((theirs == node.identity() || node.identity() == SavedIdentity.NONE)
         && theirLosses >= node.lossCount()
-        && node.takesChangesFrom(world.layout().cluster().name(caller))) {
+        && node.takesChangesFromPeers()) {
       node.learn(world.machine(caller).host().layout());
     }
   }
