@@ -53,6 +53,15 @@ final class Generator {
     return m;
   }
 
+  static KafkaProducer<byte[], byte[]> connect(Options options) {
+    Map<String, Object> config = Map.of("bootstrap.servers", options.bootstrap(), "acks", "all",
+        "enable.idempotence", true, "linger.ms", options.number("linger-ms"), "batch.size", 1_000_000,
+        "max.request.size", 8 << 20, "retry.backoff.max.ms", 100, "send.buffer.bytes", -1);
+    var producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+    producer.partitionsFor("events");
+    return producer;
+  }
+
   /** One producer. It alone writes to partitions thread, thread + threads, ... */
   void run(int thread) {
     int threads = options.number("producers");
@@ -63,11 +72,7 @@ final class Generator {
     boolean repeats = options.flag("dedupe");
     Tally mine = new Tally();
     Callback untimed = (metadata, error) -> { if (error != null) errors.increment(); };
-    Map<String, Object> config = Map.of("bootstrap.servers", options.bootstrap(), "acks", "all",
-        "enable.idempotence", true, "linger.ms", options.number("linger-ms"), "batch.size", 1_000_000,
-        "max.request.size", 8 << 20, "retry.backoff.max.ms", 100, "send.buffer.bytes", -1);
-    try (var producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())) {
-      producer.partitionsFor("events");
+    try (var producer = connect(options)) {
       for (long tick = span.start(); tick < span.end(); tick++) {
         while (System.currentTimeMillis() < tick) LockSupport.parkNanos(200_000);
         Long now = tick;

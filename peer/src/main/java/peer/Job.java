@@ -2,6 +2,7 @@ package peer;
 
 import static org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO;
 
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,6 +48,7 @@ public final class Job {
     DataStream<byte[]> results = switch (options.text("job")) {
       case "window" -> Stock.totals(events);
       case "join" -> Stock.pairs(events, options.number("join-ms"));
+      case "views" -> SqlViews.rows(env, events, Files.readString(options.file("sql", "peer")));
       default -> events.keyBy(event -> Wire.merchant(event) % Windows.SHARDS)
           .process(new Windows(options.job("both"), options.number("join-ms"), options.flag("dedupe")));
     };
@@ -88,6 +90,7 @@ public final class Job {
     c.put("state.backend.type", "hashmap");
     c.put("taskmanager.memory.network.min", "256m");
     c.put("taskmanager.memory.network.max", "256m");
+    if (options.job("views")) c.put("taskmanager.memory.managed.size", "1g"); // the windows' buffers
     c.put("rest.bind-port", "" + (options.number("port") + 6));
     c.put("blob.server.port", "" + (options.number("port") + 7));
     for (String key : "rest.address rest.bind-address jobmanager.bind-host taskmanager.bind-host".split(" ")) {

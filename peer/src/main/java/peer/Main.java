@@ -23,14 +23,15 @@ public final class Main {
       System.exit(3);
     });
     Options options = new Options(args);
+    if (options.job("views")) ViewsTrial.buildTidemark();
     Cluster cluster = new Cluster(options, args);
     long start = (System.currentTimeMillis() / 1000 + 2) * 1000, from = start + 1000L * options.number("warmup");
     long to = from + 1000L * options.number("seconds");
     Span span = new Span(start, from, to, to + 1000);
-    Generator generator = new Generator(options, span);
+    Trial trial = options.job("views") ? new ViewsTrial(options, span, cluster.folder) : new TotalsTrial(options, span);
     Reader reader = new Reader(options, span);
-    List<Thread> readers = startThreads(options.number("producers"), reader::run);
-    List<Thread> producers = startThreads(options.number("producers"), generator::run);
+    List<Thread> readers = startThreads(options.number("producers"), thread -> reader.run(thread, trial.receiver()));
+    List<Thread> producers = startThreads(options.number("producers"), trial::send);
 
     sleepUntil(span.from());
     double[] before = cpuSeconds(cluster);
@@ -51,12 +52,6 @@ public final class Main {
     reader.stopped = true;
     for (Thread thread : readers) thread.join();
 
-    Tally sent = generator.tally, got = reader.tally;
-    boolean hasTotals = !options.job("join"), hasPairs = options.job("both") || options.job("join");
-    if (hasPairs) generator.tallyPairs();
-    boolean totalsMatch = sent.count == got.count && sent.cents == got.cents && sent.totalsChecksum == got.totalsChecksum;
-    boolean pairsMatch = sent.pairsChecksum == got.pairsChecksum;
-    boolean correct = (totalsMatch || !hasTotals) && pairsMatch;
     double millions = options.number("rate") / 1e6 * options.number("seconds");
 
     Map<String, Object> out = new LinkedHashMap<>();
@@ -64,14 +59,10 @@ public final class Main {
     out.put("ids", options.workload.ids().name().toLowerCase(java.util.Locale.ROOT));
     out.put("out_of_orderness_ms", options.workload.outOfOrdernessMs());
     out.put("cores", Runtime.getRuntime().availableProcessors());
-    out.put("correct", correct);
-    out.put("sustained", correct && reader.finalMs.getValueAtPercentile(99) < 2000 && reader.lagGrowthMs() < 250);
     out.put("final_p50_ms", reader.finalMs.getValueAtPercentile(50));
     out.put("final_p99_ms", reader.finalMs.getValueAtPercentile(99));
     out.put("lag_growth_ms", reader.lagGrowthMs());
     out.put("longest_gap_ms", reader.longestGapMs);
-    out.put("ack_p50_ms", generator.ackMs.getValueAtPercentile(50));
-    out.put("ack_p99_ms", generator.ackMs.getValueAtPercentile(99));
     double brokers = victim >= 0 ? Double.NaN : after[0] - before[0], flink = after[1] - before[1];
     out.put("cpu_s_per_million", rounded((brokers + flink) / millions));
     out.put("brokers_cpu_s_per_million", rounded(brokers / millions));
@@ -81,12 +72,9 @@ public final class Main {
     for (Process broker : cluster.brokers) brokersRss += Cluster.peakRssMb(broker);
     out.put("brokers_peak_rss_mb", brokersRss);
     out.put("flink_peak_rss_mb", Cluster.peakRssMb(cluster.flink));
-    out.put("sent", sent.count);
-    out.put("send_errors", generator.errors.sum());
-    out.put("missing", hasTotals ? sent.count - got.count : null);
-    out.put("late_dropped", options.job("totals") || options.job("both") ? cluster.lateEvents() : null);
-    out.put("totals_match", hasTotals ? totalsMatch : null);
-    out.put("sampled_pairs_match", hasPairs ? pairsMatch : null);
+    boolean correct = trial.check(cluster, out);
+    out.put("correct", correct);
+    out.put("sustained", correct && reader.finalMs.getValueAtPercentile(99) < 2000 && reader.lagGrowthMs() < 250);
     out.put("slowest_per_window_ms", Arrays.toString(reader.slowestPerWindow()).replace(" ", ""));
     System.out.println(json(out));
     System.exit(correct ? 0 : 1);

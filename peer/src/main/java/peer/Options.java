@@ -8,6 +8,7 @@ import java.util.Map;
 
 /** The command line. The help text is also the table of defaults. */
 final class Options {
+  static final Path CHECKOUT = Path.of(System.getenv("PEER_CHECKOUT"));
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   // Off by default, to run Kafka and Flink as they come. Their figures are in this module's
   // README.md, and they have no journal entry. --dedupe counts a repeated id once, and lowers the
@@ -23,7 +24,8 @@ final class Options {
       --warmup 12           seconds before it; the rate ramps up over the first 8 (use 40 with --dedupe)
       --merchants 0         0 means the workload's count, scaled with the rate
       --zipf -1             -1 means the workload's
-      --job both            totals | both | window (stock tumbling window) | join (stock intervalJoin)
+      --job both            totals | both | window (stock tumbling window) | join (stock intervalJoin) | views
+      --sql two-rules.sql   for views: the Flink SQL, as a file or a name in peer/
       --join-ms 10          pairs are at most this far apart (up to 499)
       --dedupe false        drop an id repeated within 30 s; the generator then repeats 0.1%% of ids
       --exactly-once false  transactional sink and read_committed consumer; else at-least-once
@@ -51,15 +53,14 @@ final class Options {
       require(values.containsKey(name) && (isFlag || i + 1 < args.length), "Options and their defaults:");
       values.put(name, isFlag ? "true" : args[++i]);
     }
-    Path given = Path.of(System.getenv("PEER_CALLER_DIR")).resolve(text("workload"));
-    Path file = Files.exists(given) ? given : Path.of(System.getenv("PEER_WORKLOADS")).resolve(text("workload"));
-    require(Files.isRegularFile(file), "There is no workload " + text("workload") + ".");
-    workload = new Workload(file.toString());
+    workload = new Workload(file("workload", "workloads"));
     require(workload.maxOffsetMs() < 500, "The workload's clocks.offset_ms is too large.");
     if (number("merchants") == 0) values.put("merchants", "" + workload.merchants(number("rate")));
     if (text("zipf").equals("-1")) values.put("zipf", "" + workload.zipf());
     if (number("checkpoint-ms") == 0) values.put("checkpoint-ms", flag("exactly-once") ? "200" : "10000");
-    require(List.of("totals", "both", "window", "join").contains(text("job")), "Unknown job.");
+    require(List.of("totals", "both", "window", "join", "views").contains(text("job")), "Unknown job.");
+    if (job("views")) values.put("producers", "" + ViewsTrial.REGIONS);
+    require(!job("views") || workload.hasCardsAndViews(), "--job views needs a workload like two-rules.json.");
     require(!flag("dedupe") || job("totals") || job("both"), "--dedupe needs --job totals or both.");
     require(number("merchants") <= 1 << 24 && number("join-ms") < 500, "--merchants or --join-ms is too large.");
     require(number("producers") <= number("parallelism"), "--producers exceeds --parallelism.");
@@ -70,6 +71,14 @@ final class Options {
     if (condition) return;
     System.err.print(message + "\n" + HELP);
     System.exit(2);
+  }
+
+  /** The file that an option names: from where the command was given, or else in that folder of the checkout. */
+  Path file(String name, String folder) {
+    Path given = Path.of(System.getenv("PEER_CALLER_DIR")).resolve(text(name));
+    Path file = Files.exists(given) ? given : CHECKOUT.resolve(folder).resolve(text(name));
+    require(Files.isRegularFile(file), "There is no file " + text(name) + ".");
+    return file;
   }
 
   String text(String name) { return values.get(name); }

@@ -2,25 +2,32 @@ package peer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Random;
 
 /** The parts of one of Tidemark's workload files that the peer follows. Times are in ms. */
 final class Workload {
+  final Path path;
   private final JsonNode file;
 
-  Workload(String path) {
+  Workload(Path path) {
+    this.path = path;
     try {
-      file = new ObjectMapper().readTree(new File(path));
+      file = new ObjectMapper().readTree(path.toFile());
     } catch (IOException e) {
       throw new UncheckedIOException("Can't read the workload " + path + ".", e);
     }
   }
 
   Wire.Ids ids() { return Wire.Ids.valueOf(file.path("ids").asText("hex").toUpperCase(Locale.ROOT)); }
+
+  boolean hasCardsAndViews() { return file.has("cards") && file.has("sql"); }
+
+  /** Tidemark's statements. */
+  Path sql() { return path.resolveSibling(file.required("sql").asText()); }
 
   double zipf() { return file.requiredAt("/merchants/zipf").asDouble(); }
 

@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
     name = "tidemark bench",
     description =
         "Starts a cluster, runs a workload, checks every answer, and prints one JSON line last.",
-    subcommands = {MergeCommand.class, ClusterFileCommand.class},
+    subcommands = {MergeCommand.class, ClusterFileCommand.class, EventsCommand.class},
     footer = {
       "%nExamples:",
       "  tidemark bench workloads/steady.json --nodes 12 --rate 200000",
