@@ -1,11 +1,20 @@
 package io.tidemark.input;
 
 import io.tidemark.event.Event;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads amounts and integer fields exactly. It never rounds, and never guesses a scale. */
 final class CellNumbers {
   private static final int THOUSANDS_GROUP = 3;
+
+  /**
+   * Such as 1,200.00 or 1.200,00. The two marks differ, so there is no doubt which is the point.
+   */
+  private static final Pattern GROUPED =
+      Pattern.compile(
+          "[+-]?[1-9]\\d{0,2}(?<mark>[.,'\\h])\\d{3}(?:\\k<mark>\\d{3}){0,5}(?!\\k<mark>)(?<point>[.,])\\d+");
 
   private CellNumbers() {}
 
@@ -50,14 +59,18 @@ final class CellNumbers {
         digits = c >= '0' && c <= '9' ? digits + 1 : -1;
       }
     }
-    if (digits <= 0) {
+    if (digits > 0) {
+      return point;
+    }
+    Matcher grouped = GROUPED.matcher(text);
+    if (!grouped.matches()) {
       throw new BadCell(
           column,
           text,
           "Write a plain number, such as -1250, with no currency sign, thousands separator or"
               + " exponent.");
     }
-    return point;
+    return grouped.start("point");
   }
 
   private static long scaled(String column, String text, int point, int scale) throws BadCell {
@@ -77,8 +90,9 @@ final class CellNumbers {
     }
     long size = 0;
     for (int i = signLength(text); i <= point + scale; i++) {
-      if (i != point) {
-        size = 10 * size + (i < text.length() ? text.charAt(i) - '0' : 0);
+      char c = i < text.length() ? text.charAt(i) : '0';
+      if (i != point && c >= '0' && c <= '9') {
+        size = 10 * size + (c - '0');
       }
       if (size >= Event.AMOUNT_LIMIT) {
         throw new BadCell(column, text, "As a whole number, it must be below 10^11 in size.");

@@ -30,6 +30,10 @@ class CellsTest {
         "-.05|2|-5",
         "12.5000|2|1250",
         "12.00|0|12",
+        "1,200.50|2|120050",
+        "-1.234.567,8|2|-123456780",
+        "1\u00a0900,00|2|190000",
+        "1\u202f900,00|2|190000",
         "1.200|3|1200"
       })
   void amountsAreExact(String text, Integer scale, long expected) throws BadCell {
@@ -48,7 +52,10 @@ class CellsTest {
         "1,200|3|thousands",
         "1.000|0|thousands",
         "0.3000001|2|rounded",
-        "1,200.00|2|plain",
+        "1,200,00|2|plain",
+        "1,20.00|2|plain",
+        "1,200.000,00|2|plain",
+        "1,200.00||--scale",
         "$12|2|plain",
         "(12)||plain",
         "1.2E+3||plain",
