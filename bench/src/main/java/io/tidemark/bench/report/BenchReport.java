@@ -65,7 +65,11 @@ public final class BenchReport {
     new TreeMap<>(outcome.notes())
         .forEach(
             (name, value) ->
-                out.set(name, JSON.valueToTree(value instanceof Double d ? round(d, 1) : value)));
+                out.set(
+                    name,
+                    value instanceof Double d
+                        ? out.numberNode(round(d, 1))
+                        : JSON.valueToTree(value)));
     verdict();
   }
 
