@@ -644,6 +644,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [two-rolled-back-drops-new-events](bugs/two-rolled-back-drops-new-events.md): After two holders were rolled back, later events were in no final
 - [undone-removal-explains-a-loss](bugs/undone-removal-explains-a-loss.md): A removal that had been undone was taken for the cause of a later loss
 - [unfinished-suspect-file-stays](bugs/unfinished-suspect-file-stays.md): A small temporary file stayed for good in a series' folder
+- [unknown-for-an-event-that-never-left](bugs/unknown-for-an-event-that-never-left.md): The client said `Unknown` of an event that had never left it
 - [unknown-hides-its-sent](bugs/unknown-hides-its-sent.md): An `unknown` receipt did not say which `sent` to use
 - [unknown-then-not-found-then-counts](bugs/unknown-then-not-found-then-counts.md): After `Unknown`, a look-up said "not saved", and the event then counted
 - [unmounted-start-deletes-the-mark](bugs/unmounted-start-deletes-the-mark.md): With `mark_dir`, one start before the volumes were mounted made all folders copies

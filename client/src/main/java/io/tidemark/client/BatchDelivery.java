@@ -109,10 +109,10 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   private void send(NodeSelector.Choice choice) {
     int[] positions = outcomes == null ? null : outcomes.toResend();
     byte[] events = positions == null ? run : select(positions);
-    newest = new Attempt(choice, positions, events.length);
+    newest = new Attempt(choice, producer.connectionTo(choice.node()), positions, events.length);
     open.add(newest);
     limiter.sent(choice.node(), events.length);
-    producer.connectionTo(choice.node()).call(Frame.SUBMIT, events, ReceiptCodec::read, newest);
+    newest.call = newest.connection.call(Frame.SUBMIT, events, ReceiptCodec::read, newest);
     wakeIn(TIMEOUT_MICROS << Math.max(0, open.size() - EAGER_ATTEMPTS));
   }
 
@@ -138,8 +138,7 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
       recordRefusal(newest, unavailable("No receipt came in time."));
     }
     if (loop.nowMicros() >= deadlineMicros) {
-      open.forEach(attempt -> outcomes().record(attempt.positions, null));
-      settle(outcomes().outcome(trouble));
+      giveUp();
     } else {
       wakeIn(Micros.NEVER);
       if (outcomes().wantsResend() && !inLine) {
@@ -147,6 +146,21 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
         limiter.join(this);
       }
     }
+  }
+
+  /** An attempt that still waits for its node's greeting is withdrawn, and so leaves no doubt. */
+  private void giveUp() {
+    List<Attempt> unsent = new ArrayList<>();
+    for (Attempt attempt : open) {
+      if (attempt.connection.wasWelcomed()) {
+        outcomes().record(attempt.positions, null);
+      } else {
+        attempt.call.cancel();
+        unsent.add(attempt);
+      }
+    }
+    settle(outcomes().outcome(trouble));
+    unsent.forEach(attempt -> attempt.onLost(false, trouble));
   }
 
   /** A node that is only overloaded is as good as any other. */
@@ -242,11 +256,18 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
 
   private final class Attempt implements PendingCall<Receipts> {
     private final NodeSelector.Choice choice;
+    private final NodeConnection connection;
     private final int @Nullable [] positions;
     private final int bytes;
     private final long sentAtMicros = loop.nowMicros();
+    private Cancellable call = Cancellable.NOTHING;
 
-    Attempt(NodeSelector.Choice choice, int @Nullable [] positions, int bytes) {
+    Attempt(
+        NodeSelector.Choice choice,
+        NodeConnection connection,
+        int @Nullable [] positions,
+        int bytes) {
+      this.connection = connection;
       this.bytes = bytes;
       this.choice = choice;
       this.positions = positions;
@@ -270,8 +291,11 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
 
     @Override
     public void onLost(boolean mayHaveArrived, String why) {
-      trouble = why;
-      onEnd(this, null, mayHaveArrived);
+      // Its connection may have failed in the same turn in which it was withdrawn.
+      if (open.contains(this)) {
+        trouble = why;
+        onEnd(this, null, mayHaveArrived);
+      }
     }
   }
 }

@@ -105,6 +105,11 @@ final class NodeConnection {
     return !closed && welcome.isDone();
   }
 
+  /** If not, no call has left. */
+  boolean wasWelcomed() {
+    return welcome.isDone() && !welcome.isCompletedExceptionally();
+  }
+
   /** Whether part of a reply is here, and more of it keeps coming. */
   boolean isReceiving() {
     return isOpen()
@@ -203,7 +208,12 @@ final class NodeConnection {
     if (isOpen()) {
       travel(() -> write(type, id, body));
     } else {
-      untilWelcome.add(() -> send(type, id, body));
+      untilWelcome.add(
+          () -> {
+            if (id == Frame.CONNECTION || pending.containsKey(id)) {
+              send(type, id, body);
+            }
+          });
     }
   }
 

@@ -34,6 +34,10 @@ class AnotherClusterTest {
       Event event = Event.signal("s", "m").withSent(System.currentTimeMillis() * Micros.MILLI);
 
       assertThat(client.send(event).get()).isInstanceOf(Receipt.Refused.class);
+
+      // Now the deadline is sure to come while the client waits for a greeting.
+      other.pause(0);
+      assertThat(client.send(event).get()).isInstanceOf(Receipt.Refused.class);
     }
   }
 }

@@ -109,6 +109,30 @@ class NodeConnectionTest {
   }
 
   @Test
+  void aCallThatIsWithdrawnBeforeTheWelcomeNeverLeaves() throws Exception {
+    try (ServerSocket node = new ServerSocket(0, 1, LOOPBACK)) {
+      NodeConnection connection = open("127.0.0.1:" + node.getLocalPort());
+      onLoop(
+          () -> {
+            submit(connection, "withdrawn").cancel();
+            return submit(connection, "wanted");
+          });
+      try (Socket socket = node.accept()) {
+        socket.getOutputStream().write(welcome());
+        connection.welcome().join();
+        loop.execute(() -> connection.close("Done"));
+        assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+            .contains("wanted")
+            .doesNotContain("withdrawn");
+      }
+    }
+  }
+
+  private static Cancellable submit(NodeConnection connection, String body) {
+    return connection.call(Frame.SUBMIT, body.getBytes(US_ASCII), WireReader::bool, new Unheeded());
+  }
+
+  @Test
   void anAddressWithoutAPortIsExplained() {
     assertThatThrownBy(open("http://127.0.0.1").welcome()::join)
         .hasMessageContaining("Not a known host and a port");
