@@ -109,8 +109,10 @@ export async function refreshPlot() {
     get(`${path}?window_end=${end}&wait=1s`)
       .catch(() => null)
       .then((result) => {
-        if (result && result.status !== "provisional") results.set(end, result);
-        else asked.oldest = Math.max(asked.oldest, end + 1);
+        if (!result) asked.oldest = Math.max(asked.oldest, end + 1);
+        else if (result.status !== "provisional") results.set(end, result);
+        // Finals are late. The next turn goes on from here.
+        else missing.length = 0;
       });
   while (asked === plot) {
     const gap = earlier.find((end) => !results.has(end)) ?? 0;
