@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -139,22 +140,29 @@ final class NodeProcesses {
   }
 
   private static void kill(List<Long> pids, LongPredicate alive) {
-    List<Long> ours = pids.stream().distinct().filter(alive::test).toList();
-    ours.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
-    ours.forEach(pid -> awaitEnd(pid, () -> alive.test(pid), "SIGKILL"));
+    List<ProcessHandle> ours =
+        pids.stream()
+            .distinct()
+            .filter(alive::test)
+            .flatMap(pid -> ProcessHandle.of(pid).stream())
+            .toList();
+    ours.forEach(ProcessHandle::destroyForcibly);
+    ours.forEach(process -> awaitEnd(process, () -> alive.test(process.pid()), "SIGKILL"));
   }
 
   /** SIGTERM. Returns when the process has handed its work over and ended. */
   void terminate(Row node) {
-    if (alive(node)) {
+    Optional<ProcessHandle> process = ProcessHandle.of(node.pid());
+    if (process.isPresent() && alive(node)) {
       signal(node, "TERM");
-      awaitEnd(node.pid(), () -> alive(node), "SIGTERM");
+      awaitEnd(process.get(), () -> alive(node), "SIGTERM");
     }
   }
 
-  private static void awaitEnd(long pid, BooleanSupplier alive, String signal) {
-    if (!await(() -> !alive.getAsBoolean() && !exiting(pid), Duration.ofSeconds(60))) {
-      throw new SetupException("Process " + pid + " has not ended a minute after " + signal + ".");
+  private static void awaitEnd(ProcessHandle process, BooleanSupplier alive, String signal) {
+    if (!await(() -> !alive.getAsBoolean() && !exiting(process), Duration.ofSeconds(60))) {
+      throw new SetupException(
+          "Process " + process.pid() + " has not ended a minute after " + signal + ".");
     }
   }
 
@@ -185,10 +193,15 @@ final class NodeProcesses {
     }
   }
 
-  /** A dying process holds its ports and locks until its last thread has gone. */
-  private static boolean exiting(long pid) {
-    String status = status(pid);
-    return !status.isEmpty() && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+  /**
+   * A dying process holds its ports and locks until its last thread has gone. Only the handle can
+   * tell it from a newer one with the same pid.
+   */
+  private static boolean exiting(ProcessHandle process) {
+    String status = status(process.pid());
+    return process.isAlive()
+        && !status.isEmpty()
+        && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
   }
 
   /** Empty if there is no such process, or no {@code /proc}. */
