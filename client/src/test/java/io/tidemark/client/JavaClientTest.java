@@ -41,12 +41,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The Java client against real processes, with TLS and tokens. */
 @Timeout(180)
+@Tag("slow")
 class JavaClientTest {
   private static final int VICTIM = 0;
   private static final Duration WAIT = Duration.ofSeconds(60);

@@ -16,10 +16,12 @@ import io.tidemark.wire.WireReader;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class CheckedClockTest {
   private static final long HOUR = 3_600 * SECOND;
   private static final long YEAR = 365 * 24 * HOUR;

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class NarrowedClockTest {
@@ -120,6 +121,7 @@ class NarrowedClockTest {
   }
 
   @Test
+  @Tag("slow")
   void asManyLiarsAsAreAllowedForHarmNobodyHoweverTheyLie() {
     for (int faults = 1; faults <= 3; faults++) {
       for (long error : new long[] {-90 * MILLI, -3 * MILLI, 3 * MILLI, 90 * MILLI}) {

@@ -338,6 +338,7 @@ class FencedLanesTest {
   }
 
   @Test
+  @Tag("slow")
   void oneSeedGivesOneTrace() throws IOException {
     assertThat(new RandomLaneFaults(started(7, 3)).run())
         .isEqualTo(new RandomLaneFaults(started(7, 3)).run());

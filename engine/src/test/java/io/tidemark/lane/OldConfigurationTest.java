@@ -8,6 +8,7 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
  * disk is lost at a time, and every node is whole in between. The fixture fails a test as soon as
  * two nodes commit different entries. There are six nodes, and all times are simulated.
  */
+@Tag("slow")
 class OldConfigurationTest {
   private final LaneFixture fixture = new LaneFixture(1, 6, Map.of("away_after", "1s"));
   private final World world = fixture.world;

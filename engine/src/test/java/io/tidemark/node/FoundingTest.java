@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class FoundingTest {
   private World world;
   private Node[] nodes;
@@ -224,7 +225,6 @@ class FoundingTest {
   /** The emptied nodes see the identity drawn, but the lanes are older than that. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @Tag("slow")
   void aLaneIsNotBegunAgainWhenItsClusterGetsItsIdentityLate(boolean firstIsEmptied) {
     bootAndFound(6);
     world.runFor(2 * SECOND);
@@ -293,7 +293,6 @@ class FoundingTest {
    * A third of the messages are lost, while nodes crash and the word is given to several at once.
    */
   @Test
-  @Tag("slow")
   void pollsThatOverlapOrDieFoundExactlyOneCluster() {
     for (int seed = 0; seed < 300; seed++) {
       Random random = new Random(seed);
@@ -321,7 +320,6 @@ class FoundingTest {
    * The node that took the word only restarts. The others are emptied, or go back to any moment.
    */
   @Test
-  @Tag("slow")
   void noSecondClusterIsFoundedWhileOneDiskLasts() {
     for (int seed = 0; seed < 1_000; seed++) {
       Random random = new Random(seed);
@@ -356,14 +354,12 @@ class FoundingTest {
   }
 
   @Test
-  @Tag("slow")
   void foundingTakesNoMoreMessagesForEachNodeInALargerCluster() {
     assertThat(messagesForEachNode(96)).isLessThan(1.5 * messagesForEachNode(24));
   }
 
   /** A disk may have gone back to the cluster's first moments, but a process can't. */
   @Test
-  @Tag("slow")
   void aNewLaneNeedsOnlyItsHoldersUnlessItsHomeHasRestarted() {
     bootEmpty(1, 12);
     var silence = world.network().drop((from, to, bytes) -> bytes[0] == MessageTopic.LANE.code());

@@ -29,6 +29,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.Provide;
 import net.jqwik.api.ShrinkingMode;
+import net.jqwik.api.Tag;
 
 /** However events arrive, and whenever the owner restarts, its finals are the contract's. */
 @PropertyDefaults(shrinking = ShrinkingMode.OFF)
@@ -40,6 +41,7 @@ class OwnerPropertiesTest {
   private static final long CRAMPED = 1 << 10;
 
   @Property(tries = 24, seed = SEED)
+  @Tag("slow")
   void finalsAndPairListsAreThoseOfTheReferenceScript(
       @ForAll long seed, @ForAll boolean matchDevice, @ForAll boolean cramped) throws Exception {
     Settings settings = Settings.of(Map.of("match_device", String.valueOf(matchDevice)));
@@ -109,6 +111,7 @@ class OwnerPropertiesTest {
 
   /** The owner is told again and again that others have stored more, and skips ahead. */
   @Property(tries = 16, seed = SEED)
+  @Tag("slow")
   void aGapIsNeverAnsweredFromAndIsFilledFromTheLanes(
       @ForAll long seed, @ForAll("settings") Settings settings, @ForAll boolean cramped) {
     List<Event> events = EdgeCases.draw(settings, seed, 2, 80);

@@ -13,10 +13,12 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The steps of {@code members remove --gone --accept-loss}, on whole nodes in simulated time. */
+@Tag("slow")
 class ForcedRemovalTest {
   private static final List<Integer> LOST = List.of(2, 3);
   private static final List<Integer> LEFT = List.of(0, 1, 4, 5);

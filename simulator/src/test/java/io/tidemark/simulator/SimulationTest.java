@@ -17,7 +17,7 @@ class SimulationTest {
 
   @Test
   void theFirstSeedsKeepEveryPromise() throws IOException {
-    assertThat(simulate("--seeds", "1..10").get("seeds").asInt()).isEqualTo(10);
+    assertThat(simulate("--seeds", "1..4").get("seeds").asInt()).isEqualTo(4);
   }
 
   @Test

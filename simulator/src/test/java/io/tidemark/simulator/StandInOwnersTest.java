@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Whole nodes under load, while a partition's owners come and go. Every answer is checked. */
+@Tag("slow")
 class StandInOwnersTest {
   private static final long SECOND = Micros.SECOND;
   private static final int PARTITION = 0;
@@ -45,7 +46,6 @@ class StandInOwnersTest {
   private int bystander;
 
   @Test
-  @Tag("slow")
   void finalsAndHistoryOutliveAllThreeOwnersWhoThenTakeTheirWorkBack() {
     boot(12, Map.of());
     world.runFor(12 * SECOND);
@@ -76,7 +76,6 @@ class StandInOwnersTest {
   }
 
   @Test
-  @Tag("slow")
   void anOldWindowIsComputedThoughItsOwnersWereHalfOfTheCluster() {
     boot(6, Map.of());
     world.runFor(12 * SECOND);
@@ -91,7 +90,6 @@ class StandInOwnersTest {
   }
 
   @Test
-  @Tag("slow")
   void finalsOutliveOwnersThatDieAfterHalfOfTheRegions() {
     boot(12, Map.of());
     world.runFor(12 * SECOND);
@@ -141,7 +139,6 @@ class StandInOwnersTest {
   }
 
   @Test
-  @Tag("slow")
   void anEmptiedOwnerComputesOnlyThePresentAndCopiesThePast() {
     boot(3, Map.of());
     // History then takes many reads, and a window is often too large for one message.
@@ -174,7 +171,6 @@ class StandInOwnersTest {
   }
 
   @Test
-  @Tag("slow")
   void anOwnerWithBrokenLinksToBothOtherOwnersCopiesThePastThroughAnotherNode() {
     boot(6, Map.of());
     // History then takes so many reads that the owner skips it.
@@ -198,7 +194,6 @@ class StandInOwnersTest {
   }
 
   @Test
-  @Tag("slow")
   void aStandInThatStartsInAStallLeavesOutNoWindow() {
     boot(12, Map.of());
     world.runFor(8 * SECOND);
@@ -237,7 +232,6 @@ class StandInOwnersTest {
   }
 
   @Test
-  @Tag("slow")
   void aStandInCopiesHistoryAfterTheDelayButNotForAWholeRegion() {
     boot(12, Map.of("copy_delay", "8s"));
     world.runFor(12 * SECOND);
@@ -266,7 +260,6 @@ class StandInOwnersTest {
   }
 
   @Test
-  @Tag("slow")
   void aCatchUpIsQuickWithAnotherOwnerAndWithout() {
     boot(4, Map.of("horizon", "30s"));
     world
@@ -281,7 +274,6 @@ class StandInOwnersTest {
   }
 
   @Test
-  @Tag("slow")
   void noNodeOfARegionThatRestartsComputesAnotherNodesPartition() {
     boot(24, Map.of("away_after", "5s"));
     // By now each node has run for long enough to stand in for others.
@@ -300,7 +292,6 @@ class StandInOwnersTest {
   }
 
   @Test
-  @Tag("slow")
   void aStandInThatHasNotCaughtUpStopsAsSoonAsTheOwnerIsBack() {
     // With a long horizon and small chunks, the stand-in's snapshot takes several seconds.
     boot(8, Map.of("horizon", "30s"));

@@ -13,8 +13,10 @@ import io.tidemark.time.Loop;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class HolderDiscoveryTest {
   /** The simulated clock stands still within a task, and a real one does not. */
   private static final class RunningLoop implements Loop {

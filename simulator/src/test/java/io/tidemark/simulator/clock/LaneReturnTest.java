@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a node that comes back costs. Its own clock trails the others' exact ones by 200 ms. */
+@Tag("slow")
 class LaneReturnTest {
   /** It is in London, so its stand-in is only 20 ms away. */
   private static final int HOME = 2;
@@ -81,7 +82,6 @@ class LaneReturnTest {
 
   /** The others' clocks are too wide to show the lie. Each receipt's stamp is checked. */
   @Test
-  @Tag("slow")
   void aFrontierThatAFastStandInHasPromisedCutsNoStamp() {
     int saved = 0;
     Set<String> refusals = new HashSet<>();
