@@ -404,3 +404,21 @@ It now runs from a file of its own. The assertions are as before. It loses the t
 
 `LostPacketTest` gave its one spare twice the room. That is stricter than before: two writes of 14,000 bytes could never carry 40,000, and the message came only once the stalled connection was closed.
 With the old room, the new assertion that the connection is still open fails. Neither version had a burst that needs several spares. A new case has one, and fails if there may be only one spare.
+
+## A failure without a name
+
+CI failed in the job `others` after 349 s, where a pass takes about 300, and the part of the output that named the test was not kept. We read the job's 16 classes, and ran them in three ways.
+
+| Condition | Runs of a class | What failed |
+|---|---|---|
+| Four or five at once on four cores of a busy machine | 60 | Nothing |
+| The same, with one of a test's JVMs stopped for up to 2 s every few seconds | 34 | `AnotherClusterTest` once, by [a fault of the client](bugs/unknown-for-an-event-that-never-left.md). Two test JVMs vanished together without a word, which we put down to the rig |
+| `PageTest`, with up to 8 s before each look at the page | 2 | Its case of a stall both times, by a timeout of 180 s |
+
+`PageTest` cut one node of four off, read the page four times, cut a second node off, and waited for a stall. But the cluster soon gives the first node's seats to the others, and then a second failure stalls nothing.
+So a slow browser failed the test. It begins about 165 s into the job, which fits 349 s, though that proves nothing. It now cuts both nodes off at once, and then lets one back. The assertions are as before.
+
+**Found by reading.** Four tests took one answer to `POST /v1/sql` as the last, though a 503 tells the caller to ask again. The browser's driver chose any port, also one of a stopped node.
+`LocalCluster.kill` would wait a minute for a new thread that had been given the dead node's pid. `DashboardTest` gave Prometheus 45 s, and now gives it 120.
+
+**Wrong guesses.** We suspected a 60 s wait in `RemovedTokenTest`, and classes that could not be loaded while `ReloadTest` lets its node open no file. Neither could be made to fail.

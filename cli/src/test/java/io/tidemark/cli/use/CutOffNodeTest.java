@@ -13,6 +13,7 @@ import io.tidemark.query.Position;
 import io.tidemark.query.Subscription;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.server.http.HttpTestClient;
+import io.tidemark.server.http.SavedEventsFixture;
 import io.tidemark.server.http.SharedClusters;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
@@ -71,7 +72,7 @@ class CutOffNodeTest {
         FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
         GROUP BY key, window_start, window_end
         """;
-    assertThat(healthy.post("/v1/sql", sql).status()).isEqualTo(200);
+    SavedEventsFixture.runSql(healthy, sql);
     for (String path : List.of("views/v/keys/shop", "views/v/alerts", "views", "fields")) {
       assertThat(cutOff.get("/v1/" + path).problem()).as(path).isEqualTo("503 unavailable");
     }

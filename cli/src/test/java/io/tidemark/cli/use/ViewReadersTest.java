@@ -174,7 +174,7 @@ class ViewReadersTest {
   }
 
   private static void sql(String text) {
-    assertThat(SharedClusters.node(0).post("/v1/sql", text).status()).isEqualTo(200);
+    SavedEventsFixture.runSql(SharedClusters.node(0), text);
   }
 
   private static TidemarkClient connect() throws IOException {

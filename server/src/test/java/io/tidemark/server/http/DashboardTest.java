@@ -36,7 +36,7 @@ class DashboardTest {
       try {
         var prometheus = new HttpTestClient("http://" + listen, null);
         var node = new HttpTestClient(cluster.address(0), cluster.sslContext());
-        Instant limit = Instant.now().plusSeconds(45);
+        Instant limit = Instant.now().plusSeconds(120);
         SharedClusters.await(
             () -> {
               node.post(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.local.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -50,7 +52,9 @@ class PageTest {
     }
     options.setAcceptInsecureCerts(true);
     var driver =
-        new ChromeDriverService.Builder().usingDriverExecutable(ProgramRun.find("chromedriver"));
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(ProgramRun.find("chromedriver"))
+            .usingPort(Ports.findFree(1));
     browser = new ChromeDriver(driver.build(), options);
   }
 
@@ -142,8 +146,8 @@ class PageTest {
   void showsAnAlertWhoseKeyIsMarkupAndPlotsItsBounds(@TempDir Path dir) {
     try (var cluster = start(dir, Map.of())) {
       var node = new HttpTestClient(cluster.address(0), null);
-      node.post(
-          "/v1/sql",
+      SavedEventsFixture.runSql(
+          node,
           """
           CREATE VIEW twice AS SELECT key, amount, COUNT(*) AS n
           FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
@@ -172,7 +176,7 @@ class PageTest {
 
       browser.findElement(By.cssSelector("#plot-key [placeholder=amount]")).sendKeys("x\n");
       awaitText("#plot-note", "give a whole number");
-      node.post("/v1/sql", "DROP VIEW twice");
+      SavedEventsFixture.runSql(node, "DROP VIEW twice");
       SharedClusters.await(() -> text("#views-part").isEmpty());
     }
   }
@@ -198,15 +202,16 @@ class PageTest {
     browser.get(cluster.address(0));
     awaitText("#ready", "all 4 nodes ready");
     try {
+      // Both go at once. One that went alone would soon be replaced, and then nothing would stall.
+      cluster.faults().cut(Set.of(2, 3));
+      awaitText("#ready", "finals are waiting");
+      SharedClusters.await(() -> text("#to-final").matches("over [\\d.]+ s"));
+
       cluster.faults().cut(Set.of(3));
       awaitText("#ready", "no answer from frankfurt-0");
       awaitText("#diagnosis", "Start frankfurt-0");
       awaitText("#diagnosis", "tidemark members remove --gone --url " + cluster.address(0));
       awaitText("#waiting", "with 1 down");
-
-      cluster.faults().cut(Set.of(2, 3));
-      awaitText("#ready", "finals are waiting");
-      SharedClusters.await(() -> text("#to-final").matches("over [\\d.]+ s"));
     } finally {
       cluster.faults().heal();
       cluster.awaitReady();
@@ -287,7 +292,14 @@ class PageTest {
   }
 
   private static void awaitText(String selector, String part) {
-    SharedClusters.await(() -> text(selector).contains(part));
+    var shown = new AtomicReference<String>();
+    try {
+      SharedClusters.await(() -> shown.updateAndGet(before -> text(selector)).contains(part));
+    } catch (AssertionError | RuntimeException e) {
+      // After a timeout, JUnit no longer reports what this thread throws.
+      System.out.printf("FAIL: %s lacks '%s'. It shows '%s'.%n", selector, part, shown);
+      throw e;
+    }
   }
 
   private static String text(String selector) {

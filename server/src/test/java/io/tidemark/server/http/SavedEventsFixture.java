@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * Events with their own stamps, so that their results are known beforehand. They are saved once,
@@ -78,6 +79,17 @@ public final class SavedEventsFixture {
           HttpTestClient.Response response = node.post("/v1/events", events);
           assertThat(response.json().findValuesAsText("code"))
               .isSubsetOf("clock-untrusted", "overloaded", "unavailable");
+          return response.status() == 200;
+        });
+  }
+
+  /** Asks again under the same key after a 503, as that answer says to. */
+  public static void runSql(HttpTestClient node, String statements) {
+    String key = UUID.randomUUID().toString();
+    SharedClusters.await(
+        () -> {
+          var response = node.post("/v1/sql", statements, "Idempotency-Key", key);
+          assertThat(response.status()).as(response::body).isIn(200, 503);
           return response.status() == 200;
         });
   }

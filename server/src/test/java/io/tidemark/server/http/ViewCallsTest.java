@@ -27,7 +27,7 @@ class ViewCallsTest {
 
   @Test
   void aViewIsMadeReadFollowedAndDropped() {
-    assertThat(node.post("/v1/sql", SQL).status()).isEqualTo(200);
+    SavedEventsFixture.runSql(node, SQL);
     JsonNode first =
         described(
             "getViewResult",
@@ -85,7 +85,7 @@ class ViewCallsTest {
 
     try (Stream<HttpTestClient.SentEvent> open =
         other.events(VIEW + "/alerts?from=" + (end + 4 * Micros.SECOND))) {
-      assertThat(node.post("/v1/sql", "DROP VIEW spree").status()).isEqualTo(200);
+      SavedEventsFixture.runSql(node, "DROP VIEW spree");
       assertThat(open.map(event -> event.data().path("code").asText()))
           .containsExactly("not-found");
     }
