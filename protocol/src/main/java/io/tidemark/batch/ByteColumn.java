@@ -222,7 +222,7 @@ public final class ByteColumn {
   }
 
   /** The same, but it adds only the values from the index {@code from} up to {@code to}. */
-  void read(WireReader in, int values, int leastLength, int mostLength, int from, int to) {
+  public void read(WireReader in, int values, int leastLength, int mostLength, int from, int to) {
     int prefix = in.below(MAX_PREFIX_BYTES + 1);
     int prefixAt = in.skip(prefix);
     IntColumn lengths = IntColumn.read(in, values);

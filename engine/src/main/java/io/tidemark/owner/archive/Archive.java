@@ -1,6 +1,7 @@
 package io.tidemark.owner.archive;
 
 import io.tidemark.batch.ByteColumn;
+import io.tidemark.batch.EventColumns;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Block;
 import io.tidemark.history.Catalog;
@@ -32,6 +33,9 @@ public final class Archive implements Closeable {
   private static final int FINALS_BYTES_PER_EVENT = 128;
 
   private static final int WINDOWS_WITH_KEYS = 4;
+
+  /** Up to so many rows of a page are read sooner one by one. */
+  private static final int FEW_ROWS = 8;
 
   private record Files(int partition, HistoryReader reader) {}
 
@@ -148,9 +152,29 @@ public final class Archive implements Closeable {
       if (view.location() instanceof PageLocation.ArchivedRows) {
         Format8Archive.readPage(read(view), view.count(), scratch.events);
       } else {
-        PageCodec.read(read(view), view.count(), () -> keysOf(view), scratch.events);
+        PageCodec.read(
+            read(view), view.count(), 0, view.count(), () -> keysOf(view), scratch.events);
       }
       return scratch;
+    } catch (MalformedException e) {
+      throw damaged(view.window(), e);
+    }
+  }
+
+  /** Adds these rows of a page to the columns, in this order. */
+  public void loadRows(PageView view, int[] rows, EventColumns into) throws DamagedException {
+    if (rows.length > FEW_ROWS
+        || view.page() != null
+        || view.location() instanceof PageLocation.ArchivedRows) {
+      into.add(load(view).events, rows, 0, rows.length);
+      return;
+    }
+    beforeStep.accept(view.count());
+    byte[] bytes = read(view);
+    try {
+      for (int row : rows) {
+        PageCodec.read(bytes, view.count(), row, row + 1, () -> keysOf(view), into);
+      }
     } catch (MalformedException e) {
       throw damaged(view.window(), e);
     }

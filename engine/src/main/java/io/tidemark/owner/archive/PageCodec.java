@@ -133,8 +133,9 @@ final class PageCodec {
     ByteColumn read() throws DamagedException;
   }
 
-  /** Reads so many events into empty columns. */
-  static void read(byte[] bytes, int count, ListedKeys listed, EventColumns into)
+  /** Of a page of so many events, adds the rows from {@code first} up to {@code end}. */
+  static void read(
+      byte[] bytes, int count, int first, int end, ListedKeys listed, EventColumns into)
       throws DamagedException {
     WireReader in = new WireReader(bytes);
     int stamps = in.below(count + 1);
@@ -155,45 +156,56 @@ final class PageCodec {
       throw new MalformedException("A page has fewer events than its list says.");
     }
     IntColumn amounts = IntColumn.read(in, authorizations);
-    readKeys(in, count, listed, into.keys());
-    into.ids().read(in, count, 2, IdSpelling.MAX_BYTES);
-    IdSpelling.requireForms(into.ids(), 0);
+    readKeys(in, count, first, end, listed, into.keys());
+    into.ids().read(in, count, 2, IdSpelling.MAX_BYTES, first, end);
+    IdSpelling.requireForms(into.ids(), into.count());
     if ((has & HAS_DEVICES) != 0) {
-      into.devices().read(in, count, 0, Event.MAX_KEY_BYTES);
+      into.devices().read(in, count, 0, Event.MAX_KEY_BYTES, first, end);
     }
     if ((has & HAS_FIELDS) != 0) {
-      into.fields().read(in, count, 0, bytes.length);
+      into.fields().read(in, count, 0, bytes.length, first, end);
     }
-    for (int run = 0, amount = 0; run < runs; run++) {
+    for (int run = 0, row = 0, amount = 0; row < end; run++) {
       int kind = (int) kinds.get(run);
       long from = earliest.get(kind / 2);
       long to = from + widths.get(kind / 2);
       if (to < from || !Micros.isTime(from) || !Micros.isTime(to)) {
         throw new MalformedException("A stored event has a wrong stamp.");
       }
-      for (long i = lengths.get(run); i > 0; i--) {
-        into.endRow(0, kind & 1, from, to, (kind & 1) == 0 ? amounts.get(amount++) : 0);
+      int length = (int) lengths.get(run);
+      for (int i = Math.max(0, first - row); i < Math.min(length, end - row); i++) {
+        into.endRow(0, kind & 1, from, to, (kind & 1) == 0 ? amounts.get(amount + i) : 0);
       }
+      row += length;
+      amount += (kind & 1) == 0 ? length : 0;
     }
   }
 
-  private static void readKeys(WireReader in, int count, ListedKeys listed, ByteColumn into)
+  private static void readKeys(
+      WireReader in, int count, int first, int end, ListedKeys listed, ByteColumn into)
       throws DamagedException {
     IntColumn places = IntColumn.read(in, count);
-    int spelled = 0;
-    for (int i = 0; i < count; i++) {
-      spelled += places.get(i) == 0 ? 1 : 0;
-    }
-    ByteColumn own = spelled == count ? into : new ByteColumn();
+    int before = countZeros(places, 0, first);
+    int wanted = countZeros(places, first, end);
+    int spelled = before + wanted + countZeros(places, end, count);
+    ByteColumn own = wanted == end - first ? into : new ByteColumn();
     if (spelled > 0) {
-      own.read(in, spelled, 1, Event.MAX_KEY_BYTES);
+      own.read(in, spelled, 1, Event.MAX_KEY_BYTES, before, before + wanted);
     }
-    if (spelled < count) {
+    if (own != into) {
       ByteColumn keys = listed.read();
-      for (int i = 0, next = 0; i < count; i++) {
+      for (int i = first, next = 0; i < end; i++) {
         int place = places.getWithin(i, 0, keys.count());
         into.add(place == 0 ? own : keys, place == 0 ? next++ : place - 1);
       }
     }
+  }
+
+  private static int countZeros(IntColumn column, int from, int to) {
+    int zeros = 0;
+    for (int i = from; i < to; i++) {
+      zeros += column.get(i) == 0 ? 1 : 0;
+    }
+    return zeros;
   }
 }

@@ -60,6 +60,21 @@ public final class Run {
     return parts.stream().map(Part::piece).toList();
   }
 
+  /** One run with the pieces of both. */
+  public Run followedBy(Run next) {
+    if (next.count > 0 && next.parts.get(0).firstKey() < lastKey) {
+      throw new IllegalStateException("A run's keys would go back from %d.".formatted(lastKey));
+    }
+    Run both = new Run();
+    both.parts.addAll(parts);
+    both.parts.addAll(next.parts);
+    both.count = count + next.count;
+    both.lastKey = Math.max(lastKey, next.lastKey);
+    both.firstMicros = Math.min(firstMicros, next.firstMicros);
+    both.lastMicros = Math.max(lastMicros, next.lastMicros);
+    return both;
+  }
+
   /** Writes a run a piece at a time, so that none is ever on the heap as a whole. */
   public static final class Writer implements Entries {
     private final Run run = new Run();

@@ -15,6 +15,8 @@ public final class OwnerMemory {
   /** However small the budget, the shards together go on with so much while the disk is behind. */
   private static final long MIN_UNHINDERED_BYTES = 4 << 20;
 
+  private static final long MIN_SLICE_BYTES = 16 << 10;
+
   private final MemoryBudget budget;
   private final AtomicInteger shards = new AtomicInteger();
 
@@ -92,6 +94,11 @@ public final class OwnerMemory {
     long excessBytes() {
       boolean isLarge = account.bytes() >= evenShareOf(budget.heldBytes(Use.STATE) / 2);
       return isLarge || isFull() ? budget.excessBytes(Use.STATE) - leavingBytes.get() : 0;
+    }
+
+    /** What one spill of ids frees. It ends long before new events have filled the headroom. */
+    long sliceBytes() {
+      return Math.max(MIN_SLICE_BYTES, budget.ceilingBytes(Use.STATE) / 128);
     }
 
     /** Whether it should take no more events until the disk has freed something. */

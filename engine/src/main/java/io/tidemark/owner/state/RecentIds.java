@@ -28,28 +28,41 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where the copies lie that a new one may repeat. Their ids are in a table on the heap. When memory
- * is short, that table is <em>frozen</em>, a job writes it out as a {@link Run}, and an empty one
- * takes its place.
+ * is short, that table is <em>frozen</em>, and an empty one takes its place. Jobs write the frozen
+ * one out as a {@link Run}. A large one goes a slice at a time, as room is needed: the shard would
+ * stand still for many seconds if none were freed until the end.
  *
  * <p>A new copy is looked for only in the runs that are near it in time, so a long stall does not
  * slow it down. One that gets past a run's filter is read there on the caller's thread.
  */
 final class RecentIds {
   private static final int READ_TRIES = 3;
+  private static final int MOST_SLICES = 128;
   private static final long KEY_FACTOR = 0x9E3779B97F4A7C15L;
   private static final long KIND_FACTOR = 0xBF58476D1CE4E5B9L;
 
   /** A run, and what spares most new ids the read. */
   record Filtered(Run run, BloomFilter filter) {}
 
-  final RunSet runs;
+  /** One of so many parts of a frozen table, by their keys. */
+  record Slice(IdTable table, int number, int of) {
+    /** About what is freed once it is written. */
+    long heapBytes() {
+      return table.heapBytes() / (of - number);
+    }
+  }
 
+  private final RunSet runs;
   private final InfluenceBounds influence;
   private final Consumer<DamagedException> onDamage;
   private final Map<Run, BloomFilter> filters = new LinkedHashMap<>();
   private final IntArrayList locators = new IntArrayList();
   private IdTable table;
-  private @Nullable IdTable frozen;
+
+  /** The frozen table's next slice, and the run that has its earlier ones. */
+  private @Nullable Slice frozen;
+
+  private @Nullable Run begun;
   private int generations;
   private long filterBytes;
   private long lastProbedMicros = Micros.BEGINNING;
@@ -92,7 +105,7 @@ final class RecentIds {
       boolean[] isSeen) {
     lastProbedMicros = toMicros;
     if (frozen != null) {
-      frozen.probe(identities, count, scratch, isSeen);
+      frozen.table().probe(identities, count, scratch, isSeen);
     }
     filters.forEach(
         (run, filter) -> {
@@ -118,13 +131,13 @@ final class RecentIds {
     List<CopyPlace> places = new ArrayList<>(2);
     find(table, identity, places);
     if (frozen != null) {
-      find(frozen, identity, places);
+      find(frozen.table(), identity, places);
     }
     long key = IdTable.keyOf(identity);
     filters.forEach(
         (run, filter) -> {
           if (!isDamaged && isNear(run, fromMicros, toMicros) && filter.mayHave(key)) {
-            places.addAll(find(run, key));
+            places.addAll(find(run, identity));
           }
         });
     return places;
@@ -140,10 +153,10 @@ final class RecentIds {
   }
 
   /** The loop can't wait for an error to pass, so it gives up after a few tries. */
-  private List<CopyPlace> find(Run run, long key) {
+  private List<CopyPlace> find(Run run, long identity) {
     for (int tries = 1; ; tries++) {
       try {
-        return read(run, key);
+        return read(run, identity);
       } catch (DamagedException damage) {
         return giveUp(damage);
       } catch (DiskUnavailableException error) {
@@ -162,10 +175,14 @@ final class RecentIds {
     return List.of();
   }
 
-  private List<CopyPlace> read(Run run, long key) throws DamagedException {
+  private List<CopyPlace> read(Run run, long identity) throws DamagedException {
+    long key = IdTable.keyOf(identity);
     List<CopyPlace> places = new ArrayList<>();
     for (Run.Cursor entry = run.read(key, key); entry.next(); ) {
       WireReader in = entry.value();
+      if ((byte) in.int8() != IdTable.checkOf(identity)) {
+        continue;
+      }
       long first = entry.timeMicros();
       long locator = in.varint();
       places.add(
@@ -180,38 +197,75 @@ final class RecentIds {
     return places;
   }
 
-  /** The table that is to be written next. It stays the same until that has been done. */
-  IdTable freeze() {
+  /**
+   * The slice that is to be written next. It stays the same until that has been done.
+   *
+   * @param sliceBytes about the most that one takes, unless there would be too many
+   */
+  Slice freeze(long sliceBytes) {
     if (frozen == null) {
-      frozen = table;
+      long slices = Math.min(MOST_SLICES, 1 + 2 * (table.heapBytes() / sliceBytes));
+      frozen = new Slice(table, 0, (int) Long.highestOneBit(slices));
       table = new IdTable(generations++, influence.rememberedMicros());
     }
     return frozen;
   }
 
-  /** Writes a frozen table without the windows before that one. For a job. */
-  static Filtered write(IdTable frozen, long fromWindow, ScratchFile.Writing file)
-      throws IOException {
+  /** Writes a slice without the windows before that one. For a job. */
+  static Filtered write(Slice slice, long fromWindow, ScratchFile.Writing file) throws IOException {
     Run.Writer writer = new Run.Writer(file);
-    BloomFilter filter = BloomFilter.forKeys(frozen.mostCopies(), Long.MAX_VALUE);
+    BloomFilter filter = new BloomFilter(slice.table().mostCopies(), Long.MAX_VALUE, slice.of());
     WireWriter value = new WireWriter();
-    frozen.forEach(
-        (key, page, index) -> {
-          if (page.window >= fromWindow) {
-            long first = page.firstEarliest;
-            value.clear();
-            value.varint(KeptPages.locator(page.number, index)).varint(page.lastEarliest - first);
-            writer.add(key, first, value.array(), 0, value.size());
-            filter.add(key);
-          }
-        });
+    slice
+        .table()
+        .forEach(
+            slice.number(),
+            slice.of(),
+            (key, check, page, index) -> {
+              if (page.window >= fromWindow) {
+                long first = page.firstEarliest;
+                value.clear();
+                value.int8(check);
+                value
+                    .varint(KeptPages.locator(page.number, index))
+                    .varint(page.lastEarliest - first);
+                writer.add(key, first, value.array(), 0, value.size());
+                filter.add(key);
+              }
+            });
     return new Filtered(writer.finish(), filter);
   }
 
-  /** The frozen table has been written. */
-  void thaw(Filtered written) {
+  /** A slice has been written. Its table may have expired meanwhile. */
+  void thaw(Slice slice, Filtered written) {
+    Run run = written.run();
+    BloomFilter soFar = filters.remove(begun);
+    if (begun != null && soFar != null) {
+      run = begun.followedBy(run);
+      runs.extend(begun, run);
+      soFar.adopt(written.filter(), slice.number());
+      filters.put(run, soFar);
+      dropUnusedFilters();
+    } else {
+      replace(List.of(), written);
+    }
+    if (slice.equals(frozen) && slice.number() + 1 < slice.of()) {
+      slice.table().drop(slice.number(), slice.of());
+      frozen = new Slice(slice.table(), slice.number() + 1, slice.of());
+      begun = run;
+    } else {
+      forgetFrozen();
+    }
+  }
+
+  private void forgetFrozen() {
     frozen = null;
-    replace(List.of(), written);
+    begun = null;
+  }
+
+  /** The runs that should become one, or none. */
+  List<Run> toMerge() {
+    return runs.toMerge(runs.runs().stream().filter(run -> run != begun).toList());
   }
 
   /** What a job does to make one run of several. Its filter takes no more than theirs do. */
@@ -219,8 +273,10 @@ final class RecentIds {
     long count = merged.stream().mapToLong(Run::count).sum();
     long bytes =
         merged.stream().mapToLong(run -> requireNonNull(filters.get(run)).heapBytes()).sum();
+    int slices =
+        merged.stream().mapToInt(run -> requireNonNull(filters.get(run)).slices()).max().orElse(1);
     return file -> {
-      BloomFilter filter = BloomFilter.forKeys(count, bytes);
+      BloomFilter filter = new BloomFilter(count, bytes, slices);
       return new Filtered(Run.merge(merged, fromWindow, file, filter::add), filter);
     };
   }
@@ -233,6 +289,9 @@ final class RecentIds {
 
   void expireBefore(long window) {
     table.expireBefore(window);
+    if (frozen != null && frozen.table().isAllBefore(window)) {
+      forgetFrozen();
+    }
     runs.expireBefore(window);
     dropUnusedFilters();
   }
@@ -260,15 +319,16 @@ final class RecentIds {
     return filterBytes;
   }
 
-  /** What the next spill would free. */
+  /** What spills could free. */
   long spillableBytes() {
-    return frozen != null ? frozen.heapBytes() : table.mostCopies() == 0 ? 0 : table.heapBytes();
+    return frozenBytes() + (table.mostCopies() == 0 ? 0 : table.heapBytes());
+  }
+
+  private long frozenBytes() {
+    return frozen == null ? 0 : frozen.table().heapBytes();
   }
 
   long heapBytes() {
-    return table.heapBytes()
-        + (frozen == null ? 0 : frozen.heapBytes())
-        + filterBytes
-        + runs.heapBytes();
+    return table.heapBytes() + frozenBytes() + filterBytes + runs.heapBytes();
   }
 }

@@ -49,6 +49,12 @@ final class RunSet {
     remove(merged::contains);
   }
 
+  /** Puts in the place of a run one that has all of its pieces, and more. */
+  void extend(Run run, Run longer) {
+    runs = runs.stream().map(one -> one == run ? longer : one).toList();
+    heapBytes += longer.heapBytes() - run.heapBytes();
+  }
+
   void expireBefore(long timeMicros) {
     remove(run -> run.lastMicros() < timeMicros);
   }
@@ -65,13 +71,18 @@ final class RunSet {
 
   /** The runs that should become one, or none. */
   List<Run> toMerge() {
-    int from = runs.size();
+    return toMerge(runs);
+  }
+
+  /** The same among some of them. */
+  List<Run> toMerge(List<Run> some) {
+    int from = some.size();
     long count = 0;
     long first = Micros.NEVER;
     long last = Micros.BEGINNING;
     long mostMicros = mostSpanMicros;
-    for (; from > 0 && (count == 0 || runs.get(from - 1).count() <= 2 * count); from--) {
-      Run run = runs.get(from - 1);
+    for (; from > 0 && (count == 0 || some.get(from - 1).count() <= 2 * count); from--) {
+      Run run = some.get(from - 1);
       count += run.count();
       first = Math.min(first, run.firstMicros());
       last = Math.max(last, run.lastMicros());
@@ -80,6 +91,6 @@ final class RunSet {
         break;
       }
     }
-    return runs.size() - from >= FEWEST_MERGED ? runs.subList(from, runs.size()) : List.of();
+    return some.size() - from >= FEWEST_MERGED ? some.subList(from, some.size()) : List.of();
   }
 }

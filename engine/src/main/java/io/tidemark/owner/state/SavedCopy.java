@@ -8,6 +8,7 @@ import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.KeptPages;
 import io.tidemark.owner.archive.PageView;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -55,16 +56,20 @@ record SavedCopy(CopyPlace place, EventColumns events, int row, CopyFlags marks)
       if (view == null) {
         throw archive.replaced(first.window());
       }
-      EventColumns page = archive.load(view).events;
+      IntArrayList rows = new IntArrayList();
       for (to = from; to < order.length && places.get(order[to]).comparePage(first) == 0; to++) {
-        CopyPlace place = places.get(order[to]);
-        if (place.index() >= view.count()
-            || IdTable.keyOf(RecentIds.identity(archive.hash(), page, place.index()))
-                != IdTable.keyOf(identities[order[to]])) {
+        rows.add(places.get(order[to]).index());
+      }
+      if (rows.intStream().anyMatch(row -> row >= view.count())) {
+        throw archive.replaced(first.window());
+      }
+      archive.loadRows(view, rows.toIntArray(), found);
+      for (int row = from; row < to; row++) {
+        if (IdTable.keyOf(RecentIds.identity(archive.hash(), found, row))
+            != IdTable.keyOf(identities[order[row]])) {
           throw archive.replaced(first.window());
         }
-        copies[order[to]] = new SavedCopy(place, found, found.count(), view.marks());
-        found.add(page, place.index());
+        copies[order[row]] = new SavedCopy(places.get(order[row]), found, row, view.marks());
       }
     }
     return copies;

@@ -178,10 +178,10 @@ public final class ShardRecovery {
         || (isShort && diskTakesIds && ids.spillableBytes() > MIN_SPILL_BYTES)) {
       // So there are never more crowds than the table on the heap allows.
       crowds.clear();
-      IdTable frozen = ids.freeze();
+      RecentIds.Slice slice = ids.freeze(share.sliceBytes());
       Optional<RecentIds.Filtered> written =
-          scratch.tryTo(file -> RecentIds.write(frozen, Micros.BEGINNING, file));
-      written.ifPresent(ids::thaw);
+          scratch.tryTo(file -> RecentIds.write(slice, Micros.BEGINNING, file));
+      written.ifPresent(run -> ids.thaw(slice, run));
       diskTakesIds = written.isPresent();
       if (!diskTakesIds && ids.table().isFull()) {
         throw new DiskUnavailableException(

@@ -151,12 +151,12 @@ final class Spiller {
   }
 
   void spillIds() {
-    IdTable frozen = state.ids.freeze();
+    RecentIds.Slice slice = state.ids.freeze(share.sliceBytes());
     long fromWindow = state.expiredBeforeMicros();
     ids.start(
-        frozen.heapBytes(),
-        writing -> RecentIds.write(frozen, fromWindow, writing),
-        written -> written.ifPresent(state.ids::thaw));
+        slice.heapBytes(),
+        writing -> RecentIds.write(slice, fromWindow, writing),
+        written -> written.ifPresent(run -> state.ids.thaw(slice, run)));
   }
 
   /** Starts a merge if one is due. */
@@ -166,7 +166,7 @@ final class Spiller {
     }
     long fromWindow = state.expiredBeforeMicros();
     List<Run> listings = state.listings.toMerge();
-    List<Run> ofIds = state.ids.runs.toMerge();
+    List<Run> ofIds = state.ids.toMerge();
     if (ofIds.size() > listings.size()) {
       merges.start(
           0,

@@ -121,7 +121,7 @@ class DeduplicatorTest {
         switch (random.nextInt(9)) {
           case 0, 1, 2 -> partition.spillPages();
           case 3 -> partition.spillIds();
-          case 4 -> partition.state.ids.freeze();
+          case 4 -> partition.state.ids.freeze(seed % 2 == 0 ? Long.MAX_VALUE : 128);
           default -> {}
         }
         if (random.nextInt(6) == 0 && !partition.reads.isEmpty()) {

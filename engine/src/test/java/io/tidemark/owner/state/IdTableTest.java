@@ -68,6 +68,12 @@ class IdTableTest {
   }
 
   @Test
+  void anIdWithAnothersFingerprintIsRuledOutByItsCheck() {
+    fill(0);
+    assertThat(places.keySet()).allMatch(identity -> find(identity ^ 1 << 12).isEmpty());
+  }
+
+  @Test
   void memoryStaysFlatUnderASteadyLoadAndIsGivenBackAfterIt() {
     IntStream.range(0, 80).forEach(this::fill);
     assertThat(table.heapBytes()).isLessThan(20L * 11 * EventPage.MAX_EVENTS);

@@ -80,10 +80,16 @@ final class TestPartition {
   }
 
   void spillIds() throws DamagedException {
-    IdTable frozen = state.ids.freeze();
+    spillIds(Long.MAX_VALUE);
+  }
+
+  /** Spills one slice. */
+  void spillIds(long sliceBytes) throws DamagedException {
+    RecentIds.Slice slice = state.ids.freeze(sliceBytes);
     state.ids.thaw(
-        file.tryTo(writing -> RecentIds.write(frozen, Micros.BEGINNING, writing)).orElseThrow());
-    List<Run> merged = state.ids.runs.toMerge();
+        slice,
+        file.tryTo(writing -> RecentIds.write(slice, Micros.BEGINNING, writing)).orElseThrow());
+    List<Run> merged = state.ids.toMerge();
     if (!merged.isEmpty()) {
       state.ids.replace(
           merged, file.tryTo(state.ids.merging(merged, Micros.BEGINNING)).orElseThrow());

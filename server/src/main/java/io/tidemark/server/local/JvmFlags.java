@@ -67,6 +67,7 @@ public final class JvmFlags {
       long share = processes == 1 ? heap / 4 : heap / 16;
       long start = Math.max(START_MIB * nodes, Math.min(MAX_START_MIB, share));
       flags.addAll(followingLiveData(chosen.startMib().orElse(Math.min(heap, start))));
+      flags.add("-XX:G1HeapRegionSize=" + regionMib(heap) + "m");
       if (processes == 1 || 2 * processes <= Runtime.getRuntime().availableProcessors()) {
         // A virtual machine is slow to give memory that is touched for the first time, and that
         // should not happen in a collector's pause. On a crowded machine, memory matters more.
@@ -116,6 +117,15 @@ public final class JvmFlags {
         "-XX:-G1UseAdaptiveIHOP",
         "-XX:InitiatingHeapOccupancyPercent=55",
         "-XX:GCTimeRatio=1");
+  }
+
+  /**
+   * G1 gives whole regions to an array of over half a region, which may waste as much as it takes.
+   * A hot partition keeps up to half of the heap in 512 arrays of ids, and they must stay below
+   * that.
+   */
+  private static long regionMib(long heapMib) {
+    return Math.min(32, Long.highestOneBit(Math.max(1, heapMib / 160)));
   }
 
   private static List<String> frugal(long startMib) {

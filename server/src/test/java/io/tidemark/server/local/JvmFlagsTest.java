@@ -26,6 +26,13 @@ class JvmFlagsTest {
     assertThat(heap.startMib()).hasValue(startMib);
   }
 
+  @ParameterizedTest
+  @CsvSource({"96, 1", "1000, 4", "4808, 16", "30720, 32"})
+  void aRegionHoldsTwoOfAHotPartitionsTablesOfIds(int heapMib, int regionMib) {
+    assertThat(JvmFlags.forNodes(1, 1, Map.of("TIDEMARK_JAVA_OPTS", "-Xmx" + heapMib + "m")))
+        .contains("-XX:G1HeapRegionSize=" + regionMib + "m");
+  }
+
   @Test
   void aHeapThatJavaRefusesIsNamed() {
     assertThatThrownBy(() -> JvmFlags.forNodes(1, 1, Map.of("TIDEMARK_JAVA_OPTS", "-Xmx2gb")))
