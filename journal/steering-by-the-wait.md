@@ -2,7 +2,7 @@
 
 The bar: offered three times its capacity, a cluster saves 90% of that capacity, and no final takes over 1 s. Nothing is refused in calm, or for a rise that can be borne.
 
-**It is met on 12 simulated nodes, and for finals in the last run of real processes. It is missed at the onset on 48 simulated nodes with one full partition: 2.3 s.**
+**It is met on 12 simulated nodes, just about [on 48 with one full partition](#the-onset), and for finals in the last run of real processes.**
 
 ## The collapse on 400 machines
 
@@ -41,7 +41,7 @@ The signal is a wait in milliseconds, and each home steers it towards 200 ms.
 
 None of them reads a clock of another node, and none grows in a stall or under a hold. That ruled out the simplest signal, the lag of finals: slowing a producer that holds the frontier back would make it worse.
 
-The limit is the mean of the last 2 s, times `1 + (200 ms - wait) / 1.2 s`. The mean follows the limit, so this is a proportional-integral controller.
+The limit is the mean of the last 2 s, times `1 + (200 ms - wait) / 0.9 s`. The mean follows the limit, so this is a proportional-integral controller.
 The news takes about 400 ms across oceans. At three times capacity, 0.8 s of queue are let in before any cut can act, and that is the floor for a design that refuses no bearable rise.
 
 ## Tries in the simulator
@@ -79,6 +79,26 @@ Its price is that a relay which falls silent under overload is replaced up to 2 
 
 The debt was then measured against the first limit. It is now against the mean, so that a steady load has none; these runs were not repeated.
 There a few rows fall much further behind than the median. Probably their relay or follower is a hot owner, so that their events pass its full card several times. That onset still asks 354 stand-ins and moves 6 lanes.
+
+## The onset
+
+A trace of 48 nodes, offered 6 million, showed where the 2.3 s came from. An owner knew of its queue 0.8 s into the rise, but had a second vote only at 1.5 s, since votes cross an ocean and the full cards at both ends.
+So an owner now needs no second if its wait has just begun in a *surge*: its events have doubled, by their own time, to over 8 MB a second. A slow machine or a pause makes no surge.
+
+Each cell has two seeds. The saved rate is of the first 10 s, in thousands a second.
+
+| Step | 48 nodes: saved | Slowest totals, ms | 12 nodes: saved |
+|---|---|---|---|
+| Before (one seed) | 2,015 | 2,364 | |
+| No second vote in a surge | 2,075, 2,085 | 1,840, 1,677 | 1,213, 1,206 |
+| Not kept: its wait counts twice | 1,870, 1,929 | 1,166, 993 | 1,124, 1,121 |
+| **Its wait counts 100 ms more** | 1,916, 1,894 | 1,202, 1,012 | 1,130, 1,121 |
+| A first guess of up to 1.4 times the mean, and 0.9 s in place of 1.2 | 1,933, 1,940 | 1,072, 1,074 | 1,177, 1,158 |
+| 1.7 times, and up to 200 ms of the wait into the node count twice | 1,955, 1,964 | 959, 970 | 1,186, 1,167 |
+| Not kept: that with 1.2 s | 1,988, 1,981 | 1,028, 986 | 1,190, 1,168 |
+
+Acting 200 ms sooner gained a second, since few stand-ins are then asked: the onset's own windows took 175 to 320 ms. The slowest are now those of the steady flood.
+The price is that a bearable surge is limited for some seconds if one owner waits 100 ms in it.
 
 ## Real processes
 

@@ -157,6 +157,11 @@ final class OtherOwners {
     return likelyOwners(partition).allMatch(node -> node == host.self() || news.containsKey(node));
   }
 
+  /** Whether all other nodes that should compute the partition have said that they are behind. */
+  boolean areAllCatchingUp(int partition) {
+    return haveAllAnswered(partition) && !anyCaughtUp(partition);
+  }
+
   boolean anyCaughtUp(int partition) {
     return that(partition, OwnerStatus::caughtUp).findAny().isPresent();
   }

@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
 final class PartitionGroup extends ShardGroup {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionGroup.class);
   private static final long SPARE_LEAD_MICROS = 5 * Timing.FAILOVER_MICROS;
+  private static final long LEVEL_MICROS = 2 * Timing.REFRESH_MICROS;
+  private static final int OVERLOAD_SECONDS = 5;
 
   /** Feeds from the start of history get this long to show that it is short. */
   private static final long FIRST_FRONTIER_MICROS = Timing.FAILOVER_MICROS + Timing.REFRESH_MICROS;
@@ -54,6 +56,9 @@ final class PartitionGroup extends ShardGroup {
 
   private Frontier frontierLastSecond = Frontier.UNKNOWN;
   private boolean stoodStill;
+
+  /** In how many seconds its frontier has moved since it was last level with the cluster's. */
+  private int trailingSeconds;
 
   /**
    * How far the shards must have counted before the node is ready: the group's frontier when it
@@ -151,10 +156,19 @@ final class PartitionGroup extends ShardGroup {
           partitions(),
           start);
       restart();
-    } else if (mayTakeSnapshot() && isFarBehindOtherOwners()) {
+    } else if (mayTakeSnapshot() && !isOverloaded() && isFarBehindOtherOwners()) {
       LOG.info("Partitions {} are far behind their other owners, and start again.", partitions());
       restart();
     }
+  }
+
+  /**
+   * Whether it has fallen behind little by little, since it can't take what its feeds have. A
+   * snapshot would bring the same events, after two horizons of its archive, and burden owners that
+   * are about as busy.
+   */
+  private boolean isOverloaded() {
+    return trailingSeconds >= OVERLOAD_SECONDS;
   }
 
   /** How far the shards have come, or {@code NEVER} while it is too early to tell. */
@@ -210,6 +224,12 @@ final class PartitionGroup extends ShardGroup {
     noteWhatIsOwed();
     stoodStill = frontier().equals(frontierLastSecond);
     frontierLastSecond = frontier();
+    if (!caughtUp()
+        || frontier().hasReached(context.progress().frontier() - settings.paced(LEVEL_MICROS))) {
+      trailingSeconds = 0;
+    } else if (!stoodStill) {
+      trailingSeconds++;
+    }
   }
 
   /** Whether it keeps the node from being ready. */
@@ -262,6 +282,11 @@ final class PartitionGroup extends ShardGroup {
   @Override
   public boolean maySlowIngest() {
     return caughtUp() || !partitions().stream().allMatch(context.others()::anyCaughtUp);
+  }
+
+  @Override
+  public boolean isLastOwnerOf(int partition) {
+    return caughtUp() && context.others().areAllCatchingUp(partition);
   }
 
   @Override

@@ -43,4 +43,9 @@ public interface FeedSink {
   default boolean maySlowIngest() {
     return true;
   }
+
+  /** Whether no other node gives a partition's finals, since all are away or catching up. */
+  default boolean isLastOwnerOf(int partition) {
+    return false;
+  }
 }

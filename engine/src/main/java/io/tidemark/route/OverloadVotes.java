@@ -9,6 +9,7 @@ import io.tidemark.route.BackpressureSignal.Report;
 import io.tidemark.time.Micros;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -16,6 +17,9 @@ import java.util.stream.IntStream;
  * give its finals. So an owner whose work waits tells the partition's other owners, and passes on
  * to its relays only the wait that most of them have. No relay could count them, as each hub has
  * its own.
+ *
+ * <p>Two owners need no second: the last that gives finals, and one whose wait has just begun in a
+ * {@link Surge}. Votes cross an ocean and the queues at both ends, while the flood comes in.
  */
 final class OverloadVotes {
 
@@ -24,6 +28,12 @@ final class OverloadVotes {
 
   /** For so long after a wait that was too long, the homes are told of shorter ones too. */
   private static final long STEERING_MICROS = Timing.EXPIRY_MICROS;
+
+  /** By then the other owners' votes have come, if they wait too. */
+  private static final long ALONE_MICROS = Timing.FAILOVER_MICROS;
+
+  /** A surge's queue grows while its news travels, so the shortest that is told is too long. */
+  private static final long ONSET_SURCHARGE_MICROS = Timing.QUEUE_MICROS - TOLD_FROM_MICROS;
 
   private record Voter(int node, PartitionSet partitions) {}
 
@@ -80,12 +90,15 @@ final class OverloadVotes {
   /** This node's vote on some partitions that share their feeds. */
   final class Vote {
     private final PartitionSet partitions;
+    private final IntPredicate isLastOwner;
     private Report told = Report.NONE;
     private Report passedOn = Report.NONE;
+    private long calmAtMicros = Micros.BEGINNING;
     private long countedAtMicros = Micros.BEGINNING;
     private long steersUntilMicros = Micros.BEGINNING;
 
-    Vote(PartitionSet partitions) {
+    Vote(PartitionSet partitions, IntPredicate isLastOwner) {
+      this.isLastOwner = isLastOwner;
       this.partitions = partitions;
     }
 
@@ -93,9 +106,10 @@ final class OverloadVotes {
      * Takes this node's wait, and returns the one for its feeds' credit. Each change of that costs
      * a message on every feed upstream. It may be called at any rate.
      */
-    long cast(long waitMicros) {
+    long cast(long waitMicros, boolean isSurge) {
       long now = host.loop().nowMicros();
       long own = waitMicros < TOLD_FROM_MICROS ? 0 : waitMicros;
+      calmAtMicros = own == 0 ? now : calmAtMicros;
       if (told.isOutdatedBy(own, now) || told.needsRepeating(now)) {
         told = new Report(own, now);
         tell(own);
@@ -103,7 +117,14 @@ final class OverloadVotes {
       if (now - countedAtMicros >= Timing.BATCH_MICROS && (own > 0 || passedOn.waitMicros() > 0)) {
         countedAtMicros = now;
         forgetLapsed();
-        long agreed = partitions.stream().mapToLong(one -> agreedMicros(one, own)).max().orElse(0);
+        boolean isOnset = isSurge && own > 0 && now - calmAtMicros < ALONE_MICROS;
+        long agreed =
+            isOnset
+                ? own + ONSET_SURCHARGE_MICROS
+                : partitions.stream()
+                    .mapToLong(one -> isLastOwner.test(one) ? own : agreedMicros(one, own))
+                    .max()
+                    .orElse(0);
         if (agreed > Timing.QUEUE_MICROS) {
           steersUntilMicros = now + STEERING_MICROS;
         }

@@ -59,6 +59,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   private final FeedSink sink;
   private final OverloadDetector overloadDetector;
   private final OverloadVotes.Vote vote;
+  private final Surge surge;
   private final FeedBudget.Share share;
   private final List<Row> rows = new ArrayList<>();
   private Frontier frontier = Frontier.UNKNOWN;
@@ -74,7 +75,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     this.context = context;
     this.host = context.host();
     this.changes = context.changes();
-    this.vote = context.votes().new Vote(partitions);
+    this.vote = context.votes().new Vote(partitions, sink::isLastOwnerOf);
     this.partitions = partitions;
     this.start = start;
     this.fromMicros = start.frontier().micros();
@@ -82,6 +83,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     this.overloadDetector =
         new OverloadDetector(
             host, sink::workedBeforeMicros, sink::backlogBytes, this::relayWaitMicros);
+    surge = new Surge(host.tuning());
     share = context.budget().open(sink::backlogBytes);
     followRows();
   }
@@ -252,7 +254,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         bytes,
         neededFromMicros() + leadMicros,
         sink.storedBeforeMicros(),
-        vote.cast(waitMicros > 0 && sink.maySlowIngest() ? waitMicros : 0),
+        vote.cast(waitMicros > 0 && sink.maySlowIngest() ? waitMicros : 0, surge.isOn()),
         context.raisedBarrier().getAsLong());
   }
 
@@ -405,6 +407,9 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
       hasBacklog = !mark.current();
       if (mark.current()) {
         noteCurrent(mark);
+      }
+      if (frontier.isKnown() && !mark.frontier().isClosed() && mark.frontier().isAfter(frontier)) {
+        surge.fed(fedBytes, (mark.frontier().micros() - frontier.micros()) / rows.size());
       }
       if (mark.frontier().isClosed()) {
         finish();

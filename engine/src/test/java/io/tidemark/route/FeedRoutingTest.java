@@ -211,6 +211,19 @@ class FeedRoutingTest {
   }
 
   @Test
+  void theLastOwnerThatGivesFinalsSlowsEveryHomeByItself() {
+    start(8, 12);
+    RouteFixture.Sink last = fixture.sinks[fixture.world.layout().owners(0)[0]];
+    last.isLastOwner = true;
+    fixture.world.runFor(SECOND);
+    assertThat(fixture.routingOf).allMatch(RouteFixture::isFree);
+
+    last.stuckAt = fixture.world.nowMicros();
+    fixture.world.runFor(2 * SECOND);
+    assertThat(fixture.routingOf).allMatch(RouteFixture::isSlowed);
+  }
+
+  @Test
   void ownersThatAreCatchingUpBesideAnotherSlowNobody() {
     start(8, 12);
     for (int owner : Arrays.copyOf(fixture.world.layout().owners(0), 2)) {

@@ -177,6 +177,7 @@ final class RouteFixture {
     long backlog;
     long stuckAt = Micros.NEVER;
     boolean standsIn;
+    boolean isLastOwner;
 
     Sink(int node, long from) {
       this.node = node;
@@ -232,6 +233,11 @@ final class RouteFixture {
     @Override
     public boolean maySlowIngest() {
       return !standsIn;
+    }
+
+    @Override
+    public boolean isLastOwnerOf(int partition) {
+      return isLastOwner;
     }
 
     @Override

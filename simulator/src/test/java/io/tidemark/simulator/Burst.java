@@ -20,6 +20,7 @@ import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -46,7 +47,11 @@ final class Burst {
 
   /** With {@code onePartition}, all events go to the same three owners. */
   Burst(long seed, int size, boolean onePartition) {
-    world = new World(seed, Cluster.standard(size, Settings.of(Map.of("horizon", "4s"))));
+    this(seed, size, onePartition, "4s");
+  }
+
+  Burst(long seed, int size, boolean onePartition, String horizon) {
+    world = new World(seed, Cluster.standard(size, Settings.of(Map.of("horizon", horizon))));
     CostModel costs = new CostModel(EVENT_WEIGHT);
     world.charge(costs);
     nodes = new SimulatedCluster(world);
@@ -102,7 +107,22 @@ final class Burst {
     nodes.checkResults();
   }
 
-  private long count(Counter counter) {
+  /** Runs until the frontier that is furthest behind the time is as wanted, or gives up. */
+  boolean awaitLag(LongPredicate isWanted) {
+    for (int second = 0; second < 90 && !isWanted.test(mostBehindMicros()); second++) {
+      world.runFor(SECOND);
+    }
+    return isWanted.test(mostBehindMicros());
+  }
+
+  private long mostBehindMicros() {
+    return IntStream.range(0, nodes.size())
+        .mapToLong(node -> world.nowMicros() - nodes.status(node).frontier())
+        .max()
+        .orElseThrow();
+  }
+
+  long count(Counter counter) {
     return nodes.count(all -> all.get(counter));
   }
 

@@ -2,8 +2,11 @@ package io.tidemark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.host.Counter;
+import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,6 +41,22 @@ class OverloadTest {
     burst.offer(CAPACITY / 50.0, 3);
 
     assertThat(burst.offer(0.8 * CAPACITY, 5).refused()).isZero();
+  }
+
+  @Test
+  void anOwnerThatIsTooSlowForItsLoadKeepsItsStateAndCatchesUpAfterwards() {
+    Burst burst = new Burst(1, 12, true, "30s");
+    burst.offer(CAPACITY / 6.0, 3);
+    int[] owners = burst.world.layout().owners(0);
+    burst.world.machine(owners[2]).setSlowdown(3);
+
+    burst.offer(0.6 * CAPACITY, 1);
+    assertThat(burst.awaitLag(lag -> lag > Feeds.BACKLOG_MICROS + 3 * Micros.SECOND)).isTrue();
+    burst.offer(0, 1);
+
+    assertThat(burst.awaitLag(lag -> lag < Micros.SECOND)).isTrue();
+    assertThat(burst.count(Counter.SNAPSHOT_BYTES_COPIED)).isZero();
+    burst.checkResults();
   }
 
   @ParameterizedTest

@@ -18,7 +18,7 @@ final class InboundWait {
    * This queue delays every hop and every heartbeat, so it must be kept shorter than an owner's. So
    * much of it counts twice.
    */
-  private static final long SURCHARGE_MICROS = Timing.QUEUE_MICROS / 2;
+  private static final long SURCHARGE_MICROS = Timing.QUEUE_MICROS;
 
   /** The newest first. */
   private final long[] waitsMicros = new long[TICKS];
