@@ -327,6 +327,11 @@ final class ColdSync {
 
   private void upload(Round round, Map<Integer, Statement> heard) {
     boolean isArchive = catalog.id().kind().positionsAreTimes();
+    // Files go whole, so this node may still have an expired window that all others have removed.
+    witnesses.giveUpBefore(
+        removedByOthers(heard)
+            .mapToLong(Boundary::position)
+            .reduce(policy.keptFromMicros(), Math::min));
     Ranges agreed =
         isArchive
             ? witnesses.agreed(round.own, heard.values().stream().map(Statement::has).toList())
@@ -368,12 +373,15 @@ final class ColdSync {
 
   /** Each node has a {@code keep} of its own, and one that is too short must cost no history. */
   private Boundary removedEverywhere(Map<Integer, Statement> heard) {
+    return removedByOthers(heard).reduce(catalog.coverage().removed(), Boundary::orEarlier);
+  }
+
+  private Stream<Boundary> removedByOthers(Map<Integer, Statement> heard) {
     return IntStream.of(rules.properNodes(catalog.id().number()))
         .filter(node -> node != host.self() && !context.conditions().isGone().test(node))
         .mapToObj(
             node ->
-                heard.containsKey(node) ? heard.get(node).removed() : catalog.id().kind().origin())
-        .reduce(catalog.coverage().removed(), Boundary::orEarlier);
+                heard.containsKey(node) ? heard.get(node).removed() : catalog.id().kind().origin());
   }
 
   private void afterUpload(Round round, ColdUpload upload, Head newest) {

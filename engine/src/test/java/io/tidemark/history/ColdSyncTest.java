@@ -350,6 +350,24 @@ class ColdSyncTest {
   }
 
   @Test
+  void anExpiredWindowThatOnlyOneOwnerStillHasIsNoBacklog() throws IOException {
+    for (int node : cluster.proper) {
+      Catalog archive = cluster.node(node).archive();
+      appendWindows(archive, node, 0, 20, PAGE_BYTES);
+      if (node != 0) {
+        archive.removeBefore(Boundary.ofTime(5 * SECOND));
+      }
+    }
+    cluster.runSeconds(20);
+    assertThat(status(cluster.node(0)).lagMicros()).isPositive();
+
+    cluster.node(0).history.removeBefore(SeriesKind.ARCHIVE, 5 * SECOND);
+    cluster.runSeconds(20);
+
+    assertThat(status(cluster.node(0)).lagMicros()).isZero();
+  }
+
+  @Test
   void aWindowNeedsTwoAuthorsThatAgree() throws IOException {
     // From 20 on, all copies are by one owner. From 40 on, the first owner alone is wrong.
     for (int node : cluster.proper) {
