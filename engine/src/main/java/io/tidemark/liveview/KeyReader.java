@@ -70,6 +70,10 @@ final class KeyReader {
     ViewTotals sum = new ViewTotals(plan.aggregates());
     Deque<ViewTotals.Slice> slices = new ArrayDeque<>(List.of(ViewTotals.Slice.ALL));
     long limitBytes = mostBytes + 2L * plan.aggregates() * Field.MAX_TEXT_BYTES;
+    long steps = lastStep - firstStep + 1;
+    boolean areFew =
+        steps < plan.stepsInWindow()
+            && steps <= plan.settings.maxUncertaintyMicros() / plan.outline.stepMicros();
     while (!slices.isEmpty()) {
       ViewTotals.Slice slice = slices.pop();
       ViewTotals part = new ViewTotals(plan.aggregates());
@@ -81,8 +85,12 @@ final class KeyReader {
                 && step >= firstStep
                 && step <= lastStep
                 && Entry.hasKey(entry, offset, length, key)) {
-              part.include(
-                  Entry.partial(entry, offset, length), step == firstStep, step == lastStep, slice);
+              WireReader partial = Entry.partial(entry, offset, length);
+              if (areFew) {
+                part.includeAmongFew(partial, step == firstStep, slice);
+              } else {
+                part.include(partial, step == firstStep, step == lastStep, slice);
+              }
               fits[0] = part.heapBytes() <= limitBytes;
             }
           });

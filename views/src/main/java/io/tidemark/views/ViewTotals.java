@@ -8,6 +8,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,16 +70,35 @@ public final class ViewTotals implements AlertRule.Measures {
    * @param isLast whether the window ends with it
    */
   public void include(WireReader step, boolean isFirst, boolean isLast, Slice slice) {
+    include(
+        step,
+        isFirst,
+        slice,
+        roles -> {
+          long goesOn = isLast ? ifAll(roles ^ Hop.ENDS, Hop.ENDS | Hop.FITS, 1) : 0;
+          return ifAll(roles, Hop.BEGINS | Hop.FITS, 1) - goesOn;
+        });
+  }
+
+  /**
+   * As {@link #include}, for so few of a window's first steps that a stamp may reach over all of
+   * them. Its roles can't tell such a stamp from one that began within, so only one within a single
+   * step counts as wholly inside.
+   */
+  public void includeAmongFew(WireReader step, boolean isFirst, Slice slice) {
+    include(step, isFirst, slice, roles -> ifAll(roles, Hop.BEGINS | Hop.ENDS, 1));
+  }
+
+  private void include(WireReader step, boolean isFirst, Slice slice, IntToLongFunction wholly) {
     Partial.read(
         step,
         (aggregate, roles, weight, value, offset, length) -> {
           if (slice.has(value, offset, length)) {
-            long goesOn = isLast ? ifAll(roles ^ Hop.ENDS, Hop.ENDS | Hop.FITS, weight) : 0;
             add(
                 aggregate,
                 weight < 0,
                 ifAll(roles, Hop.FILED, weight),
-                ifAll(roles, Hop.BEGINS | Hop.FITS, weight) - goesOn,
+                wholly.applyAsLong(roles) * weight,
                 isFirst ? weight : ifAll(roles, Hop.BEGINS, weight),
                 value,
                 offset,
