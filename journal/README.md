@@ -127,6 +127,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [sql-parser.md](sql-parser.md) | Which library parses a view, and how is all that is outside the subset refused? |
 | [view-bounds.md](view-bounds.md) | How does a sliding window keep exact bounds, at a cost that follows its events? |
 | [live-views.md](live-views.md) | How does a cluster keep exact windows for 20 million cards, through every fault, in a few hundred megabytes? |
+| [copied-view-steps.md](copied-view-steps.md) | How does a restarted owner get its views back, without everybody reading history again? |
 | [replay-speed.md](replay-speed.md) | How does `replay` stay within its memory, and how far is it from the roofline? |
 | [cold-store.md](cold-store.md) | How does history get to an object store once, and what does that cost? |
 | [restoring-from-the-cold-store.md](restoring-from-the-cold-store.md) | How does a cluster come back from its cold store alone, and how does an export get there? |

@@ -131,6 +131,20 @@ final class PartialFeed {
     completeBeforeMicros = Math.min(completeBeforeMicros, endMicros);
   }
 
+  /** Takes what a {@link StepCopy} has brought for all partitions, before this has asked any. */
+  void takeCopied(List<Partials.Piece> pieces, long untilMicros) {
+    add(pieces);
+    completeBeforeMicros = Math.max(completeBeforeMicros, untilMicros);
+    sources.values().forEach(source -> source.positionMicros = completeBeforeMicros);
+  }
+
+  private void add(List<Partials.Piece> pieces) {
+    for (Partials.Piece piece : pieces) {
+      inbox.computeIfAbsent(piece.step(), unused -> new ArrayList<>()).add(piece);
+    }
+    inboxBytes += bytesOf(pieces);
+  }
+
   /** There is no room for it, so it will ask again in a while. */
   void drop(Exchange.Reply reply) {
     for (Exchange.Outcome outcome : reply.outcomes()) {
@@ -209,9 +223,12 @@ final class PartialFeed {
     if (context.frontierMicros() > plan.roundEnd(source.positionMicros) + pairsMicros) {
       source.dueSinceMicros = Math.min(source.dueSinceMicros, now);
       boolean isNew = plan.isCurrent(source.positionMicros, context.frontierMicros());
+      // An owner goes on with a scan that is no longer wanted, so impatience multiplies them.
+      boolean isOld = context.frontierMicros() - source.positionMicros > Timing.GIVE_UP_MICROS;
+      long scanMicros = isOld ? Timing.EXPIRY_MICROS : Timing.SILENCE_MICROS;
       long patienceMicros =
           context.host.layout().cluster().roundTripMicros(context.host.self(), ownerOf(source))
-              + settings.paced(isNew ? Timing.ROUND_TRIP_MICROS : Timing.SILENCE_MICROS);
+              + settings.paced(isNew ? Timing.ROUND_TRIP_MICROS : scanMicros);
       if (now - source.dueSinceMicros > patienceMicros) {
         turnToNext(source);
       }
@@ -252,10 +269,7 @@ final class PartialFeed {
         throw new MalformedException("A view's partials lie outside their stretch of time.");
       }
     }
-    for (Partials.Piece piece : partials.pieces()) {
-      inbox.computeIfAbsent(piece.step(), unused -> new ArrayList<>()).add(piece);
-      inboxBytes += piece.entries().length;
-    }
+    add(partials.pieces());
     source.positionMicros = Math.max(source.positionMicros, partials.untilMicros());
     source.askedAtMicros = Micros.NEVER;
     source.turn = Math.max(0, context.ownersOf(source.partition).indexOf(node));

@@ -34,9 +34,10 @@ final class PartialSource {
   /** How long an ask waits for its windows to become final. */
   static final long WAIT_MICROS = Timing.EXPIRY_MICROS;
 
+  static final int REPLY_BYTES = 1 << 20;
+
   private static final int OLD_SCANS_AT_ONCE = 2;
   private static final long MOST_MICROS = 86_400 * Micros.SECOND;
-  private static final int REPLY_BYTES = 1 << 20;
 
   private static final Answer OTHER_VERSION =
       new Answer.Unavailable("It has another version of the view.");

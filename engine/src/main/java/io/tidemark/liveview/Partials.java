@@ -18,7 +18,15 @@ record Partials(long fromMicros, long untilMicros, List<Piece> pieces) {
 
   /** {@linkplain Entry Entries}, each after its length. */
   @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares it.
-  record Piece(long step, int share, byte[] entries) {}
+  record Piece(long step, int share, byte[] entries) {
+    WireWriter writeTo(WireWriter out) {
+      return out.zigzag(step).bytes(entries);
+    }
+
+    static Piece read(WireReader in) {
+      return new Piece(in.zigzag(), 0, in.bytes());
+    }
+  }
 
   long sizeBytes() {
     return pieces.stream().mapToLong(piece -> piece.entries().length).sum();
@@ -37,11 +45,10 @@ record Partials(long fromMicros, long untilMicros, List<Piece> pieces) {
         .int64(untilMicros)
         .list(
             pieces.stream().filter(piece -> piece.share() == share).toList(),
-            (to, piece) -> to.zigzag(piece.step()).bytes(piece.entries()));
+            (to, piece) -> piece.writeTo(to));
   }
 
   static Partials read(WireReader in) {
-    return new Partials(
-        Micros.read(in), Micros.read(in), in.list(one -> new Piece(one.zigzag(), 0, one.bytes())));
+    return new Partials(Micros.read(in), Micros.read(in), in.list(Piece::read));
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.liveview;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.owner.archive.Run;
 import java.io.IOException;
@@ -45,11 +46,14 @@ final class StepStore {
     }
   }
 
+  /** A step that will not grow. */
+  record Closed(long step, List<Run> runs) {}
+
   private record Merge(long firstStep, long untilStep, List<Run> runs, boolean isOfOneStep) {}
 
   private final ViewScratch.Share scratch;
 
-  /** The steps that have not left the window, and have any entries. */
+  /** The steps that are in the window or have just left it, and have any entries. */
   private final NavigableMap<Long, Span> bySteps = new TreeMap<>();
 
   /** All that it keeps, by first step. */
@@ -63,6 +67,8 @@ final class StepStore {
   private final long[] mergedBefore;
 
   private long keptFromStep;
+  private long copiedFromStep;
+  private long sweptFromStep;
   private long closedBeforeStep;
 
   /**
@@ -72,6 +78,8 @@ final class StepStore {
   StepStore(ViewScratch.Share scratch, long stepsInWindow, long firstStep, boolean isWhole) {
     this.scratch = scratch;
     keptFromStep = isWhole ? Long.MIN_VALUE : firstStep;
+    copiedFromStep = firstStep;
+    sweptFromStep = firstStep;
     closedBeforeStep = firstStep;
     int levels = 1;
     for (long steps = MOST_MERGED; steps < stepsInWindow; steps *= MOST_MERGED) {
@@ -96,7 +104,7 @@ final class StepStore {
     span.runs.add(run);
   }
 
-  /** The runs of those steps alone. None may have left the window. */
+  /** The runs of those steps alone. All must still be kept by themselves. */
   synchronized List<Run> steps(long firstStep, long lastStep) {
     return runsOf(bySteps.subMap(firstStep, true, lastStep, true).values());
   }
@@ -114,9 +122,22 @@ final class StepStore {
     return Optional.of(runsOf(forKeys.subMap(from, true, lastStep, true).values()));
   }
 
+  /**
+   * The first closed step in that range that has entries, or else the last. Empty if the range's
+   * first is not closed, or no longer kept by itself.
+   */
+  synchronized Optional<Closed> nextClosed(long fromStep, long untilStep) {
+    long last = Math.min(untilStep, closedBeforeStep) - 1;
+    if (fromStep < copiedFromStep || fromStep > last) {
+      return Optional.empty();
+    }
+    long step = Math.min(last, requireNonNullElse(bySteps.ceilingKey(fromStep), last));
+    return Optional.of(new Closed(step, steps(step, step)));
+  }
+
   /** Whether the open step and the window before it are empty. */
   synchronized boolean isIdle() {
-    return bySteps.isEmpty();
+    return bySteps.ceilingKey(sweptFromStep) == null;
   }
 
   synchronized boolean keeps(long step) {
@@ -124,12 +145,15 @@ final class StepStore {
   }
 
   /**
-   * No earlier step will grow. Those before the other two are no longer swept, and no longer read.
+   * No earlier step will grow. Those before the other three are no longer swept, copied and read.
    */
-  synchronized void advance(long openStep, long sweptFromStep, long readFromStep) {
+  synchronized void advance(
+      long openStep, long sweptFromStep, long copyFromStep, long readFromStep) {
+    this.sweptFromStep = sweptFromStep;
+    copiedFromStep = Math.max(copiedFromStep, copyFromStep);
     closedBeforeStep = openStep;
     keptFromStep = Math.max(keptFromStep, readFromStep);
-    while (!bySteps.isEmpty() && bySteps.firstKey() < sweptFromStep) {
+    while (!bySteps.isEmpty() && bySteps.firstKey() < copiedFromStep) {
       release(bySteps.pollFirstEntry().getValue());
     }
     while (!forKeys.isEmpty() && forKeys.firstEntry().getValue().untilStep <= keptFromStep) {
@@ -139,7 +163,7 @@ final class StepStore {
   }
 
   void clear() {
-    advance(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+    advance(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   boolean needsMerge() {

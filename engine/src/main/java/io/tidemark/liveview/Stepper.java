@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * from what was stored.
  */
 final class Stepper {
+  /** Another owner's new shard begins with steps that have left this one's window by then. */
+  private static final long COPY_MARGIN_MICROS = 3 * ViewShards.LEAD_MICROS;
+
   final ViewScratch.Share scratch;
   final StepStore store;
   final AlertLog alerts;
@@ -133,8 +136,10 @@ final class Stepper {
   private void open(ViewPlan plan, long step) {
     openStep = step;
     long oldestEnd = plan.startOf(step) - context.recentMicros();
+    long readFrom = plan.stepOf(oldestEnd) - plan.stepsInWindow();
+    long copyFrom = plan.stepOf(plan.startOf(step) - COPY_MARGIN_MICROS) - plan.stepsInWindow() - 1;
     store.advance(
-        openStep, openStep - plan.stepsInWindow(), plan.stepOf(oldestEnd) - plan.stepsInWindow());
+        openStep, openStep - plan.stepsInWindow(), Math.max(readFrom, copyFrom), readFrom);
     alerts.forgetBefore(plan.startOf(plan.stepOf(oldestEnd)));
   }
 

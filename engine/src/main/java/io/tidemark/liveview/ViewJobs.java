@@ -25,6 +25,8 @@ final class ViewJobs {
     /** Moves on those that are behind, whether they are catching up or are too costly. */
     BEHIND(2),
     MERGE(1),
+    /** Reads steps for another owner. */
+    COPY(1),
     MEASURE(1),
     READ_ALERTS(1),
     READ_KEYS(2);
@@ -65,7 +67,8 @@ final class ViewJobs {
     Worker.Job<Runnable> guarded =
         () -> {
           try {
-            Runnable pace = host.beginViewWork(line != Line.BEHIND && line != Line.MERGE);
+            Runnable pace =
+                host.beginViewWork(line != Line.BEHIND && line != Line.MERGE && line != Line.COPY);
             T value = scratch.during(job);
             pace.run();
             return () -> done.accept(value);

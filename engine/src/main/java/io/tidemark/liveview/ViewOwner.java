@@ -44,6 +44,7 @@ public final class ViewOwner {
   private record Running(
       ViewContext context,
       PartialSource source,
+      StepSource steps,
       ViewShards shards,
       ViewAnswers answers,
       List<Cancellable> timers) {}
@@ -99,6 +100,7 @@ public final class ViewOwner {
     return new Running(
         context,
         new PartialSource(context, owner),
+        new StepSource(context),
         shards,
         new ViewAnswers(context, shards, owner.incomplete(), lostStatements, id -> plans.get(id)),
         List.of(
@@ -161,11 +163,19 @@ public final class ViewOwner {
     if (running == null) {
       return;
     }
-    if (in.below(Exchange.REPLY + 1) == Exchange.ASK) {
-      Exchange.Ask ask = Exchange.Ask.read(in, host.layout().partitions());
-      running.source().serve(from, ask, plans.get(ask.view()));
-    } else {
-      running.shards().take(from, Exchange.Reply.read(in));
+    switch (in.below(StepMessages.REPLY + 1)) {
+      case Exchange.ASK -> {
+        Exchange.Ask ask = Exchange.Ask.read(in, host.layout().partitions());
+        running.source().serve(from, ask, plans.get(ask.view()));
+      }
+      case Exchange.REPLY -> running.shards().take(from, Exchange.Reply.read(in));
+      case StepMessages.ASK -> {
+        StepMessages.Ask ask = StepMessages.Ask.read(in, host.layout().partitions());
+        ViewPlan plan = plans.get(ask.view());
+        ViewShard shard = plan == null ? null : running.shards().live(plan, ask.partition());
+        running.steps().serve(from, ask, shard);
+      }
+      default -> running.shards().take(from, StepMessages.Reply.read(in));
     }
   }
 

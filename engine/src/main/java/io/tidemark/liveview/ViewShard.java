@@ -7,14 +7,16 @@ import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.result.ViewKey;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Computes one partition's share of a view's keys, from some window on. It begins one window's size
- * before that, with partials from the archives, and goes on in the same way into the present. So a
- * new view, a restarted owner, a stand-in and a reader of old windows all need nothing else.
+ * before that, with partials from the archives, and goes on in the same way into the present. That
+ * is enough for a new view, a restarted owner, a stand-in and a reader of old windows. Where
+ * another owner has those steps, a {@link StepCopy} spares it the archives.
  *
  * <p>It lives on the node's loop, where it only passes what its {@link PartialFeed} brings to jobs
  * of its {@link Stepper}.
@@ -35,6 +37,7 @@ final class ViewShard {
 
   private final ViewContext context;
   private final PartialFeed feed;
+  private final StepCopy copy;
   private final Stepper stepper;
   private final ViewMemory.Holding holding;
   private final PartialBacklog.Part backlog;
@@ -64,7 +67,8 @@ final class ViewShard {
       ViewPlan plan,
       int partition,
       @Nullable ViewKey onlyKey,
-      long firstEndMicros) {
+      long firstEndMicros,
+      List<Integer> copiesFrom) {
     this.context = context;
     this.plan = plan;
     this.partition = partition;
@@ -74,6 +78,7 @@ final class ViewShard {
     takenBeforeMicros = storedBeforeMicros;
     lastEndMicros = plan.startOf(plan.stepOf(storedBeforeMicros));
     feed = new PartialFeed(context, plan, partition, onlyKey, storedBeforeMicros);
+    copy = new StepCopy(context, plan, partition, feed, copiesFrom);
     stepper =
         new Stepper(
             context, plan, storedBeforeMicros, onlyKey == null ? firstEndMicros : Micros.NEVER);
@@ -93,6 +98,10 @@ final class ViewShard {
 
   PartialFeed feed() {
     return feed;
+  }
+
+  StepCopy copy() {
+    return copy;
   }
 
   StepStore store() {
@@ -126,9 +135,9 @@ final class ViewShard {
     return isClosed;
   }
 
-  /** Whether its runs can't be read, so that a new shard must take its place. */
+  /** Whether its runs can't be read or completed, so that a new shard must take its place. */
   boolean isDamaged() {
-    return failure instanceof DamagedException;
+    return failure instanceof DamagedException || copy.isTorn();
   }
 
   /**
@@ -172,6 +181,12 @@ final class ViewShard {
     goOn();
   }
 
+  void take(int node, StepMessages.Reply reply) {
+    lastReplyBytes = reply.sizeBytes();
+    copy.take(node, reply, lastReplyBytes == 0 || backlog.hasRoomFor(lastReplyBytes));
+    goOn();
+  }
+
   /** Starts whatever can be started now. */
   void goOn() {
     if (isClosed || isDamaged()) {
@@ -182,7 +197,7 @@ final class ViewShard {
     long complete = Math.max(takenBeforeMicros, Math.min(feed.completeBeforeMicros(), limit));
     charge();
     boolean isCrowded = !backlog.hasRoomFor(lastReplyBytes);
-    if (isCrowded) {
+    if (isCrowded && copy.owners().isEmpty()) {
       // Those wait for other replies, which may find no room until they are gone.
       feed.forgetAfter(plan.stepOf(complete));
     }
@@ -205,7 +220,7 @@ final class ViewShard {
       }
     }
     charge();
-    if (backlog.hasRoomFor(lastReplyBytes)) {
+    if (backlog.hasRoomFor(lastReplyBytes) && copy.ask()) {
       feed.ask(wantedBeforeMicros);
     }
   }

@@ -10,6 +10,7 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ViewShards {
   /** A live shard starts this far back, for the subscribers that are a little behind. */
-  private static final long LEAD_MICROS = Timing.GIVE_UP_MICROS;
+  static final long LEAD_MICROS = Timing.GIVE_UP_MICROS;
 
   /** A shard for old windows is closed after this long without an ask. */
   private static final long UNASKED_MICROS = 30 * Micros.SECOND;
@@ -85,6 +86,7 @@ final class ViewShards {
             closeUnless(
                 one.shard,
                 goesOn(one.shard, plans, computed) && now - one.askedAtMicros < UNASKED_MICROS));
+    Map<Place, List<Integer>> untried = new HashMap<>();
     for (Place place : List.copyOf(live.keySet())) {
       ViewShard shard = requireNonNull(live.get(place));
       ViewPlan plan = plans.get(place.view());
@@ -92,6 +94,9 @@ final class ViewShards {
       if (closeUnless(
           shard, goesOn(shard, plans, computed) && removed == null && !shard.isStranded())) {
         live.remove(place);
+        if (shard.copy().isTorn()) {
+          untried.put(place, shard.copy().owners());
+        }
         if (removed != null && plan != null && computed.contains(place.partition())) {
           // It has results again once a whole window has passed that this node has seen begin.
           long start = Math.min(removed.oldestWindow() + LEAD_MICROS, context.frontierMicros());
@@ -101,7 +106,8 @@ final class ViewShards {
                   plan,
                   place.partition(),
                   null,
-                  start + plan.outline.sizeMicros() + plan.outline.stepMicros()));
+                  start + plan.outline.sizeMicros() + plan.outline.stepMicros(),
+                  List.of()));
         }
       }
     }
@@ -115,10 +121,22 @@ final class ViewShards {
         if (Arrays.binarySearch(partitions, partition) >= 0) {
           live.computeIfAbsent(
               new Place(plan.outline.id(), partition),
-              place -> open(plan, partition, null, firstEnd));
+              place ->
+                  open(
+                      plan,
+                      partition,
+                      null,
+                      firstEnd,
+                      untried.getOrDefault(place, otherOwners(partition))));
         }
       }
     }
+  }
+
+  private List<Integer> otherOwners(int partition) {
+    return context.ownersOf(partition).stream()
+        .filter(node -> node != context.host.self())
+        .toList();
   }
 
   private static boolean goesOn(ViewShard shard, Map<Long, ViewPlan> plans, PartitionSet computed) {
@@ -131,9 +149,13 @@ final class ViewShards {
   }
 
   private ViewShard open(
-      ViewPlan plan, int partition, @Nullable ViewKey onlyKey, long firstEndMicros) {
+      ViewPlan plan,
+      int partition,
+      @Nullable ViewKey onlyKey,
+      long firstEndMicros,
+      List<Integer> copiesFrom) {
     long firstEnd = Math.max(plan.outline.firstEndMicros(), plan.outline.endFrom(firstEndMicros));
-    ViewShard shard = new ViewShard(context, plan, partition, onlyKey, firstEnd);
+    ViewShard shard = new ViewShard(context, plan, partition, onlyKey, firstEnd, copiesFrom);
     byFeed.put(shard.feed().id, shard);
     return shard;
   }
@@ -162,7 +184,7 @@ final class ViewShards {
           && !old.removeIf(one -> closeUnless(one.shard, isInUse(one, now)))) {
         return null;
       }
-      found = new Old(open(plan, partition, key, endMicros));
+      found = new Old(open(plan, partition, key, endMicros, List.of()));
       old.add(found);
     }
     found.endMicros = Math.max(found.endMicros, endMicros);
@@ -193,6 +215,13 @@ final class ViewShards {
   }
 
   void take(int node, Exchange.Reply reply) {
+    ViewShard shard = byFeed.get(reply.feed());
+    if (shard != null) {
+      shard.take(node, reply);
+    }
+  }
+
+  void take(int node, StepMessages.Reply reply) {
     ViewShard shard = byFeed.get(reply.feed());
     if (shard != null) {
       shard.take(node, reply);

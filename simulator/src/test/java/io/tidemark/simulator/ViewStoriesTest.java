@@ -8,6 +8,7 @@ import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.Event;
+import io.tidemark.host.Counter;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.liveview.ViewPlan;
 import io.tidemark.query.AlertPosition;
@@ -72,9 +73,56 @@ class ViewStoriesTest {
 
     long old = byDevice.firstEndMicros() + 70 * SECOND;
     for (int owner = 0; owner < nodes.size(); owner++) {
-      assertThat(statusAt(owner, byDevice, old)).isEqualTo(Status.FINAL);
+      assertThat(statusAt(owner, byDevice, D1, old)).isEqualTo(Status.FINAL);
     }
     end(subscribers, 500);
+  }
+
+  @Test
+  void aRestartedOwnerCopiesTheStepsAndNobodyReadsTheirEventsAgain() {
+    ViewOutline view = create("copied", 20, DEVICE, KEY, 6);
+    send(40, 100, 200);
+    world.runFor(3 * SECOND);
+    long readByOthers = eventsRead(0) + eventsRead(2);
+    restart(1);
+    story.awaitWhole();
+    world.runFor(5 * SECOND);
+
+    assertThat(eventsRead(0) + eventsRead(1) + eventsRead(2)).isEqualTo(readByOthers);
+    checkPresentAt(1, view);
+  }
+
+  @Test
+  void aCopyWhoseSourceDiesInTheMiddleOfAStepCountsNothingTwice() {
+    ViewOutline view = create("torn", 120, DEVICE, ID, 25);
+    send(3, 2_000, 200);
+    world.machine(1).setMemoryBudget(256 << 10);
+    for (int source : List.of(0, 2)) {
+      restart(1);
+      long before = world.network().traffic(source).bytes(MessageTopic.VIEWS);
+      world.runUntil(
+          () -> world.network().traffic(source).bytes(MessageTopic.VIEWS) > before + 12_000,
+          15 * SECOND);
+      restart(source);
+      story.awaitWhole();
+      world.runFor(15 * SECOND);
+      checkPresentAt(1, view);
+    }
+  }
+
+  private long eventsRead(int node) {
+    return world.machine(node).host().counters().get(Counter.VIEW_EVENTS_READ);
+  }
+
+  /** Holds that owner's results for all 200 devices to brute force. */
+  private void checkPresentAt(int owner, ViewOutline view) {
+    long end = view.endFrom(world.nowMicros() - 3 * SECOND);
+    long checked = nodes.views().resultsChecked();
+    for (int device = 0; device < 200; device++) {
+      assertThat(statusAt(owner, view, ViewKey.of(List.of("d" + device)), end))
+          .isEqualTo(Status.FINAL);
+    }
+    end(List.of(), checked + 199);
   }
 
   @Test
@@ -191,7 +239,7 @@ class ViewStoriesTest {
                     lost.fromMicros() + SECOND,
                     lost.untilMicros() + 7 * SECOND,
                     lost.untilMicros() + 8 * SECOND)
-                .mapToObj(end -> statusAt(0, view, end)))
+                .mapToObj(end -> statusAt(0, view, D1, end)))
         .containsExactly(Status.FINAL, Status.INCOMPLETE, Status.INCOMPLETE, Status.FINAL);
     Inventory.takeAll(nodes, SECOND);
     end(subscribers, 10);
@@ -252,10 +300,10 @@ class ViewStoriesTest {
     world.machine(node).start();
   }
 
-  private Status statusAt(int owner, ViewOutline view, long endMicros) {
+  private Status statusAt(int owner, ViewOutline view, ViewKey key, long endMicros) {
     Query query =
         new Query.KeyOfView(
-            view.partitionOf(D1, world.layout().partitions()), view.id(), D1, endMicros);
+            view.partitionOf(key, world.layout().partitions()), view.id(), key, endMicros);
     Answer answer = story.ask(owner, query);
     assertThat(answer).isInstanceOf(Answer.ViewResults.class);
     return ((Answer.ViewResults) answer).status();
